@@ -1107,7 +1107,7 @@ class RepeatedCallsTest {
     String oldKey = keys().getLast();
     answers(200);
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
-    assertThat(resolve("sale", "s", Map.of("applied", false, "repeat", true)).status())
+    assertThat(resolve("sale", "s", Map.of("applied", false, "newKey", true)).status())
         .isEqualTo(200);
     pass(1);
     assertThat(status()).isEqualTo("compensated");
@@ -1184,7 +1184,7 @@ class RepeatedCallsTest {
     pass(3);
     old.resume();
     pass(timeoutSeconds - 6);
-    Map<String, ?> finding = Map.of("applied", false, "repeat", true);
+    Map<String, ?> finding = Map.of("applied", false);
 
     Response early = resolve("sale", "s", finding);
     assertThat(early.status()).isEqualTo(409);

@@ -135,7 +135,7 @@ class RepeatedCommandsTest {
   void aResolveSucceedsAgainOnlyWithTheSameFinding() {
     String call = listed("call");
     Request again =
-        new Request.Resolve(ADA, call, Json.write(Map.of("applied", false, "repeat", true)));
+        new Request.Resolve(ADA, call, Json.write(Map.of("applied", false, "newKey", true)));
     assertThat(ask(again).status()).isEqualTo(200);
     restart();
     assertThat(ask(again).status()).isEqualTo(200);
@@ -143,6 +143,19 @@ class RepeatedCommandsTest {
 
     Request other = new Request.Resolve(ADA, call, Json.write(Map.of("applied", true)));
     assertThat(ask(other).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aRepeatIsMadeOnceForEachIdempotencyKey() {
+    String call = listed("call");
+    byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
+    assertThat(ask(new Request.Resolve(ADA, call, repeat, "first")).status()).isEqualTo(200);
+    restart();
+    assertThat(ask(new Request.Resolve(ADA, call, repeat, "first")).status()).isEqualTo(200);
+    assertThat(attempts).hasValue(2);
+
+    assertThat(ask(new Request.Resolve(ADA, call, repeat, "second")).status()).isEqualTo(200);
+    assertThat(attempts).hasValue(3);
   }
 
   @Test

@@ -848,7 +848,7 @@ class RestoreTest {
     String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
     ask(
         Request.resolve(
-            "door", "front", call, Json.write(Map.of("applied", false, "repeat", true))));
+            "door", "front", call, Json.write(Map.of("applied", false, "newKey", true))));
     restoreAndRelease(backUp(), Duration.ofDays(2));
     pass(Duration.ofHours(3));
 
@@ -861,7 +861,7 @@ class RestoreTest {
     restore(backup, Duration.ofMinutes(1));
     buy("lost");
     String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
-    ask(Request.resolve("buy", "lost", call, Json.write(Map.of("applied", false, "repeat", true))));
+    ask(Request.resolve("buy", "lost", call, Json.write(Map.of("applied", false, "newKey", true))));
     troubles.add(new Refusal("bad token"));
     ask(new Request.ReleaseCalls(0));
     pass(Duration.ofMinutes(3));
@@ -871,7 +871,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A repeat has a new key")
   void aCallThatAnOperatorRepeatedAfterTheBackupIsNotAppliedAgain() throws IOException {
     troubles.addAll(Collections.nCopies(1000, new IOException("outage")));
     press();
@@ -980,7 +979,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("A repeat has a new key")
   void unlessItIsRefusedAsItMayHaveBeenBefore() throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
     tell("mumble", "k");

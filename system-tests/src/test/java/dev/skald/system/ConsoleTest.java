@@ -334,6 +334,9 @@ class ConsoleTest {
           byte[] body = Json.write(Map.of("stalled", rows.toList()));
           route.fulfill(new Route.FulfillOptions().setBodyBytes(body));
         });
+    page.route(
+        "**/v1/admin/calls/*/*/*",
+        route -> route.fulfill(new Route.FulfillOptions().setBody("{\"choices\": [\"notApplied\"]}")));
     signIn("adminToken");
     part("nav a", "Stalled").click();
     assertThat(part("tr", "checkout/s4")).isVisible();
@@ -465,6 +468,102 @@ class ConsoleTest {
       shop.setProviderFailing(false);
     }
     shop.client().await(SAGA, "twice", WAIT);
+  }
+
+  /** Opens the page of a checkout whose charge is stalled, and the dialog that resolves that. */
+  private String openResolveOnThePageOf(String id) throws Exception {
+    shop.client().send(new Stock.Restock(1), id);
+    shop.setProviderFailing(true);
+    shop.client().start(SAGA, id, Shop.cart(id, "GB"));
+    signIn("adminToken");
+    find("checkout", id);
+    Locator calls = part(".card", "Stalled calls");
+    String key = calls.locator("code").textContent();
+    calls.getByText("Resolve").click();
+    assertThat(page.locator("#resolve-call")).hasText(key);
+    return key;
+  }
+
+  private Locator offered() {
+    return page.locator("dialog label:visible");
+  }
+
+  private void record(String choice) {
+    page.getByLabel(choice).check();
+    page.locator("dialog button.primary").click();
+    assertThat(page.locator("dialog")).isHidden();
+  }
+
+  @Test
+  void aSagasPageResolvesItsCallAndItsTimelineMarksWhatTheOperatorRecorded() throws Exception {
+    try {
+      String key = openResolveOnThePageOf("found");
+      page.getByLabel("The service carried it out").check();
+      assertThat(page.locator("#resolve-needs")).containsText("its String as JSON, in the form \"a\"");
+      page.getByLabel("Its result").fill("{}");
+      page.locator("dialog button.primary").click();
+      assertThat(page.locator("dialog .problem")).containsText("needs a result in the form");
+      page.getByLabel("Its result").fill("\"ch_found\"");
+      record("The service carried it out");
+
+      Locator marked = part(".timeline li", "recorded by an operator");
+      assertThat(marked).containsText("its call was applied");
+      assertThat(marked).containsText(key);
+      assertThat(part(".card", "Stalled calls")).hasCount(0);
+    } finally {
+      shop.setProviderFailing(false);
+    }
+    shop.client().await(SAGA, "found", WAIT);
+  }
+
+  @Test
+  void anOpenDialogStopsOfferingARepeatOnceTheSagaIsBeingUndone() throws Exception {
+    try {
+      openResolveOnThePageOf("unwanted");
+      assertThat(page.getByLabel("The service carried it out")).isVisible();
+      shop.client().cancel(SAGA, "unwanted");
+
+      assertThat(page.locator("#resolve-barred")).containsText("being undone");
+      assertThat(offered()).containsText(new String[] {"carried it out", "as refused"});
+      assertThat(offered()).hasCount(2);
+      record("Treat the call as refused");
+      assertThat(page.locator(".timeline li").last()).containsText("Everything is undone");
+      assertThat(part(".timeline li", "recorded by an operator")).containsText("was not applied");
+    } finally {
+      shop.setProviderFailing(false);
+    }
+  }
+
+  @Test
+  void anUndoCanBeMadeAgainButNotTreatedAsRefusedAndNeedsNoResult() throws Exception {
+    try {
+      openResolveOnThePageOf("refund");
+      shop.client().cancel(SAGA, "refund");
+      page.getByLabel("The service carried it out").check();
+      page.getByLabel("Its result").fill("\"ch_unknown\"");
+      record("The service carried it out");
+      Locator undo = part("tr", "undo of");
+      String key = undo.locator("code").textContent();
+
+      undo.getByText("Resolve").click();
+      assertThat(offered()).hasCount(3);
+      assertThat(offered()).containsText(new String[] {"carried it out", "same key", "new key"});
+      record("under the same key");
+      assertThat(part(".timeline li", "made again under the same key")).containsText(key);
+      awaitRefreshes();
+      undo.getByText("Resolve").click();
+      assertThat(page.locator("#resolve-call")).hasText(key);
+      record("under a new key");
+      assertThat(undo.locator("code")).not().hasText(key);
+
+      undo.getByText("Resolve").click();
+      page.getByLabel("The service carried it out").check();
+      assertThat(page.getByLabel("Its result")).isHidden();
+      record("The service carried it out");
+      assertThat(page.locator(".timeline li").last()).containsText("Everything is undone");
+    } finally {
+      shop.setProviderFailing(false);
+    }
   }
 
   private void recordRefusalOf(String saga) {

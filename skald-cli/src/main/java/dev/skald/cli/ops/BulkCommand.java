@@ -47,6 +47,7 @@ final class BulkCommand extends ClusterCommand {
           "applied",
           "result",
           "repeat",
+          "newKey",
           "what",
           "reason",
           "since",
@@ -204,7 +205,7 @@ final class BulkCommand extends ClusterCommand {
                 line.get("type").asString(),
                 line.get("key").asString(),
                 line.get("call").asString(),
-                ((ObjectNode) line).deepCopy().retain("applied", "result", "repeat").toString()));
+                ((ObjectNode) line).deepCopy().retain("applied", "result", "repeat", "newKey").toString()));
       } catch (BadJsonException | IllegalArgumentException e) {
         throw new IllegalArgumentException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
       }
@@ -218,14 +219,16 @@ final class BulkCommand extends ClusterCommand {
       require(FIELDS.contains(name), "the field \"" + name + "\" is unknown");
     }
     require(line.path("applied").isBoolean(), "\"applied\" must be true or false");
-    require(
-        !line.hasNonNull("repeat") || line.get("repeat").isBoolean(),
-        "\"repeat\" must be true or false");
-    require(
-        line.get("applied").asBoolean()
-            ? !line.path("repeat").asBoolean(false)
-            : !line.hasNonNull("result"),
-        "\"result\" is only for a call that was applied, and \"repeat\" for one that was not");
+    boolean applied = line.get("applied").asBoolean();
+    for (String again : List.of("repeat", "newKey")) {
+      require(
+          !line.hasNonNull(again) || line.get(again).isBoolean(),
+          "\"" + again + "\" must be true or false");
+      require(
+          !applied || !line.path(again).asBoolean(false),
+          "\"" + again + "\" is only for a call that was not applied");
+    }
+    require(applied || !line.hasNonNull("result"), "\"result\" is only for a call that was applied");
   }
 
   /** Returns those that failed, each with why. One failure does not stop the rest. */

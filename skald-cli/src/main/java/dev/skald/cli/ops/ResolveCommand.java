@@ -1,5 +1,6 @@
 package dev.skald.cli.ops;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -46,8 +47,16 @@ final class ResolveCommand extends ClusterCommand {
 
   @Option(
       names = "--repeat",
-      description = "With --not-applied: make the call again, under a new idempotency key.")
+      description = "With --not-applied: make the call again, under the same idempotency key.")
   private boolean repeat;
+
+  @Option(
+      names = "--new-key",
+      description = {
+        "With --not-applied: make the call again under a new key, because the service has refused the old one for good.",
+        "Never after a 500 from Stripe, or from any service that may still complete the first."
+      })
+  private boolean newKey;
 
   @Option(
       names = "--result",
@@ -57,13 +66,16 @@ final class ResolveCommand extends ClusterCommand {
 
   @Override
   JsonNode ask(Transport cluster) {
-    if (applied == notApplied || (notApplied && result != null) || (applied && repeat)) {
+    if (applied == notApplied || (notApplied && result != null) || (applied && (repeat || newKey))) {
       throw new IllegalArgumentException(
-          "Give either --applied, with any --result, or --not-applied, with or without --repeat");
+          "Give either --applied, with any --result, or --not-applied, alone or with --repeat or --new-key");
     }
     ObjectNode outcome = JsonNodeFactory.instance.objectNode().put("applied", applied);
     if (repeat) {
       outcome.put("repeat", true);
+    }
+    if (newKey) {
+      outcome.put("newKey", true);
     }
     if (result != null) {
       try {
@@ -86,14 +98,15 @@ final class ResolveCommand extends ClusterCommand {
   static HttpCall request(String type, String key, String call, byte[] outcome) {
     return HttpCall.of("POST", "v1", "admin", "resolve", type, key, call)
         .withBody(outcome)
+        .withIdempotencyKey(UUID.randomUUID().toString())
         .withHold(Duration.ofMillis(Request.OPERATOR_WAIT_MILLIS));
   }
 
   @Override
   void show(JsonNode answer, Screen screen) {
     screen.line("Recorded the call " + call + (applied ? " as applied." : " as not applied."));
-    if (repeat) {
-      screen.line("It is being made again under a new key.");
+    if (repeat || newKey) {
+      screen.line("It is being made again under " + (newKey ? "a new key." : "the same key."));
     }
   }
 }

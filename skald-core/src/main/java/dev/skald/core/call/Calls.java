@@ -61,6 +61,11 @@ public final class Calls implements CallIntake {
 
     /** When the saga whose step this is will drop it. */
     long deadline(Call step);
+
+    boolean isBeingUndone(Call step);
+
+    /** An operator has recorded that of the call. What follows from it is told next. */
+    void resolved(Call call, String finding);
   }
 
   /**
@@ -376,7 +381,7 @@ public final class Calls implements CallIntake {
     return context.stalledWork.find(listed.owner(), listed.kind(), listed.name());
   }
 
-  /** Settles a stalled call on an operator's word, or repeats it under a new key. */
+  /** Settles a stalled call on an operator's word, or has it made again. */
   public void resolve(
       Address owner,
       String idempotencyKey,
@@ -384,12 +389,23 @@ public final class Calls implements CallIntake {
       Consumer<Response> answer,
       Listener listener)
       throws Failure {
+    Key row = stalledRow(owner, idempotencyKey);
+    resolutions.resolve(queueOf(row), row, body, answer, listener);
+  }
+
+  /** Says how a stalled call may be resolved. */
+  public Response choices(Address owner, String idempotencyKey, Listener listener) throws Failure {
+    Key row = stalledRow(owner, idempotencyKey);
+    ServiceQueue calls = queueOf(row);
+    return Response.ok(Choice.describe(context, calls.name, calls.get(row), listener).toBytes());
+  }
+
+  private Key stalledRow(Address owner, String idempotencyKey) throws Failure {
     StalledWork.Item item = context.stalledWork.find(owner, StalledWork.Kind.CALL, idempotencyKey);
     if (item == null) {
       throw new Failure(ResultCode.NOT_FOUND, owner + " has no stalled call with that key");
     }
-    Key row = new Key(item.work());
-    resolutions.resolve(queueOf(row), row, body, answer, listener);
+    return new Key(item.work());
   }
 
   private ServiceQueue queueOf(Key row) {

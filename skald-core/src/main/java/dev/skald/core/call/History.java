@@ -124,6 +124,11 @@ public record History(
     return new History(0, 0, 0, 0, newKeys, "", trail.handedTo(next), false);
   }
 
+  /** As if nothing had been tried, but under the same key. */
+  History afresh() {
+    return new History(0, 0, 0, 0, newKeys, "", trail.unapplied(), false);
+  }
+
   History underNewKey() {
     return new History(0, 0, 0, 0, newKeys + 1, "", trail.unapplied(), false);
   }

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.openapi.OpenApi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -34,16 +35,36 @@ final class Resolutions {
   /**
    * What an operator has found at the service.
    *
-   * @param repeat whether a call that was not applied is to be made again, under a new key
+   * @param repeat whether a call that was not applied is to be made again, under the same key
+   * @param newKey whether it is to be made again under a new one
    */
-  private record Finding(boolean applied, @Nullable JsonNode result, @Nullable Boolean repeat) {}
+  private record Finding(
+      boolean applied,
+      @Nullable JsonNode result,
+      @Nullable Boolean repeat,
+      @Nullable Boolean newKey) {
+    Choice choice() throws Failure {
+      Choice unapplied =
+          Boolean.TRUE.equals(newKey)
+              ? Choice.NEW_KEY
+              : Boolean.TRUE.equals(repeat) ? Choice.REPEAT : Choice.NOT_APPLIED;
+      if (applied && unapplied.makesAnotherCall()) {
+        throw new Failure(ResultCode.INVALID, "only a call that was not applied can be repeated");
+      }
+      return applied ? Choice.APPLIED : unapplied;
+    }
+  }
 
   /**
    * A finding that has been checked against its call.
    *
    * @param result what an applied call returned, as it is stored
    */
-  private record Resolution(boolean applied, boolean repeat, byte[] result) {}
+  private record Resolution(Choice choice, byte[] result) {
+    boolean applied() {
+      return choice == Choice.APPLIED;
+    }
+  }
 
   /** A resolution that waits for an attempt to end, until a time on the loop's clock. */
   private record Waiter(Resolution resolution, Consumer<Response> answer, long until) {}
@@ -82,7 +103,7 @@ final class Resolutions {
   @Nullable String whyNotRetried(ServiceQueue calls, Key row) {
     CallQueue queue = ServiceQueue.queueOf(row);
     if (queue == CallQueue.PARKED && calls.due(row) != Outcomes.FOR_GOOD) {
-      return "it was refused for good: resolve it as not applied, with or without a repeat";
+      return "it was refused for good: resolve it as not applied, and have it made again if it is needed";
     }
     if (ages.mayHaveAnotherKey(calls.get(row))) {
       return Restores.KEY_UNKNOWN;
@@ -118,8 +139,8 @@ final class Resolutions {
   void resolve(
       ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
       throws Failure {
-    Resolution resolution = check(calls.name, calls.get(row), body);
-    if (!resolution.applied) {
+    Resolution resolution = check(calls.name, calls.get(row), body, listener);
+    if (!resolution.applied()) {
       requireNoEarlierSender(calls, row);
     }
     if (mayBeOvertaken(calls.get(row), resolution)) {
@@ -138,7 +159,7 @@ final class Resolutions {
 
   /** Whether a request that outlives its attempt could yet make the finding false. */
   private boolean mayBeOvertaken(Call call, Resolution resolution) {
-    return !resolution.applied && context.env.lingering().isOpen(call.idempotencyKey());
+    return !resolution.applied() && context.env.lingering().isOpen(call.idempotencyKey());
   }
 
   /**
@@ -191,26 +212,31 @@ final class Resolutions {
     Call call = flight.call();
     Resolution settled =
         ending instanceof Ending.Applied applied
-            ? new Resolution(true, false, isRead(call) ? applied.result() : Bytes.EMPTY)
-            : new Resolution(false, false, Bytes.EMPTY);
+            ? new Resolution(Choice.APPLIED, Choice.needsResult(call) ? applied.result() : Bytes.EMPTY)
+            : new Resolution(Choice.NOT_APPLIED, Bytes.EMPTY);
     for (Waiter waiter : waiters) {
       StalledWork.Item item =
           context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
       if (item != null) {
-        if (mayBeOvertaken(call, waiter.resolution)) {
-          waiter.answer.accept(Response.problem(ResultCode.CONFLICT, STILL_OPEN));
+        ServiceQueue calls = flight.home().calls();
+        Key row = new Key(item.work());
+        String obstacle =
+            mayBeOvertaken(call, waiter.resolution)
+                ? STILL_OPEN
+                : waiter.resolution.choice.whyNot(context, calls.name, calls.get(row), listener);
+        if (obstacle != null) {
+          waiter.answer.accept(Response.problem(ResultCode.CONFLICT, obstacle));
           continue;
         }
         settled = waiter.resolution;
-        record(flight.home().calls(), new Key(item.work()), settled, listener);
+        record(calls, row, settled, listener);
       }
       waiter.answer.accept(agree(waiter.resolution, settled) ? DONE : overtaken(settled));
     }
   }
 
   private static boolean agree(Resolution one, Resolution other) {
-    return one.applied == other.applied
-        && one.repeat == other.repeat
+    return one.choice == other.choice
         && Arrays.equals(one.result, other.result);
   }
 
@@ -220,7 +246,7 @@ final class Resolutions {
         ResultCode.CONFLICT,
         Failure.shorten(
             "nothing was recorded, since an attempt was under way and the call has been settled: it "
-                + (settled.applied ? "was applied" : "was not applied")
+                + (settled.applied() ? "was applied" : "was not applied")
                 + (result.isEmpty() ? "" : ", with the result " + result)));
   }
 
@@ -237,47 +263,59 @@ final class Resolutions {
     }
   }
 
-  private Resolution check(String service, Call call, byte[] body) throws Failure {
+  private Resolution check(String service, Call call, byte[] body, Calls.Listener listener) throws Failure {
     // The code that reads a result is the service's, so the owner's quarantine does not bar it.
     Address reader = new Address("service", service);
     Finding finding = context.user.parse(reader, FINDING, body, Request.MAX_BODY).value();
-    boolean repeat = Boolean.TRUE.equals(finding.repeat());
-    if (finding.applied() && repeat) {
-      throw new Failure(ResultCode.INVALID, "only a call that was not applied can be repeated");
+    Choice choice = finding.choice();
+    String obstacle = choice.whyNot(context, service, call, listener);
+    if (obstacle != null) {
+      throw new Failure(ResultCode.CONFLICT, obstacle);
     }
-    if (!finding.applied() && !repeat && !call.mayBeRefused()) {
-      throw new Failure(
-          ResultCode.CONFLICT,
-          "that call must be applied: have it repeated under a new key, or do it by hand and"
-              + " resolve it as applied");
-    }
-    if (!finding.applied() || !isRead(call)) {
-      return new Resolution(finding.applied(), repeat, Bytes.EMPTY);
+    if (choice != Choice.APPLIED || !Choice.needsResult(call)) {
+      return new Resolution(choice, Bytes.EMPTY);
     }
     Codec<Object> codec =
         new ActionCode(context.env.catalog(), service, call).model().resultCodec();
     JsonNode exact = AnswerJson.tree(body); // The finding's own tree has no negative zero.
     byte[] result = Json.write(exact == null ? finding.result() : exact.get("result"));
-    return new Resolution(
-        true, false, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
+    try {
+      return new Resolution(choice, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
+    } catch (Failure unfit) {
+      if (unfit.code() != ResultCode.INVALID) {
+        throw unfit;
+      }
+      throw new Failure(
+          ResultCode.INVALID,
+          Failure.shorten(
+              "an applied %s needs a result in the form %s: %s"
+                  .formatted(call.action(), OpenApi.exampleOf(codec.type()), unfit.reason())));
+    }
   }
 
-  /** Whether anything uses the call's result. */
-  private static boolean isRead(Call call) {
-    return call.purpose() == Call.Purpose.ACTION
-        ? call.replyTo() != null
-        : call.purpose() != Call.Purpose.UNDO;
+  /**
+   * The service may count a key's life from when it first saw it. So a key that it may still have
+   * keeps its date, and the call stops again before that key is forgotten.
+   */
+  private History historyOfRepeat(String service, Call call, Choice choice) {
+    History history = call.history();
+    if (choice == Choice.NEW_KEY) {
+      return history.underNewKey();
+    }
+    boolean remembered = Choice.failedInDoubt(call) && !ages.mayBeForgotten(service, call);
+    return history.afresh().dated(remembered ? history.firstAt() : 0);
   }
 
   private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
     Call call = calls.get(row);
     calls.remove(row);
     outcomes.forget(call, true);
-    if (resolution.applied) {
+    listener.resolved(call, resolution.choice.findingOn(call));
+    if (resolution.applied()) {
       listener.applied(calls.name, call, resolution.result);
-    } else if (resolution.repeat) {
+    } else if (resolution.choice.makesAnotherCall()) {
       listener.stalled(call, "");
-      Call repeat = call.with(call.history().underNewKey());
+      Call repeat = call.with(historyOfRepeat(calls.name, call, resolution.choice));
       outcomes.queue(
           calls,
           context.passed(),

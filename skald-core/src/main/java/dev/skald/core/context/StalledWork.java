@@ -100,6 +100,11 @@ public final class StalledWork {
   }
 
   private static Key key(Address owner, Kind kind, String name) {
-    return Key.of(Table.STALLED.key(owner).u8(kind.ordinal()).string(name));
+    return Key.of(prefix(owner, kind).string(name));
+  }
+
+  /** What the keys of an owner's items of one kind begin with. */
+  public static Output prefix(Address owner, Kind kind) {
+    return Table.STALLED.key(owner).u8(kind.ordinal());
   }
 }

@@ -25,7 +25,9 @@ public record Entry(
     COMPLETED,
     COMPENSATED,
     /** The object deleted itself. Only the feed of changes shows this. */
-    DELETED;
+    DELETED,
+    /** An operator recorded what became of a saga's call. The entry's key is the call's. */
+    RESOLVED;
 
     /** Whether the entry's detail is JSON. */
     boolean hasResult() {

@@ -57,6 +57,18 @@ final class CallOwners implements Calls.Listener {
   }
 
   @Override
+  public boolean isBeingUndone(Call step) {
+    return sagas.isBeingUndone(step.owner());
+  }
+
+  @Override
+  public void resolved(Call call, String finding) {
+    if (call.purpose() != Call.Purpose.ACTION) {
+      sagas.callResolved(call, finding);
+    }
+  }
+
+  @Override
   public void stalled(Call call, String reason) {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callStalled(call, reason);

@@ -129,6 +129,17 @@ final class Dispatcher {
               done ->
                   calls.resolve(
                       resolve.address(), resolve.callKey(), resolve.body(), done, callOwners));
+      case Request.Choices asked ->
+          answer.accept(calls.choices(asked.address(), asked.callKey(), callOwners));
+      case Request.StalledCalls page ->
+          answer.accept(
+              Scan.ofPrefix(
+                  context,
+                  StalledWork.prefix(page.address(), StalledWork.Kind.CALL),
+                  page.cursor(),
+                  pageSize(page),
+                  "stalled",
+                  this::describeStalled));
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls unused -> answer.accept(callRelease.release());

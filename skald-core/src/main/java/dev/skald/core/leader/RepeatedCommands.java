@@ -103,7 +103,18 @@ final class RepeatedCommands {
     long finding = Bytes.hash(request.body(), 0, request.body().length);
     Key key = Key.of(key(owner, Verb.RESOLVE, request.callKey()).i64(finding));
     boolean listed = isListed(owner, StalledWork.Kind.CALL, request.callKey());
-    settle(key, listed, answer, command);
+    if (request.idempotencyKey().isEmpty()) {
+      settle(key, listed, answer, command);
+      return;
+    }
+    // A call that is repeated can be listed again under its key, which a copy must not clear.
+    Key own = Key.of(key(owner, Verb.RESOLVE, request.callKey()).i64(finding).string(request.idempotencyKey()));
+    Remembered earlier = recall(own);
+    if (earlier != null) {
+      answer.accept(earlier.response);
+    } else {
+      settle(key, listed, listed ? remembering(own, answer) : answer, command);
+    }
   }
 
   void dismiss(Request.Dismiss request, Consumer<Response> answer, Command command) throws Failure {

@@ -40,6 +40,12 @@ public final class OpenApi {
     return Json.write(api.document);
   }
 
+  /** A made-up value of that type, which shows its form in JSON. */
+  public static JsonNode exampleOf(JavaType type) {
+    ObjectNode components = JsonNodeFactory.instance.objectNode();
+    return new Examples(components).of(new Schemas(components).of(type));
+  }
+
   private void describeObject(ObjectModel object) {
     String path = "/v1/objects/" + object.name() + "/{key}";
     ObjectNode answer = Schemas.typed("object");

@@ -185,6 +185,30 @@ public sealed interface Request {
     }
   }
 
+  /** Gives one owner's calls, as {@link ListStalled} lists them. */
+  record StalledCalls(Address address, String cursor, int limit) implements Addressed, Paged {
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(cursor);
+      checkCount(limit);
+    }
+  }
+
+  /** Gives {@code {"action", "choices", "barred", "result"?}}: how a stalled call may be resolved. */
+  record Choices(Address address, String callKey) implements Addressed {
+    @Override
+    public boolean writes() {
+      return false;
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(callKey);
+    }
+  }
+
   /** Starts a saga, once for each id, and then answers as {@link Inspect} does. */
   record Start(Address address, byte[] body, int waitMillis, String trace, String caller)
       implements Addressed {
@@ -344,9 +368,14 @@ public sealed interface Request {
    * Settles an object's or a saga's outside call whose outcome is unknown.
    *
    * @param callKey the call's idempotency key
-   * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false}}
+   * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false, "repeat"?, "newKey"?}}
+   * @param idempotencyKey what tells a copy of it from a wish for yet another repeat, or empty
    */
-  record Resolve(Address address, String callKey, byte[] body) implements Addressed {
+  record Resolve(Address address, String callKey, byte[] body, String idempotencyKey) implements Addressed {
+    public Resolve(Address address, String callKey, byte[] body) {
+      this(address, callKey, body, "");
+    }
+
     @Override
     public int waitMillis() {
       return OPERATOR_WAIT_MILLIS;
@@ -364,6 +393,7 @@ public sealed interface Request {
     public void check() {
       Addressed.super.check();
       checkName(callKey);
+      checkName(idempotencyKey);
     }
   }
 

@@ -32,7 +32,9 @@ public final class RequestCodec {
     HOLD,
     KEYED_RETRY,
     END_RECOVERY,
-    STILL_RUNNING
+    STILL_RUNNING,
+    STALLED_CALLS,
+    CHOICES
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -77,7 +79,9 @@ public final class RequestCodec {
               .u8(r.verb().ordinal())
               .string(r.type())
               .string(r.handler());
-      case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body());
+      case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body()).string(r.idempotencyKey());
+      case Request.StalledCalls r -> begin(Tag.STALLED_CALLS, r, out).string(r.cursor()).varint(r.limit());
+      case Request.Choices r -> begin(Tag.CHOICES, r, out).string(r.callKey());
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
@@ -120,7 +124,9 @@ public final class RequestCodec {
       case PAUSE ->
           new Request.Pause(
               in.i32(), in.oneOf(Request.Pause.Verb.values()), in.string(), in.string());
-      case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes());
+      case RESOLVE -> new Request.Resolve(Address.read(in), in.string(), in.bytes(), in.string());
+      case STALLED_CALLS -> new Request.StalledCalls(Address.read(in), in.string(), in.varint());
+      case CHOICES -> new Request.Choices(Address.read(in), in.string());
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case CUT -> new Request.Cut(in.i32(), in.varlong());

@@ -374,6 +374,18 @@ public final class SagaEngine {
     store.save(saga);
   }
 
+  /** Journals an operator's word on a call. What follows from it is recorded next. */
+  public void callResolved(Call call, String finding) {
+    SagaRow saga = running(call.owner());
+    new SagaJournal(context, store, planner)
+        .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
+    store.saveRow(saga);
+  }
+
+  public boolean isBeingUndone(Address address) {
+    return running(address).status == SagaRow.Status.COMPENSATING;
+  }
+
   public long deadline(Address address) {
     return running(address).deadline();
   }

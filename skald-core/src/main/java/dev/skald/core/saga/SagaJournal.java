@@ -37,6 +37,13 @@ final class SagaJournal {
     context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
   }
 
+  void resolved(SagaRow saga, int index, String callKey, String finding) {
+    String step = planner.stepName(saga, saga.branches.get(index).step);
+    store.record(
+        saga,
+        new Entry("operator", step, callKey, Bytes.EMPTY, Entry.Verdict.RESOLVED, finding.getBytes(UTF_8)));
+  }
+
   void decidedToFinish(SagaRow saga) {
     own(saga, "", Entry.Verdict.DECIDED, Bytes.EMPTY);
   }

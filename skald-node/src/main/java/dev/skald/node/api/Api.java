@@ -160,6 +160,12 @@ public final class Api implements Router {
         "v1/admin/stalled",
         INSPECT,
         in -> finding.list(in, Request.ListStalled::new, "stalled"));
+    add(
+        GET,
+        "v1/admin/calls/*/*",
+        INSPECT,
+        in -> ask(new Request.StalledCalls(in.address(3), in.parameter("cursor"), in.pageSize())));
+    add(GET, "v1/admin/calls/*/*/*", INSPECT, in -> ask(new Request.Choices(in.address(3), in.segment(5))));
     add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
     add(
         POST,
@@ -313,8 +319,9 @@ public final class Api implements Router {
         body -> new Request.Signal(in.address(2), in.segment(5), body, in.caller.name()));
   }
 
-  private Action resolve(Incoming in) {
-    return askWithBody(body -> new Request.Resolve(in.address(3), in.segment(5), body));
+  private Action resolve(Incoming in) throws Rejection {
+    String key = in.key(IDEMPOTENCY_KEY);
+    return askWithBody(body -> new Request.Resolve(in.address(3), in.segment(5), body, key));
   }
 
   private Action directory(String verb, String subject) {

@@ -3,7 +3,7 @@
 import { list, request } from "./api.js";
 import { badge, card, el, inline, json, link, muted, nameOf, pageOf, table } from "./dom.js";
 import { count, duration, instant } from "./format.js";
-import { pager } from "./work.js";
+import { pager, stalledCalls } from "./work.js";
 
 const TONES = { applied: "good", undone: "warn", refused: "bad", failed: "bad" };
 
@@ -16,16 +16,18 @@ const repeats = ({ everyMillis, cron, zone }) =>
   everyMillis ? `every ${duration(everyMillis)}` : cron ? `${cron} in ${zone}` : "no";
 
 export async function objectPage(type, key, cursor) {
-  const [{ state, written = true }, schedules, journal] = await Promise.all([
+  const [{ state, written = true }, schedules, journal, calls] = await Promise.all([
     request("GET", ["objects", type, key]),
     list(["objects", type, key, "schedules"], "schedules", 100),
     list(["objects", type, key, "journal"], "entries", 25, cursor),
+    stalledCalls(type, key),
   ]);
   return [
     el("h1", nameOf(type, key)),
     !written && el("p.banner.warn", el("strong", "Never written, or deleted. "),
       "No object has the key ", el("code.exact", JSON.stringify(key)),
       key === key.trim() ? "." : ", which starts or ends with a space.", " Below is the type's initial state."),
+    calls,
     card(written ? "State" : "Initial state", "", json(state)),
     schedules.rows.length > 0 && card("Schedules", schedules.next && muted("Only the first 100"), table([
       ["Name", (schedule) => schedule.name, "text"],

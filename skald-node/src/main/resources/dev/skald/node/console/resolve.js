@@ -1,11 +1,12 @@
 // The dialog in which an operator records the true outcome of an outside call.
 
-import { request } from "./api.js";
-import { button, nameOf, show, toast } from "./dom.js";
+import { newIdempotencyKey, request } from "./api.js";
+import { button, el, nameOf, show, toast } from "./dom.js";
 
 const dialog = document.getElementById("resolve");
 const form = dialog.querySelector("form");
 const problem = dialog.querySelector(".problem");
+const needs = document.getElementById("resolve-result");
 form.elements.close.onclick = () => dialog.close();
 
 const subjectOf = ({ type, key, call }) => `${type}/${key}/${call}`;
@@ -17,16 +18,54 @@ export function resolveButton(row) {
   return button("Resolve", subjectOf(row), () => ask(row));
 }
 
+const NOT_APPLIED = {
+  notApplied: { applied: false },
+  repeat: { applied: false, repeat: true },
+  newKey: { applied: false, newKey: true },
+};
+
 /** The result is passed on as it was typed, so that a long number keeps its digits. */
 function bodyOf(outcome, result) {
-  if (outcome !== "applied") return JSON.stringify({ applied: false, repeat: outcome === "repeat" || undefined });
-  if (!result.trim()) return '{"applied":true}';
+  if (outcome !== "applied") return JSON.stringify(NOT_APPLIED[outcome]);
+  if (needs.hidden) return '{"applied":true}';
   try {
     JSON.parse(result);
   } catch {
     throw new Error('The result must be JSON. A string needs its quotes, as in "ch_17".');
   }
   return `{"applied":true,"result":${result}}`;
+}
+
+/** Shows only what the call's leader would accept, and its reasons for the rest. */
+function offer({ choices = [], barred = [], result, action }, note) {
+  for (const radio of form.elements.outcome) {
+    radio.disabled = radio.parentElement.hidden = !choices.includes(radio.value);
+    radio.checked &&= !radio.disabled;
+  }
+  needs.hidden = !result;
+  form.elements.result.placeholder = result ? JSON.stringify(result.example) : "";
+  show(document.getElementById("resolve-needs"), result && [
+    "Give what ", el("code", action), " would have returned, since later work uses it: its ", el("code", result.type),
+    " as JSON, in the form ", el("code", JSON.stringify(result.example)), "."]);
+  const reasons = new Set(barred.map(({ reason }) => `${reason[0].toUpperCase()}${reason.slice(1)}.`));
+  show(document.getElementById("resolve-barred"), [note, ...reasons].map((text) => text && el("p", text)));
+}
+
+/** The choices change while the dialog is open, as when a saga reaches its deadline. */
+async function followChoices({ type, key, call }, showing) {
+  let known = {};
+  offer(known, "Asking what can be recorded…");
+  while (showing()) {
+    let note;
+    try {
+      known = await request("GET", ["admin", "calls", type, key, call]);
+    } catch (failure) {
+      note = failure.status === 404 ? "This call is no longer stalled." : failure.message;
+      if (failure.status === 404) known = {};
+    }
+    if (showing()) offer(known, note);
+    await new Promise((wake) => setTimeout(wake, 1000));
+  }
 }
 
 /** The one use of the dialog that may still write in it. An answer can come after the next has begun. */
@@ -44,12 +83,14 @@ function ask(row) {
   show(document.getElementById("resolve-call"), call);
   showReason(row);
   dialog.showModal();
+  followChoices(row, showing);
   form.onsubmit = async (event) => {
     event.preventDefault();
+    if (!form.elements.outcome.value) return show(problem, "Choose what you found.");
     form.elements.record.disabled = true;
     try {
       const body = bodyOf(form.elements.outcome.value, form.elements.result.value);
-      await request("POST", ["admin", "resolve", type, key, call], {}, body);
+      await request("POST", ["admin", "resolve", type, key, call], {}, body, newIdempotencyKey());
       toast(`Recorded the outcome for ${owner}.`);
       if (showing()) dialog.close();
     } catch (failure) {

@@ -4,7 +4,7 @@ import { list, request } from "./api.js";
 import { badge, card, el, empty, inline, json, meter, muted, nameOf } from "./dom.js";
 import { count, duration, instant } from "./format.js";
 import { party } from "./object.js";
-import { cancelButton, retryButton, statusBadge } from "./work.js";
+import { cancelButton, retryButton, stalledCalls, statusBadge } from "./work.js";
 
 const MOST_ENTRIES = 3000;
 
@@ -16,6 +16,7 @@ const LOOKS = {
   failed: ["bad", "!"],
   undone: ["warn", "↺"],
   dropped: ["plain", "–"],
+  resolved: ["second", "✎"],
   decided: ["second", "•", "Decided to complete"],
   compensating: ["warn", "•", "Decided to undo"],
   completed: ["good", "✓", "Completed"],
@@ -23,9 +24,10 @@ const LOOKS = {
 };
 
 export async function sagaPage(type, id) {
-  const [saga, journal] = await Promise.all([
+  const [saga, journal, calls] = await Promise.all([
     request("GET", ["sagas", type, id]),
     list(["sagas", type, id, "journal"], "entries", MOST_ENTRIES),
+    stalledCalls(type, id),
   ]);
   const entries = journal.rows.toReversed();
   const start = entries.find((entry) => entry.outcome === "started");
@@ -40,6 +42,7 @@ export async function sagaPage(type, id) {
       el("strong", `${saga.status === "compensated" ? "Undone" : "Being undone"}${saga.step ? ` at the step ${saga.step}` : ""}: `),
       saga.reason),
     saga.stalled && el("p.banner.warn", el("strong", "Stalled: "), saga.stalled),
+    calls,
     el("div.columns.wide-first.top",
       card("Timeline", start && muted(`Started ${instant(start.time)} UTC`),
         journal.next && muted(`Only the last ${count(MOST_ENTRIES)} entries are shown.`),
@@ -60,14 +63,22 @@ function event(entry, i, entries) {
   const since = entries[0].time;
   const share = ({ time }) => (time - since) / Math.max(1, entries.at(-1).time - since);
   const [tone, mark, heading] = LOOKS[entry.outcome] ?? ["plain", "•"];
+  const bar = i > 0 && meter(share(entry), share(entries[i - 1]), tone);
+  const time = `+${duration(entry.time - since)}`;
+  if (entry.outcome === "resolved") {
+    return item(time, tone, mark, el("div.operator",
+      el("div.row.wrap", el("strong", entry.message), badge(tone, "recorded by an operator")),
+      el("p.reason", entry.reason),
+      el("p.reason", muted("Key "), el("code", entry.key))), bar);
+  }
   const title = heading
     ? el("strong", heading)
     : [el("strong", entry.message), party(entry.sender), badge(tone, entry.outcome)];
-  return item(`+${duration(entry.time - since)}`, tone, mark, [
+  return item(time, tone, mark, [
     el("div.row.wrap", title),
     entry.reason && el("p.reason", entry.reason),
     !heading && el("p", inline(entry.body), entry.result != null && [" → ", inline(entry.result)]),
-  ], i > 0 && meter(share(entry), share(entries[i - 1]), tone));
+  ], bar);
 }
 
 function waiting({ status, step }) {

@@ -60,6 +60,18 @@ const dismissButton = ({ type, key, refused }) =>
     return dismissed ? "The message is discarded." : "That message is no longer kept. A retry may have delivered it.";
   }, "danger");
 
+/** One saga's or object's stalled calls, with their keys, for a token that may see them. */
+export async function stalledCalls(type, key) {
+  if (!may("inspect")) return null;
+  const { rows, next } = await list(["admin", "calls", type, key], "stalled", PAGE);
+  return rows.length > 0 && card("Stalled calls", next && muted(`Only the first ${PAGE}`), table([
+    ["Idempotency key", (row) => el("code", row.call), "text"],
+    ["Why", (row) => row.reason, "text"],
+    ["For", (row) => age(row.since), "number"],
+    ["", (row) => el("div.row", el("span.end"), may("admin") && resolveButton(row))],
+  ], rows, "", (row) => row.call));
+}
+
 export const incomplete = ({ unavailable }) =>
   unavailable.size > 0 &&
   el("p.banner.warn", `This list is incomplete: ${unavailable.size} of the shards did not answer.`);

@@ -67,6 +67,8 @@ class ScopesTest extends ApiFixture {
       GET /v1/admin/cluster                   | support oncall
       GET /v1/admin/nodes                     | support oncall
       GET /v1/admin/stalled                   | support oncall
+      GET /v1/admin/calls/checkout/c          | support oncall
+      GET /v1/admin/calls/checkout/c/k        | support oncall
       POST /v1/admin/retry/checkout/c         |
       POST /v1/admin/cancel/checkout/c/charge |
       POST /v1/admin/resolve/checkout/c/k     |

@@ -1,0 +1,107 @@
+package dev.skald.core.call;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.ActionModel;
+import dev.skald.core.model.ServiceModel;
+import dev.skald.core.openapi.OpenApi;
+import dev.skald.core.request.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+
+/** What an operator can record of a stalled call, and when. */
+enum Choice {
+  APPLIED("applied", "applied"),
+  NOT_APPLIED("notApplied", "not applied"),
+  REPEAT("repeat", "not applied, and is made again under the same key"),
+  NEW_KEY("newKey", "not applied, and is made again under a new key");
+
+  private final String label;
+  private final String finding;
+
+  Choice(String label, String finding) {
+    this.label = label;
+    this.finding = finding;
+  }
+
+  boolean makesAnotherCall() {
+    return this == REPEAT || this == NEW_KEY;
+  }
+
+  /** For the journal of the call's saga. */
+  String findingOn(Call call) {
+    return (call.purpose() == Call.Purpose.UNDO ? "its undo was " : "its call was ") + finding;
+  }
+
+  /** Why this can't work for that call, or null. */
+  @Nullable String whyNot(Context context, String service, Call call, Calls.Listener listener) {
+    if (this == NOT_APPLIED && !call.mayBeRefused()) {
+      return "that call must be applied in the end, so it can't be treated as refused. If it can't be made again, do it by hand and resolve it as applied";
+    }
+    if (!makesAnotherCall()) {
+      return null;
+    }
+    if (call.purpose() == Call.Purpose.STEP && listener.isBeingUndone(call)) {
+      return "its saga is being undone, so the call is not made again. Say only whether it was applied";
+    }
+    // Even the same key is new to a service that has forgotten it, or to another of its hosts.
+    ServiceModel model = context.env.catalog().service(service);
+    boolean unsafe = this == NEW_KEY ? call.history().inDoubt() : failedInDoubt(call);
+    return model != null && model.service().keys().lateEffects() && unsafe
+        ? "the service %s may yet apply a request that has failed, so the call is not made afresh. Retry it as it is, or find out from the service what became of it"
+            .formatted(service)
+        : null;
+  }
+
+  /** Whether an attempt has failed that the service may have received. */
+  static boolean failedInDoubt(Call call) {
+    return call.history().inDoubt() && call.history().failures() > 0;
+  }
+
+  /** Whether anything uses the call's result. */
+  static boolean needsResult(Call call) {
+    return call.purpose() == Call.Purpose.ACTION
+        ? call.replyTo() != null
+        : call.purpose() != Call.Purpose.UNDO;
+  }
+
+  /** The choices that can work for a call, why the others can't, and what result it needs. */
+  static JsonObject describe(Context context, String service, Call call, Calls.Listener listener) {
+    JsonObject json = new JsonObject().text("action", service + "/" + call.action());
+    String noResult = null;
+    if (needsResult(call)) {
+      try {
+        describeResult(new ActionCode(context.env.catalog(), service, call).model(), json);
+      } catch (Failure missing) {
+        noResult = missing.reason();
+      }
+    }
+    List<String> choices = new ArrayList<>();
+    List<JsonObject> barred = new ArrayList<>();
+    for (Choice choice : values()) {
+      String why = choice == APPLIED ? noResult : choice.whyNot(context, service, call, listener);
+      if (why == null) {
+        choices.add(choice.label);
+      } else {
+        barred.add(new JsonObject().text("choice", choice.label).text("reason", why));
+      }
+    }
+    return json.json("choices", Json.write(choices)).array("barred", barred);
+  }
+
+  private static void describeResult(ActionModel action, JsonObject json) {
+    JavaType type = action.resultCodec().type();
+    JsonNode example = OpenApi.exampleOf(type);
+    if (!example.isNull()) {
+      JsonObject result =
+          new JsonObject()
+              .text("type", type.getRawClass().getSimpleName())
+              .json("example", Json.write(example));
+      json.json("result", result.toBytes());
+    }
+  }
+}
