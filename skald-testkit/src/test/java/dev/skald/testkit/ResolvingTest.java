@@ -118,7 +118,9 @@ class ResolvingTest {
     String key = stall(KeyPolicy.DEFAULT);
     assertThat(described().path("result").toString())
         .isEqualTo("{\"type\":\"Receipt\",\"example\":{\"id\":\"a\",\"cents\":1}}");
-    assertThat(resolve(Map.of("applied", true)).body()).asString(UTF_8).contains("in the form", "cents");
+    assertThat(resolve(Map.of("applied", true)).body())
+        .asString(UTF_8)
+        .contains("in the form", "cents");
 
     ask(new Request.Cancel(SALE, "", true));
     resolve(Map.of("applied", true, "result", new Receipt("r", 5)));
@@ -134,9 +136,20 @@ class ResolvingTest {
   /** Gives the key of the charge, once that is listed. */
   private String stall(KeyPolicy policy) {
     Saga<Sale, Receipt> sale =
-        Saga.of("sale", Sale.class, plan -> plan.deadline(Duration.ofDays(1)).step("charge", (input, done) -> new Bank.Charge()));
-    Service<Bank> bank = Service.of("bank", Bank.class, new Bank(keys)).withKeys(policy.withLifetime(LIFETIME));
-    cluster = new Cluster(App.named("shop").saga(sale).service(bank), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+        Saga.of(
+            "sale",
+            Sale.class,
+            plan ->
+                plan.deadline(Duration.ofDays(1))
+                    .step("charge", (input, done) -> new Bank.Charge()));
+    Service<Bank> bank =
+        Service.of("bank", Bank.class, new Bank(keys)).withKeys(policy.withLifetime(LIFETIME));
+    cluster =
+        new Cluster(
+            App.named("shop").saga(sale).service(bank),
+            new Layout(1, 1, 1, Settings.DEFAULT),
+            1,
+            null);
     cluster.time().runUntil(cluster::healthy, 60_000);
     ask(new Request.Start(SALE, Json.write(new Sale()), 0, "", ""));
     return call();

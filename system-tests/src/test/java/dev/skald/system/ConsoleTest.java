@@ -336,7 +336,8 @@ class ConsoleTest {
         });
     page.route(
         "**/v1/admin/calls/*/*/*",
-        route -> route.fulfill(new Route.FulfillOptions().setBody("{\"choices\": [\"notApplied\"]}")));
+        route ->
+            route.fulfill(new Route.FulfillOptions().setBody("{\"choices\": [\"notApplied\"]}")));
     signIn("adminToken");
     part("nav a", "Stalled").click();
     assertThat(part("tr", "checkout/s4")).isVisible();
@@ -499,7 +500,8 @@ class ConsoleTest {
     try {
       String key = openResolveOnThePageOf("found");
       page.getByLabel("The service carried it out").check();
-      assertThat(page.locator("#resolve-needs")).containsText("its String as JSON, in the form \"a\"");
+      assertThat(page.locator("#resolve-needs"))
+          .containsText("its String as JSON, in the form \"a\"");
       page.getByLabel("Its result").fill("{}");
       page.locator("dialog button.primary").click();
       assertThat(page.locator("dialog .problem")).containsText("needs a result in the form");

@@ -205,7 +205,10 @@ final class BulkCommand extends ClusterCommand {
                 line.get("type").asString(),
                 line.get("key").asString(),
                 line.get("call").asString(),
-                ((ObjectNode) line).deepCopy().retain("applied", "result", "repeat", "newKey").toString()));
+                ((ObjectNode) line)
+                    .deepCopy()
+                    .retain("applied", "result", "repeat", "newKey")
+                    .toString()));
       } catch (BadJsonException | IllegalArgumentException e) {
         throw new IllegalArgumentException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
       }
@@ -228,7 +231,8 @@ final class BulkCommand extends ClusterCommand {
           !applied || !line.path(again).asBoolean(false),
           "\"" + again + "\" is only for a call that was not applied");
     }
-    require(applied || !line.hasNonNull("result"), "\"result\" is only for a call that was applied");
+    require(
+        applied || !line.hasNonNull("result"), "\"result\" is only for a call that was applied");
   }
 
   /** Returns those that failed, each with why. One failure does not stop the rest. */

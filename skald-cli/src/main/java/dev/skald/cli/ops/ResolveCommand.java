@@ -1,6 +1,5 @@
 package dev.skald.cli.ops;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +10,7 @@ import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import java.time.Duration;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -66,7 +66,9 @@ final class ResolveCommand extends ClusterCommand {
 
   @Override
   JsonNode ask(Transport cluster) {
-    if (applied == notApplied || (notApplied && result != null) || (applied && (repeat || newKey))) {
+    if (applied == notApplied
+        || (notApplied && result != null)
+        || (applied && (repeat || newKey))) {
       throw new IllegalArgumentException(
           "Give either --applied, with any --result, or --not-applied, alone or with --repeat or --new-key");
     }

@@ -1,6 +1,5 @@
 package dev.skald.core.call;
 
-import dev.skald.core.openapi.OpenApi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.openapi.OpenApi;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -212,7 +212,8 @@ final class Resolutions {
     Call call = flight.call();
     Resolution settled =
         ending instanceof Ending.Applied applied
-            ? new Resolution(Choice.APPLIED, Choice.needsResult(call) ? applied.result() : Bytes.EMPTY)
+            ? new Resolution(
+                Choice.APPLIED, Choice.needsResult(call) ? applied.result() : Bytes.EMPTY)
             : new Resolution(Choice.NOT_APPLIED, Bytes.EMPTY);
     for (Waiter waiter : waiters) {
       StalledWork.Item item =
@@ -236,8 +237,7 @@ final class Resolutions {
   }
 
   private static boolean agree(Resolution one, Resolution other) {
-    return one.choice == other.choice
-        && Arrays.equals(one.result, other.result);
+    return one.choice == other.choice && Arrays.equals(one.result, other.result);
   }
 
   private static Response overtaken(Resolution settled) {
@@ -263,7 +263,8 @@ final class Resolutions {
     }
   }
 
-  private Resolution check(String service, Call call, byte[] body, Calls.Listener listener) throws Failure {
+  private Resolution check(String service, Call call, byte[] body, Calls.Listener listener)
+      throws Failure {
     // The code that reads a result is the service's, so the owner's quarantine does not bar it.
     Address reader = new Address("service", service);
     Finding finding = context.user.parse(reader, FINDING, body, Request.MAX_BODY).value();
@@ -280,7 +281,8 @@ final class Resolutions {
     JsonNode exact = AnswerJson.tree(body); // The finding's own tree has no negative zero.
     byte[] result = Json.write(exact == null ? finding.result() : exact.get("result"));
     try {
-      return new Resolution(choice, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
+      return new Resolution(
+          choice, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
     } catch (Failure unfit) {
       if (unfit.code() != ResultCode.INVALID) {
         throw unfit;

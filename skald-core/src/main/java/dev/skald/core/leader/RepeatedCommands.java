@@ -108,7 +108,11 @@ final class RepeatedCommands {
       return;
     }
     // A call that is repeated can be listed again under its key, which a copy must not clear.
-    Key own = Key.of(key(owner, Verb.RESOLVE, request.callKey()).i64(finding).string(request.idempotencyKey()));
+    Key own =
+        Key.of(
+            key(owner, Verb.RESOLVE, request.callKey())
+                .i64(finding)
+                .string(request.idempotencyKey()));
     Remembered earlier = recall(own);
     if (earlier != null) {
       answer.accept(earlier.response);

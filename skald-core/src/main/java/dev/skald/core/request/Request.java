@@ -195,7 +195,9 @@ public sealed interface Request {
     }
   }
 
-  /** Gives {@code {"action", "choices", "barred", "result"?}}: how a stalled call may be resolved. */
+  /**
+   * Gives {@code {"action", "choices", "barred", "result"?}}: how a stalled call may be resolved.
+   */
   record Choices(Address address, String callKey) implements Addressed {
     @Override
     public boolean writes() {
@@ -368,10 +370,12 @@ public sealed interface Request {
    * Settles an object's or a saga's outside call whose outcome is unknown.
    *
    * @param callKey the call's idempotency key
-   * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false, "repeat"?, "newKey"?}}
+   * @param body {@code {"applied": true, "result"?}} or {@code {"applied": false, "repeat"?,
+   *     "newKey"?}}
    * @param idempotencyKey what tells a copy of it from a wish for yet another repeat, or empty
    */
-  record Resolve(Address address, String callKey, byte[] body, String idempotencyKey) implements Addressed {
+  record Resolve(Address address, String callKey, byte[] body, String idempotencyKey)
+      implements Addressed {
     public Resolve(Address address, String callKey, byte[] body) {
       this(address, callKey, body, "");
     }

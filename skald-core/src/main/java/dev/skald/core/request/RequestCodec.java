@@ -79,8 +79,10 @@ public final class RequestCodec {
               .u8(r.verb().ordinal())
               .string(r.type())
               .string(r.handler());
-      case Request.Resolve r -> begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body()).string(r.idempotencyKey());
-      case Request.StalledCalls r -> begin(Tag.STALLED_CALLS, r, out).string(r.cursor()).varint(r.limit());
+      case Request.Resolve r ->
+          begin(Tag.RESOLVE, r, out).string(r.callKey()).bytes(r.body()).string(r.idempotencyKey());
+      case Request.StalledCalls r ->
+          begin(Tag.STALLED_CALLS, r, out).string(r.cursor()).varint(r.limit());
       case Request.Choices r -> begin(Tag.CHOICES, r, out).string(r.callKey());
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);

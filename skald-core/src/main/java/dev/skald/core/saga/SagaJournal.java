@@ -41,7 +41,13 @@ final class SagaJournal {
     String step = planner.stepName(saga, saga.branches.get(index).step);
     store.record(
         saga,
-        new Entry("operator", step, callKey, Bytes.EMPTY, Entry.Verdict.RESOLVED, finding.getBytes(UTF_8)));
+        new Entry(
+            "operator",
+            step,
+            callKey,
+            Bytes.EMPTY,
+            Entry.Verdict.RESOLVED,
+            finding.getBytes(UTF_8)));
   }
 
   void decidedToFinish(SagaRow saga) {

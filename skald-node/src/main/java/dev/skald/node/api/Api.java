@@ -165,7 +165,11 @@ public final class Api implements Router {
         "v1/admin/calls/*/*",
         INSPECT,
         in -> ask(new Request.StalledCalls(in.address(3), in.parameter("cursor"), in.pageSize())));
-    add(GET, "v1/admin/calls/*/*/*", INSPECT, in -> ask(new Request.Choices(in.address(3), in.segment(5))));
+    add(
+        GET,
+        "v1/admin/calls/*/*/*",
+        INSPECT,
+        in -> ask(new Request.Choices(in.address(3), in.segment(5))));
     add(GET, "v1/admin/locate/*/*", INSPECT, this::locate);
     add(
         POST,

@@ -1,0 +1,118 @@
+package dev.skald.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.core.json.Json;
+import dev.skald.node.Skald;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Runs the recipes of {@code docs/providers.md} on a real node against {@link MockProviders}, and
+ * audits the providers' ledger. {@link ManualTest} compiles them, and calls this.
+ */
+public final class Recipes {
+  /** How each provider's payments are named, by the saga that pays there. */
+  private static final Map<String, String> PREFIXES =
+      Map.of("stripe", "pi_", "adyen", "psp_", "paypal", "cap_");
+
+  private final HttpClient http;
+  private final URI node;
+  private final String token;
+  private final MockProviders providers;
+  private final List<String> expected = new ArrayList<>();
+
+  private Recipes(HttpClient http, URI node, String token, MockProviders providers) {
+    this.http = http;
+    this.node = node;
+    this.token = token;
+    this.providers = providers;
+  }
+
+  /** The application's sagas pay, and then refuse to ship an order whose name has UNDONE. */
+  public static void check(Path folder, Function<URI, App> app) throws Exception {
+    try (MockProviders providers = new MockProviders();
+        Skald skald = Skald.embedded(app.apply(providers.uri()), folder.resolve("node"), 0);
+        HttpClient http = HttpClient.newHttpClient()) {
+      new Recipes(http, skald.uri(), skald.adminToken(), providers).run();
+    }
+  }
+
+  private void run() throws Exception {
+    for (String provider : PREFIXES.keySet()) {
+      sell(provider, "PLAIN", "completed", "+");
+      sell(provider, "LOST", "completed", "+");
+      sell(provider, "DECLINED", "compensated");
+      sell(provider, "LOSTUNDONE", "compensated", "+", "-");
+    }
+    sell("stripe", "LOSTDECLINED", "compensated");
+    sell("adyen", "LOSTDECLINED", "compensated");
+    sell("paypal", "PENDING", "completed", "+");
+    sell("paypal", "LOSTFAILED", "compensated");
+    stripeCompletesAChargeAfterItsStored500();
+    assertThat(providers.ledger).containsExactlyElementsOf(expected);
+  }
+
+  private void sell(String provider, String order, String end, String... movements)
+      throws Exception {
+    assertThat(endOf(provider, order)).as("%s at %s", order, provider).isEqualTo(end);
+    for (String sign : movements) {
+      expected.add(sign + PREFIXES.get(provider) + order);
+    }
+  }
+
+  private void stripeCompletesAChargeAfterItsStored500() throws Exception {
+    String saga = "stripe/BROKENUNDONE";
+    ask("PUT", "sagas/" + saga, "{}", 0);
+    JsonNode stalled;
+    do {
+      Thread.sleep(50);
+      stalled = ask("GET", "admin/calls/" + saga, "", 0).path("stalled");
+    } while (stalled.isEmpty());
+    String call = saga + "/" + stalled.at("/0/call").asString();
+
+    assertThat(ask("GET", "admin/calls/" + call, "", 0).path("choices"))
+        .map(JsonNode::asString)
+        .containsExactly("applied", "notApplied");
+    for (String again : List.of("repeat", "newKey")) {
+      String finding = "{\"applied\": false, \"" + again + "\": true}";
+      assertThat(ask("POST", "admin/resolve/" + call, finding, 0).path("status").asInt())
+          .isEqualTo(409);
+    }
+
+    providers.ledger.add("+pi_BROKENUNDONE");
+    ask("POST", "admin/resolve/" + call, "{\"applied\": true, \"result\": \"pi_BROKENUNDONE\"}", 0);
+    sell("stripe", "BROKENUNDONE", "compensated", "+", "-");
+  }
+
+  private String endOf(String provider, String order) throws Exception {
+    while (true) {
+      JsonNode saga = ask("PUT", "sagas/" + provider + "/" + order, "{}", 2);
+      assertThat(providers.mistakes).isEmpty();
+      String status = saga.path("status").asString();
+      if (status.equals("completed") || status.equals("compensated")) {
+        return status;
+      }
+    }
+  }
+
+  private JsonNode ask(String method, String path, String body, int waitSeconds)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(node.resolve("/v1/" + path))
+            .headers("Authorization", "Bearer " + token, "Prefer", "wait=" + waitSeconds)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return Json.tree(http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
+  }
+}
