@@ -73,6 +73,8 @@ tests:
       - {series: 'skald_stalled_oldest_seconds{job="skald",type="wallet",kind="events"}', values: 0+15x30}
       - {series: 'skald_schedules_late_seconds{job="skald",type="customer"}', values: 0+15x30}
       - {series: 'skald_abandoned_threads_total{job="skald",instance="n1"}', values: 0x10 1x20}
+      - {series: 'skald_shard_recovering{job="skald",shard="0"}', values: 1x30}
+      - {series: 'skald_shard_recovery_deadline_millis{job="skald",shard="0"}', values: 2000000x30}
       - {series: 'skald_shard_refused_as_busy_total{job="skald",shard="0"}', values: 0+100x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -88,4 +90,6 @@ tests:
           - {labels: '{alertname="SkaldWorkStalled"}', value: 1}
           - {labels: '{alertname="SkaldSchedulesLate"}', value: 1}
           - {labels: '{alertname="SkaldHandlerHung"}', value: 1}
+          - {labels: '{alertname="SkaldRecovering"}', value: 1}
+          - {labels: '{alertname="SkaldRecoveryDeadline"}', value: 1}
           - {labels: '{alertname="SkaldRefusingRequests"}', value: 1}

@@ -86,6 +86,18 @@ groups:
         annotations:
           summary: "Work of the kind {{ $labels.kind }} keeps failing on {{ $labels.type }}."
           runbook: work-is-stalled
+      - alert: SkaldRecovering
+        expr: max by (job) (max_over_time(skald_shard_recovering[30s])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is recovering from a restore, until an operator ends that.
+          runbook: the-cluster-is-recovering
+      - alert: SkaldRecoveryDeadline
+        expr: min by (job) (skald_shard_recovery_deadline_millis) / 1000 - time() < 1800
+        labels: {severity: critical}
+        annotations:
+          summary: Outside calls stop within half an hour, or have stopped, unless the recovery is ended.
+          runbook: the-cluster-is-recovering
       - alert: SkaldSchedulesLate
         expr: max by (job) (skald_schedules_late_seconds) > 30
         for: 1m

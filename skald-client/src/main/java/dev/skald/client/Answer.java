@@ -80,11 +80,15 @@ record Answer(
   /**
    * This answer as the error of a write. A refusal or a conflict is stored under the key, and so
    * settles earlier attempts too. After any other error, one of those may still arrive and succeed.
+   * A saga that already ran may have had every effect.
    */
   SkaldException failure(boolean earlierUnknown, String idempotencyKey) {
     boolean settles = says(422) || says(409);
     return new SkaldException(
-        detail(), shownStatus(), !settles && (unknown || earlierUnknown), idempotencyKey);
+        detail(),
+        shownStatus(),
+        says(410) || (!settles && (unknown || earlierUnknown)),
+        idempotencyKey);
   }
 
   /** This answer as the error of a read, which has no effect whatever became of it. */

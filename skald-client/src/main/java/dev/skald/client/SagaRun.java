@@ -27,7 +27,7 @@ final class SagaRun implements SagaStream.Receiver {
   private final boolean starts;
   private final long waitUntil;
 
-  /** Null once the start has been acknowledged: to repeat it then could start a new saga. */
+  /** Null once the start has been acknowledged. */
   private byte @Nullable [] input;
 
   private long deadline;
@@ -110,7 +110,7 @@ final class SagaRun implements SagaStream.Receiver {
     if (answer.worthRetrying() && System.nanoTime() + rest - deadline <= 0) {
       earlierUnknown |= answer.unknown();
       transport.sleep(rest).thenRun(this::attempt);
-    } else if (input != null) {
+    } else if (input != null || answer.says(410)) {
       fail(answer.failure(earlierUnknown, ""));
     } else if (polls == 0) {
       fail(answer.failureOfRead());

@@ -4,12 +4,14 @@ package dev.skald.client;
 public final class SkaldException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private static final int GONE = 410;
+
   private final int status;
   private final boolean outcomeUnknown;
   private final String idempotencyKey;
 
   SkaldException(String message, int status, boolean outcomeUnknown, String idempotencyKey) {
-    super(message + (outcomeUnknown ? advice(idempotencyKey) : ""));
+    super(message + (outcomeUnknown && status != GONE ? advice(idempotencyKey) : ""));
     this.status = status;
     this.outcomeUnknown = outcomeUnknown;
     this.idempotencyKey = idempotencyKey;
@@ -27,6 +29,14 @@ public final class SkaldException extends RuntimeException {
    */
   public boolean outcomeUnknown() {
     return outcomeUnknown;
+  }
+
+  /**
+   * Whether a saga with that id has run, and ended too long ago for its outcome to be kept. It may
+   * have completed, so {@link #outcomeUnknown} is true, but no repeat will tell any more.
+   */
+  public boolean alreadyRan() {
+    return status == GONE && outcomeUnknown;
   }
 
   /** The key under which a call can safely be repeated. Empty for reads and sagas. */

@@ -98,7 +98,7 @@ public final class Transport implements AutoCloseable {
               if (!answer.worthRetrying()
                   || (answer.unknown() && !repeatable)
                   || System.nanoTime() + wait - deadline > 0) {
-                throw call.writes()
+                throw call.writes() || (answer.says(410) && call.path().startsWith("/v1/sagas/"))
                     ? answer.failure(earlierUnknown, call.idempotencyKey())
                     : answer.failureOfRead();
               }

@@ -68,6 +68,24 @@ class SagasTest {
   }
 
   @Test
+  void aSagaThatAlreadyRanIsNeverSaidToHaveHadNoEffect() {
+    cluster.handler = request -> Reply.problem(410);
+    List<Runnable> requests =
+        List.of(
+            () -> client.start(FILING, "a", new Append(1)),
+            () -> client.await(FILING, "a", Duration.ofMinutes(1)),
+            () -> client.inspect(FILING, "a"),
+            () -> client.cancel(FILING, "a"));
+    for (Runnable request : requests) {
+      assertThatThrownBy(request::run)
+          .isInstanceOfSatisfying(
+              SkaldException.class, e -> assertThat(e.alreadyRan() && e.outcomeUnknown()).isTrue())
+          .hasMessageNotContaining("repeat");
+    }
+    assertThat(cluster.seen).hasSize(requests.size());
+  }
+
+  @Test
   void aWaitThatRunsOutGivesTheStatusSoFar() {
     cluster.handler = request -> RUNNING;
     SagaStatus status = client.await(FILING, "a", Duration.ofMillis(100));

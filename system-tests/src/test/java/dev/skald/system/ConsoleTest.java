@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The console in Chromium, on a real cluster. */
 @Timeout(300)
@@ -366,6 +367,26 @@ class ConsoleTest {
     for (int i = 0; i < 3; i++) {
       page.waitForResponse("**/v1/admin/cluster", () -> {});
     }
+  }
+
+  @Test
+  void aRecoveryShowsWithItsDeadlineAndTheCommandsThatEndIt() {
+    page.route(
+        "**/v1/admin/cluster",
+        route -> {
+          JsonNode view = Json.tree(route.fetch().body());
+          for (JsonNode gauges : view.findValues("gauges")) {
+            ((ObjectNode) gauges)
+                .put("recovering", 1)
+                .put("callsHeld", 1)
+                .put("recoveryDeadlineMillis", 0);
+          }
+          route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
+        });
+    signIn("adminToken");
+
+    assertThat(part(".banner", "Recovering from a restore"))
+        .containsText(Pattern.compile("release-calls.*From 1970-01-01.*end-recovery"));
   }
 
   @Test

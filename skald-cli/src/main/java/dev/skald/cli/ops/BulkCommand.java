@@ -49,6 +49,7 @@ final class BulkCommand extends ClusterCommand {
           "repeat",
           "newKey",
           "what",
+          "body",
           "reason",
           "since",
           "failures",

@@ -3,6 +3,7 @@ package dev.skald.cli.ops;
 import dev.skald.cli.ops.Screen.Column;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 
 @CommandLine.Command(
     name = "stalled",
@@ -16,7 +17,13 @@ final class StalledCommand extends ListingCommand {
         Column.field("WHAT", "what"),
         new Column("FOR", row -> Text.age(row.path("since"))),
         Column.field("FAILURES", "failures"),
-        Column.field("REASON", "reason"));
+        new Column("REASON", StalledCommand::reason));
+  }
+
+  /** A call that a restore has put in doubt may have to be looked up by its body. */
+  private static String reason(JsonNode row) {
+    boolean shown = row.has("call") && row.has("body");
+    return Text.of(row.path("reason")) + (shown ? ": " + Text.brief(row.path("body")) : "");
   }
 
   @Override

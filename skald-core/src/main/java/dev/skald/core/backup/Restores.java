@@ -103,6 +103,10 @@ public final class Restores {
     save(new State(state.losses, state.epoch, state.releasedAt, history));
   }
 
+  public boolean any() {
+    return !state.losses.isEmpty();
+  }
+
   public boolean holdsCalls() {
     return state.releasedAt == NOT_YET;
   }
@@ -149,7 +153,7 @@ public final class Restores {
 
   /** Whether work of that epoch may also have been done in what was lost. */
   public boolean doubts(int epoch) {
-    return !state.losses.isEmpty() && epoch < state.losses.getLast().number;
+    return any() && epoch < state.losses.getLast().number;
   }
 
   /** The earliest that a call of that epoch may have been made in what was lost, or 0. */

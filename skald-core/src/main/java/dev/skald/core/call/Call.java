@@ -3,10 +3,14 @@ package dev.skald.core.call;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.identity.CallKey;
+import dev.skald.core.json.Migrations;
 import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
+import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,8 @@ public record Call(
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
+
+  private static final int MOST_SHOWN = 4096;
 
   /** It comes before the purpose, where formats 1 to 3 have a smaller number. */
   private static final int FORMAT_4 = 0x40;
@@ -114,6 +120,17 @@ public record Call(
     if (askedWait != null) {
       askedWait.writeTo(out);
     }
+  }
+
+  /**
+   * The action of the call in that row as JSON, if a restore has put it in doubt, so that an
+   * operator can look it up by what it does. Otherwise, or if that is long, no bytes.
+   */
+  public static byte[] bodyToShow(BatchContext context, Key row) {
+    Call call = context.restores.any() ? context.rows.require(row, Call::read) : null;
+    return call != null && context.restores.doubts(call.epoch) && call.body.length <= MOST_SHOWN
+        ? Migrations.untagged(call.body)
+        : Bytes.EMPTY;
   }
 
   /** The bytes of whatever in it can be large. */

@@ -163,7 +163,7 @@ public final class Heartbeater {
   }
 
   /** Answers a {@link Heartbeat} that came to this node though it does not lead the directory. */
-  public void redirect(int node, Input frame) {
+  public void redirect(int node) {
     int leader = env.leaders().of(Directory.SHARD);
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     loop.send(

@@ -148,7 +148,7 @@ public final class Worker {
     } else if (kind == Frames.Kind.HEARTBEAT_REPLY) {
       heartbeater.receive(node, frame);
     } else if (!shards.receiveHeartbeat(node, frame)) {
-      heartbeater.redirect(node, frame);
+      heartbeater.redirect(node);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
@@ -181,7 +182,11 @@ final class Dispatcher {
 
   private JsonObject describeStalled(Key key) {
     StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
-    return sagas.addStatus(item.owner(), item.describe());
+    JsonObject json = item.describe();
+    if (item.kind() == StalledWork.Kind.CALL) {
+      json.json("body", Call.bodyToShow(context, new Key(item.work())));
+    }
+    return sagas.addStatus(item.owner(), json);
   }
 
   private Response note(Request.StillRunning report) {

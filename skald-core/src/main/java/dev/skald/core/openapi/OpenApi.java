@@ -90,7 +90,7 @@ public final class OpenApi {
           .header("prefer", "Prefer: wait=10")
           .answers(200, "The saga has ended.", reference("schemas", "SagaStatus"))
           .answers(202, "The start is durable.", reference("schemas", "SagaStatus"))
-          .fails(409)
+          .fails(409, 410)
           .finish();
     }
     aboutSaga("get", path, name, "get", "Read the saga's status").finish();
@@ -113,7 +113,7 @@ public final class OpenApi {
   private Operation aboutSaga(String method, String path, String type, String id, String summary) {
     return new Operation(method, path, type, id, summary)
         .answers(200, "The saga's status.", reference("schemas", "SagaStatus"))
-        .fails(404);
+        .fails(404, 410);
   }
 
   private void journal(String path, String type) {

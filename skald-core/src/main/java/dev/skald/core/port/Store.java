@@ -24,12 +24,6 @@ public interface Store {
    */
   int LAST_EXPIRING_TABLE = 3;
 
-  /**
-   * In those tables, the byte after the hash in the key of a row that outlives the others by far.
-   * Such rows have few different times of expiry.
-   */
-  int LONG_LIVED = 0xFF;
-
   /** The expiry of a row that has none yet. */
   long NEVER = Long.MAX_VALUE;
 

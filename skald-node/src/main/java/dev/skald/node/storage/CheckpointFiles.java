@@ -1,7 +1,6 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import java.nio.file.Path;
@@ -162,9 +161,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       rows.write(bytes, keyAt, keyLength, 0, -1);
     }
     if (expiry >= keptFrom) {
-      boolean longLived =
-          keyLength > Table.OWNER_AT && bytes[keyAt + Table.OWNER_AT] == (byte) Store.LONG_LIVED;
-      ExpiryWindow window = database.windowFor(expiry, time, longLived);
+      ExpiryWindow window = database.windowFor(expiry, time);
       fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
       window.filter().add(hash);
       return;

@@ -297,19 +297,14 @@ final class Database implements AutoCloseable {
     return Stream.concat(Stream.of(rows), windows.stream().map(ExpiryWindow::family)).toList();
   }
 
-  /**
-   * The window for a row that expires then, which is made if need be. {@code time} is now. One that
-   * is made for a {@linkplain Store#LONG_LIVED long-lived} row has no room for later rows, which
-   * would wait for its end to be erased.
-   */
-  ExpiryWindow windowFor(long expiry, long time, boolean longLived) throws RocksDBException {
+  /** The window for a row that expires then, which is made if need be. {@code time} is now. */
+  ExpiryWindow windowFor(long expiry, long time) throws RocksDBException {
     for (ExpiryWindow window : windows) {
       if (window.span().holds(expiry)) {
         return window;
       }
     }
-    ExpiryWindow.Span span =
-        longLived ? new ExpiryWindow.Span(expiry, expiry + 1) : newSpan(expiry, time);
+    ExpiryWindow.Span span = newSpan(expiry, time);
     ExpiryWindow made =
         window(
             span,

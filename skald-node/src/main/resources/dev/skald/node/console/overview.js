@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { card, el, legend, link, meter, muted, table } from "./dom.js";
-import { compact, count, duration } from "./format.js";
+import { compact, count, duration, instant } from "./format.js";
 import { sum } from "./rates.js";
 import { nodesCard, shardsOf } from "./shards.js";
 import { pausedNotices, stalledCauses, stalledTable } from "./work.js";
@@ -21,6 +21,7 @@ export function overviewPage(state) {
   const graph = (title, format, ...series) =>
     card(title, series.map(([, tone, name]) => legend(tone, name)), chart(title, history.samples, series, format));
   return [
+    recoveryNotice(led),
     pausedNotices(cluster),
     el("div.tiles",
       tile("Healthy nodes", `${healthy} of ${cluster.nodes.length}`, `${led.length} of ${shards.length} shards led`, health),
@@ -40,6 +41,19 @@ export function overviewPage(state) {
           stalledTable(cluster, stalled, "", 3))),
       hotCard(led)),
   ];
+}
+
+function recoveryNotice(led) {
+  const recovering = led.map((shard) => shard.gauges).filter((gauges) => gauges.recovering);
+  if (recovering.length === 0) return false;
+  const deadline = Math.min(...recovering.map((gauges) => gauges.recoveryDeadlineMillis ?? Infinity));
+  return el("p.banner.warn", el("strong", "Recovering from a restore. "),
+    recovering.some((gauges) => gauges.callsHeld) &&
+      el("span", "No outside call is made until ", el("code", "skald release-calls"), ". "),
+    recovering.some((gauges) => gauges.recoveryNamesLost)
+      ? "Every call whose key is not in the backup waits among the stalled work. "
+      : deadline < Infinity && `From ${instant(deadline)} UTC a service may have forgotten its keys, and its calls wait. `,
+    "Once no client can repeat a lost request, run ", el("code", "skald end-recovery"), ".");
 }
 
 function hotCard(led) {

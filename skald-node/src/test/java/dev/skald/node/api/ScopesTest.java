@@ -77,6 +77,7 @@ class ScopesTest extends ApiFixture {
       PUT /v1/admin/nodes/n9                  |
       POST /v1/admin/shards/0-8/split         |
       POST /v1/admin/assume-lost/n1           |
+      POST /v1/admin/end-recovery/0           |
       """;
 
   @BeforeEach

@@ -9,7 +9,6 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Sweep;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Output;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -127,21 +126,6 @@ class ErasureTest {
     store.keepFrom(68 * StoreContract.WINDOW);
     store.expire(68 * StoreContract.WINDOW);
     await(() -> filesWithSecret().isEmpty());
-  }
-
-  @Test
-  void aLongLivedRowDoesNotKeepThoseThatExpireShortlyBeforeIt() {
-    byte[] longLived = key(2, 1);
-    longLived[Table.OWNER_AT] = (byte) Store.LONG_LIVED;
-    long far = 1000 * LATER;
-    save(new Rows().put(longLived, Rows.value(far + 3 * StoreContract.WINDOW, 8)));
-    store.expire(far - 1);
-    save(new Rows().put(key(2, 2), secret(far)));
-    assertThat(filesWithSecret()).isNotEmpty();
-
-    store.expire(far + StoreContract.WINDOW);
-    await(() -> filesWithSecret().isEmpty());
-    assertThat(store.get(longLived)).isNotNull();
   }
 
   @Test
