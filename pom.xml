@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>skald-api</module>
     <module>skald-model</module>
     <module>skald-core</module>
@@ -94,12 +95,6 @@
       <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <version>1.9.3</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
@@ -131,9 +126,6 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
             <forkCount>${test.forks}</forkCount>
-            <systemPropertyVariables>
-              <jqwik.database>${project.build.directory}/jqwik-${surefire.forkNumber}</jqwik.database>
-            </systemPropertyVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

@@ -60,6 +60,9 @@
       <plugin>
         <!-- Runs the packaged jar under "skald up". -->
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <skipITs>${skipTests}</skipITs>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -8,9 +8,8 @@ import dev.skald.core.model.SagaModel;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import dev.skald.testsupport.Cases;
 import java.util.List;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class EnvelopeTest {
@@ -20,40 +19,47 @@ class EnvelopeTest {
     return out.toBytes();
   }
 
-  @Property(tries = 200, seed = "1")
-  void everyKindReadsBackAndNoPrefixOfItDoes(@ForAll long nonce, @ForAll byte[] body) {
-    Address from = new Address("wallet", "zoë");
-    Address to = new Address("checkout", Long.toString(nonce));
-    StepKey key = new StepKey(nonce, body.length);
-    for (Envelope envelope :
-        List.of(
-            new Envelope.Event(from, to, "track", body, true, body, 0),
-            new Envelope.Step(from, to, key, "debit", body, true, 0),
-            new Envelope.Step(from, to, key, "debit", body, true, 9),
-            new Envelope.Undo(from, to, key, -1),
-            new Envelope.Undo(from, to, key, 9),
-            new Envelope.Waiting(to.hash(), key),
-            new Envelope.FreeKey(to.hash(), key),
-            new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),
-            new Envelope.Start(
-                from,
-                to,
-                new SagaModel.Terms(2, (int) nonce, 30_000, true),
-                body,
-                new ReplyTo(from, "paid", body, 9),
-                9),
-            new Envelope.Start(from, to, new SagaModel.Terms(2, 1, 30_000, true), body, null, 0),
-            new ReplyTo(from, "paid", body, 9).done(to, body),
-            new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 0)),
-            new Envelope.Congested(from.hash(), to))) {
-      byte[] bytes = encode(envelope);
-      assertThat(Envelope.read(new Input(bytes)))
-          .usingRecursiveComparison()
-          .withEqualsForType(Address::equals, Address.class)
-          .isEqualTo(envelope);
-      Input cut = new Input(bytes, 0, Math.floorMod(nonce, bytes.length));
-      assertThatThrownBy(() -> Envelope.read(cut)).isInstanceOf(MalformedException.class);
-    }
+  @Test
+  void everyKindReadsBackAndNoPrefixOfItDoes() {
+    Cases.check(
+        200,
+        any -> {
+          long nonce = any.anyLong();
+          byte[] body = any.bytes(300);
+          Address from = new Address("wallet", "zoë");
+          Address to = new Address("checkout", Long.toString(nonce));
+          StepKey key = new StepKey(nonce, body.length);
+          for (Envelope envelope :
+              List.of(
+                  new Envelope.Event(from, to, "track", body, true, body, 0),
+                  new Envelope.Step(from, to, key, "debit", body, true, 0),
+                  new Envelope.Step(from, to, key, "debit", body, true, 9),
+                  new Envelope.Undo(from, to, key, -1),
+                  new Envelope.Undo(from, to, key, 9),
+                  new Envelope.Waiting(to.hash(), key),
+                  new Envelope.FreeKey(to.hash(), key),
+                  new Envelope.StepReply(to, key, Envelope.StepReply.Kind.APPLIED, "debit", body),
+                  new Envelope.Start(
+                      from,
+                      to,
+                      new SagaModel.Terms(2, (int) nonce, 30_000, true),
+                      body,
+                      new ReplyTo(from, "paid", body, 9),
+                      9),
+                  new Envelope.Start(
+                      from, to, new SagaModel.Terms(2, 1, 30_000, true), body, null, 0),
+                  new ReplyTo(from, "paid", body, 9).done(to, body),
+                  new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 0)),
+                  new Envelope.Congested(from.hash(), to))) {
+            byte[] bytes = encode(envelope);
+            assertThat(Envelope.read(new Input(bytes)))
+                .usingRecursiveComparison()
+                .withEqualsForType(Address::equals, Address.class)
+                .isEqualTo(envelope);
+            Input cut = new Input(bytes, 0, Math.floorMod(nonce, bytes.length));
+            assertThatThrownBy(() -> Envelope.read(cut)).isInstanceOf(MalformedException.class);
+          }
+        });
   }
 
   @Test

@@ -22,52 +22,68 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import dev.skald.testsupport.Cases;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import net.jqwik.api.Arbitraries;
-import net.jqwik.api.Arbitrary;
-import net.jqwik.api.Combinators;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
-  @Property(tries = 300, seed = "1")
-  void readsWhatItWrote(@ForAll("messages") RaftMessage message) {
-    assertThat(MessageCodec.read(new Input(bytes(message))))
-        .hasSameClassAs(message)
-        .usingRecursiveComparison()
-        .isEqualTo(message);
+  @Test
+  void readsWhatItWrote() {
+    Cases.check(
+        300,
+        any -> {
+          RaftMessage message = message(any);
+          assertThat(MessageCodec.read(new Input(bytes(message))))
+              .hasSameClassAs(message)
+              .usingRecursiveComparison()
+              .isEqualTo(message);
+        });
   }
 
-  @Property(tries = 300, seed = "1")
-  void refusesAFrameThatIsCutShortOrRunsOn(@ForAll("messages") RaftMessage message) {
-    byte[] bytes = bytes(message);
-    for (int length = 0; length < bytes.length; length++) {
-      assertMalformed(Arrays.copyOf(bytes, length));
-    }
-    assertMalformed(Arrays.copyOf(bytes, bytes.length + 1));
+  @Test
+  void refusesAFrameThatIsCutShortOrRunsOn() {
+    Cases.check(
+        300,
+        any -> {
+          RaftMessage message = message(any);
+          byte[] bytes = bytes(message);
+          for (int length = 0; length < bytes.length; length++) {
+            assertMalformed(Arrays.copyOf(bytes, length));
+          }
+          assertMalformed(Arrays.copyOf(bytes, bytes.length + 1));
+        });
   }
 
-  @Property(seed = "1")
-  void aChangedByteIsRefusedOrGivesAValidMessage(
-      @ForAll("messages") RaftMessage message, @ForAll int at, @ForAll byte value) {
-    byte[] bytes = bytes(message);
-    bytes[Math.floorMod(at, bytes.length)] = value;
-    RaftMessage read;
-    try {
-      read = MessageCodec.read(new Input(bytes));
-    } catch (MalformedException refused) {
-      return;
-    }
-    assertThat(bytes(MessageCodec.read(new Input(bytes(read))))).isEqualTo(bytes(read));
+  @Test
+  void aChangedByteIsRefusedOrGivesAValidMessage() {
+    Cases.check(
+        1000,
+        any -> {
+          RaftMessage message = message(any);
+          int at = any.anyInt();
+          byte value = (byte) any.below(256);
+          byte[] bytes = bytes(message);
+          bytes[Math.floorMod(at, bytes.length)] = value;
+          RaftMessage read;
+          try {
+            read = MessageCodec.read(new Input(bytes));
+          } catch (MalformedException refused) {
+            return;
+          }
+          assertThat(bytes(MessageCodec.read(new Input(bytes(read))))).isEqualTo(bytes(read));
+        });
   }
 
-  @Property(tries = 100, seed = "1")
-  void knowsTheExactSizeOfAnAppend(@ForAll("appends") RaftMessage append) {
-    assertThat(MessageCodec.size(append)).isEqualTo(bytes(append).length);
+  @Test
+  void knowsTheExactSizeOfAnAppend() {
+    Cases.check(
+        100,
+        any -> {
+          RaftMessage append = append(any);
+          assertThat(MessageCodec.size(append)).isEqualTo(bytes(append).length);
+        });
   }
 
   @Test
@@ -92,67 +108,57 @@ class CodecTest {
     }
   }
 
-  @Provide
-  Arbitrary<RaftMessage> messages() {
-    Arbitrary<Boolean> flags = Arbitraries.of(true, false);
-    Arbitrary<Long> nonces = Arbitraries.longs();
-    Arbitrary<Pull> pulls =
-        Combinators.combine(terms(), numbers(), terms(), numbers()).as(Pull::new);
-    Arbitrary<Store.Part> parts =
-        Combinators.combine(Arbitraries.strings().ascii().ofMaxLength(12), numbers())
-            .as(Store.Part::new);
-    return Arbitraries.oneOf(
-        List.of(
-            appends(),
-            Combinators.combine(terms(), numbers(), numbers(), Arbitraries.of(Readiness.class))
-                .as(AppendAccepted::new),
-            Combinators.combine(terms(), numbers(), numbers()).as(AppendRejected::new),
-            Combinators.combine(terms(), positions(), flags, flags).as(RequestVote::new),
-            Combinators.combine(terms(), flags, flags).as(Vote::new),
-            Combinators.combine(terms(), positions()).as(TimeoutNow::new),
-            terms().map(SteppedDown::new),
-            nonces.map(Probe::new),
-            Combinators.combine(
-                    nonces, terms(), positions(), Arbitraries.integers().between(-1, 999), flags)
-                .as(Report::new),
-            Combinators.combine(terms(), flags).as(RaftMessage.Lagging::new),
-            Combinators.combine(terms(), numbers(), positions(), parts.list().ofMaxSize(3))
-                .as(Offer::new),
-            pulls,
-            Combinators.combine(pulls, payloads()).as(Chunk::new)));
+  private static RaftMessage message(Cases any) {
+    return switch (any.below(13)) {
+      case 0 -> append(any);
+      case 1 ->
+          new AppendAccepted(term(any), number(any), number(any), any.oneOf(Readiness.values()));
+      case 2 -> new AppendRejected(term(any), number(any), number(any));
+      case 3 -> new RequestVote(term(any), position(any), any.flag(), any.flag());
+      case 4 -> new Vote(term(any), any.flag(), any.flag());
+      case 5 -> new TimeoutNow(term(any), position(any));
+      case 6 -> new SteppedDown(term(any));
+      case 7 -> new Probe(any.anyLong());
+      case 8 ->
+          new Report(any.anyLong(), term(any), position(any), any.between(-1, 999), any.flag());
+      case 9 -> new RaftMessage.Lagging(term(any), any.flag());
+      case 10 -> new Offer(term(any), number(any), position(any), any.list(0, 3, () -> part(any)));
+      case 11 -> pull(any);
+      default -> new Chunk(pull(any), any.bytes(20));
+    };
   }
 
-  @Provide
-  Arbitrary<RaftMessage> appends() {
-    return Combinators.combine(numbers(), positions(), numbers(), payloads().list().ofMaxSize(4))
-        .as(
-            (round, previous, committed, payloads) -> {
-              List<Log.Entry> entries = new ArrayList<>();
-              int term = previous.term();
-              for (byte[] payload : payloads) {
-                int next = term + payload.length % 2;
-                entries.add(
-                    new Log.Entry(previous.index() + entries.size() + 1, next, term, payload));
-                term = next;
-              }
-              return new AppendEntries(term, round, previous, committed, round % 2 == 0, entries);
-            });
+  private static RaftMessage append(Cases any) {
+    long round = number(any);
+    Position previous = position(any);
+    List<Log.Entry> entries = new ArrayList<>();
+    int term = previous.term();
+    for (byte[] payload : any.list(0, 4, () -> any.bytes(20))) {
+      int next = term + payload.length % 2;
+      entries.add(new Log.Entry(previous.index() + entries.size() + 1, next, term, payload));
+      term = next;
+    }
+    return new AppendEntries(term, round, previous, number(any), round % 2 == 0, entries);
   }
 
-  private static Arbitrary<Integer> terms() {
-    return Arbitraries.integers().between(0, 1 << 29);
+  private static Pull pull(Cases any) {
+    return new Pull(term(any), number(any), term(any), number(any));
   }
 
-  private static Arbitrary<Long> numbers() {
-    return Arbitraries.longs().between(0, 1L << 61);
+  private static Store.Part part(Cases any) {
+    return new Store.Part("p".repeat(any.between(0, 12)), number(any));
   }
 
-  private static Arbitrary<Position> positions() {
-    return Combinators.combine(terms(), numbers()).as(Position::new);
+  private static int term(Cases any) {
+    return any.between(0, 1 << 29);
   }
 
-  private static Arbitrary<byte[]> payloads() {
-    return Arbitraries.bytes().array(byte[].class).ofMaxSize(20);
+  private static long number(Cases any) {
+    return any.between(0, 1L << 61);
+  }
+
+  private static Position position(Cases any) {
+    return new Position(term(any), number(any));
   }
 
   private static byte[] bytes(RaftMessage message) {

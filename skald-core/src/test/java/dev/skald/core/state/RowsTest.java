@@ -8,14 +8,13 @@ import dev.skald.core.port.Position;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import dev.skald.testsupport.Cases;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class RowsTest {
@@ -61,90 +60,100 @@ class RowsTest {
     return Key.of(Table.OBJECT.key().i32(number % 7).i32(number));
   }
 
-  @Property(tries = 200, seed = "1")
-  void theLayersReadAsOneSortedMapAndAFollowerSavesTheSame(@ForAll long seed) {
-    RowsTest leader = new RowsTest();
-    RowsTest follower = new RowsTest();
-    Random random = new Random(seed);
-    TreeMap<Key, byte[]> model = new TreeMap<>();
-    for (int i = 0; i < 2000; i++) {
-      Key key = key(random.nextInt(300));
-      int choice = random.nextInt(100);
-      if (choice < 45) {
-        Value row = new Value(new Output(8).varint(i).raw(new byte[i % 3 * (i % 11)]).toBytes());
-        if (model.put(key, row.bytes()) == null && random.nextBoolean()) {
-          leader.rows.insert(key, row);
-        } else {
-          leader.rows.put(key, row);
-        }
-      } else if (choice < 80) {
-        model.remove(key);
-        leader.rows.delete(key);
-      } else if (choice < 90) {
-        byte[] batch = leader.rows.seal(0);
-        if (random.nextBoolean()) {
-          model.remove(key);
-          leader.rows.delete(key); // In the next batch, while this one commits.
-        }
-        leader.apply(batch);
-        follower.state.apply(new Position(1, leader.state.applied()), batch);
-      } else if (choice < 92) {
-        (random.nextBoolean() ? leader : follower).state.checkpoint(index -> {});
-      } else if (choice < 94) {
-        (random.nextBoolean() ? leader : follower).store.finishCheckpoint();
-      } else {
-        int limit = 1 + random.nextInt(40);
-        assertThat(leader.rows.keys(key, Key.of(Table.OBJECT.key()).endOfPrefix(), limit))
-            .isEqualTo(model.tailMap(key).keySet().stream().limit(limit).toList());
-      }
-      Key probe = key(random.nextInt(300));
-      Value found = leader.rows.get(probe, in -> new Value(in.raw(in.remaining())));
-      assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
-    }
-    byte[] last = leader.commit();
-    follower.state.apply(new Position(1, leader.state.applied()), last);
-    for (RowsTest replica : List.of(leader, follower)) {
-      replica.store.finishCheckpoint();
-      replica.state.checkpoint(index -> {});
-      replica.store.finishCheckpoint();
-      assertThat(replica.store.rows).hasSize(model.size() + 1);
-      model.forEach((key, value) -> assertThat(replica.store.get(key.bytes())).isEqualTo(value));
-    }
+  @Test
+  void theLayersReadAsOneSortedMapAndAFollowerSavesTheSame() {
+    Cases.check(
+        200,
+        any -> {
+          RowsTest leader = new RowsTest();
+          RowsTest follower = new RowsTest();
+          Random random = new Random(any.seed());
+          TreeMap<Key, byte[]> model = new TreeMap<>();
+          for (int i = 0; i < 2000; i++) {
+            Key key = key(random.nextInt(300));
+            int choice = random.nextInt(100);
+            if (choice < 45) {
+              Value row =
+                  new Value(new Output(8).varint(i).raw(new byte[i % 3 * (i % 11)]).toBytes());
+              if (model.put(key, row.bytes()) == null && random.nextBoolean()) {
+                leader.rows.insert(key, row);
+              } else {
+                leader.rows.put(key, row);
+              }
+            } else if (choice < 80) {
+              model.remove(key);
+              leader.rows.delete(key);
+            } else if (choice < 90) {
+              byte[] batch = leader.rows.seal(0);
+              if (random.nextBoolean()) {
+                model.remove(key);
+                leader.rows.delete(key); // In the next batch, while this one commits.
+              }
+              leader.apply(batch);
+              follower.state.apply(new Position(1, leader.state.applied()), batch);
+            } else if (choice < 92) {
+              (random.nextBoolean() ? leader : follower).state.checkpoint(index -> {});
+            } else if (choice < 94) {
+              (random.nextBoolean() ? leader : follower).store.finishCheckpoint();
+            } else {
+              int limit = 1 + random.nextInt(40);
+              assertThat(leader.rows.keys(key, Key.of(Table.OBJECT.key()).endOfPrefix(), limit))
+                  .isEqualTo(model.tailMap(key).keySet().stream().limit(limit).toList());
+            }
+            Key probe = key(random.nextInt(300));
+            Value found = leader.rows.get(probe, in -> new Value(in.raw(in.remaining())));
+            assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
+          }
+          byte[] last = leader.commit();
+          follower.state.apply(new Position(1, leader.state.applied()), last);
+          for (RowsTest replica : List.of(leader, follower)) {
+            replica.store.finishCheckpoint();
+            replica.state.checkpoint(index -> {});
+            replica.store.finishCheckpoint();
+            assertThat(replica.store.rows).hasSize(model.size() + 1);
+            model.forEach(
+                (key, value) -> assertThat(replica.store.get(key.bytes())).isEqualTo(value));
+          }
+        });
   }
 
   private static Key backupKey(int number) {
     return Key.of(Table.BACKUP.key().u8(number));
   }
 
-  @Property(tries = 100, seed = "1")
-  void aFollowerReadsTheLatestBackupRowsWhateverItHasIndexed(@ForAll long seed) {
-    RowsTest leader = new RowsTest();
-    RowsTest follower = new RowsTest();
-    Random random = new Random(seed);
-    TreeMap<Key, byte[]> model = new TreeMap<>();
-    for (int i = 0; i < 500; i++) {
-      Key key = backupKey(random.nextInt(5));
-      Row.Raw row = new Row.Raw(new Output(8).varint(i).toBytes());
-      if (random.nextInt(3) == 0) {
-        model.remove(key);
-        leader.rows.delete(key);
-      } else if (model.put(key, row.bytes()) == null) {
-        leader.rows.insert(key, row);
-      } else {
-        leader.rows.put(key, row);
-      }
-      leader.rows.put(key(i), row);
-      follower.state.apply(new Position(1, i + 1), leader.commit());
-      switch (random.nextInt(20)) {
-        case 0 -> follower.state.checkpoint(index -> {});
-        case 1 -> follower.store.finishCheckpoint();
-        case 2 -> assertThat(follower.state.contains(key(i))).isTrue();
-        default -> {}
-      }
-      Key probe = backupKey(random.nextInt(5));
-      Row.Raw found = new Rows(follower.state).get(probe, Row.Raw::read);
-      assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
-    }
+  @Test
+  void aFollowerReadsTheLatestBackupRowsWhateverItHasIndexed() {
+    Cases.check(
+        100,
+        any -> {
+          RowsTest leader = new RowsTest();
+          RowsTest follower = new RowsTest();
+          Random random = new Random(any.seed());
+          TreeMap<Key, byte[]> model = new TreeMap<>();
+          for (int i = 0; i < 500; i++) {
+            Key key = backupKey(random.nextInt(5));
+            Row.Raw row = new Row.Raw(new Output(8).varint(i).toBytes());
+            if (random.nextInt(3) == 0) {
+              model.remove(key);
+              leader.rows.delete(key);
+            } else if (model.put(key, row.bytes()) == null) {
+              leader.rows.insert(key, row);
+            } else {
+              leader.rows.put(key, row);
+            }
+            leader.rows.put(key(i), row);
+            follower.state.apply(new Position(1, i + 1), leader.commit());
+            switch (random.nextInt(20)) {
+              case 0 -> follower.state.checkpoint(index -> {});
+              case 1 -> follower.store.finishCheckpoint();
+              case 2 -> assertThat(follower.state.contains(key(i))).isTrue();
+              default -> {}
+            }
+            Key probe = backupKey(random.nextInt(5));
+            Row.Raw found = new Rows(follower.state).get(probe, Row.Raw::read);
+            assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
+          }
+        });
   }
 
   @Test
@@ -306,35 +315,39 @@ class RowsTest {
         .hasMessageContaining("newer release");
   }
 
-  @Property(tries = 200, seed = "1")
-  void aDueQueueGivesEveryKeyInOrderThroughASmallWindow(@ForAll long seed) {
-    RowsTest shard = new RowsTest();
-    Random random = new Random(seed);
-    DueQueue queue = new DueQueue(shard.rows, Table.SAGA_TIMER.key(), 4);
-    TreeSet<Key> waiting = new TreeSet<>();
-    for (int i = 0; i < 500; i++) {
-      Key key = Key.of(queue.key(random.nextInt(50)).i32(i));
-      switch (random.nextInt(7)) {
-        case 0, 1, 2 -> {
-          queue.add(key, Row.Raw.EMPTY);
-          waiting.add(key);
-        }
-        case 3 -> queue.addTaken(key, Row.Raw.EMPTY);
-        case 4 -> {
-          shard.commit();
-          shard.store.finishCheckpoint();
-          shard.state.checkpoint(index -> {});
-        }
-        default -> {
-          Key gone = random.nextBoolean() ? waiting.ceiling(key) : queue.firstDue(50);
-          if (gone != null) {
-            queue.remove(gone);
-            waiting.remove(gone);
+  @Test
+  void aDueQueueGivesEveryKeyInOrderThroughASmallWindow() {
+    Cases.check(
+        200,
+        any -> {
+          RowsTest shard = new RowsTest();
+          Random random = new Random(any.seed());
+          DueQueue queue = new DueQueue(shard.rows, Table.SAGA_TIMER.key(), 4);
+          TreeSet<Key> waiting = new TreeSet<>();
+          for (int i = 0; i < 500; i++) {
+            Key key = Key.of(queue.key(random.nextInt(50)).i32(i));
+            switch (random.nextInt(7)) {
+              case 0, 1, 2 -> {
+                queue.add(key, Row.Raw.EMPTY);
+                waiting.add(key);
+              }
+              case 3 -> queue.addTaken(key, Row.Raw.EMPTY);
+              case 4 -> {
+                shard.commit();
+                shard.store.finishCheckpoint();
+                shard.state.checkpoint(index -> {});
+              }
+              default -> {
+                Key gone = random.nextBoolean() ? waiting.ceiling(key) : queue.firstDue(50);
+                if (gone != null) {
+                  queue.remove(gone);
+                  waiting.remove(gone);
+                }
+              }
+            }
+            assertThat(queue.firstDue(50)).isEqualTo(waiting.isEmpty() ? null : waiting.first());
+            assertThat(queue.firstDue(queue.nextDue() - 1)).isNull();
           }
-        }
-      }
-      assertThat(queue.firstDue(50)).isEqualTo(waiting.isEmpty() ? null : waiting.first());
-      assertThat(queue.firstDue(queue.nextDue() - 1)).isNull();
-    }
+        });
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Storage;
+import dev.skald.testsupport.Cases;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,53 +13,77 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import net.jqwik.api.Example;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 /** Whatever happens, each replica's log comes back as some prefix of what was written to it. */
 class LogRecoveryTest {
   private static final List<Integer> SHARDS = List.of(0, 1, 2);
 
-  @Property(tries = 500, seed = "1")
-  void crashesLoseNothingSynced(@ForAll long seed) {
-    new Run(seed, false).go();
+  @Test
+  void crashesLoseNothingSynced() {
+    Cases.check(
+        500,
+        any -> {
+          new Run(any.seed(), false).go();
+        });
   }
 
-  @Property(tries = 500, seed = "1")
-  void damageLeavesAPrefix(@ForAll long seed) {
-    new Run(seed, true).go();
+  @Test
+  void damageLeavesAPrefix() {
+    Cases.check(
+        500,
+        any -> {
+          new Run(any.seed(), true).go();
+        });
   }
 
-  @Property(tries = 500, seed = "1")
-  void erasureTakesOnlyWhatWasReleased(@ForAll long seed, @ForAll boolean damage) {
-    Run run = new Run(seed, damage);
-    run.erasing = true;
-    run.go();
+  @Test
+  void erasureTakesOnlyWhatWasReleased() {
+    Cases.check(
+        500,
+        any -> {
+          boolean damage = any.flag();
+          Run run = new Run(any.seed(), damage);
+          run.erasing = true;
+          run.go();
+        });
   }
 
-  @Property(tries = 500, seed = "1")
-  void relocationLosesNothing(@ForAll long seed, @ForAll boolean damage, @ForAll boolean erasing) {
-    Run run = new Run(seed, damage);
-    run.erasing = erasing;
-    run.leaderless = true;
-    run.go();
+  @Test
+  void relocationLosesNothing() {
+    Cases.check(
+        500,
+        any -> {
+          boolean damage = any.flag();
+          boolean erasing = any.flag();
+          Run run = new Run(any.seed(), damage);
+          run.erasing = erasing;
+          run.leaderless = true;
+          run.go();
+        });
   }
 
-  @Property(tries = 500, seed = "1")
-  void norDoesThatOfAStuckStoresEntries(
-      @ForAll long seed, @ForAll boolean damage, @ForAll boolean erasing) {
-    Run run = new Run(seed, damage);
-    run.erasing = erasing;
-    run.leaderless = true;
-    run.stuck = true;
-    run.go();
+  @Test
+  void norDoesThatOfAStuckStoresEntries() {
+    Cases.check(
+        500,
+        any -> {
+          boolean damage = any.flag();
+          boolean erasing = any.flag();
+          Run run = new Run(any.seed(), damage);
+          run.erasing = erasing;
+          run.leaderless = true;
+          run.stuck = true;
+          run.go();
+        });
   }
 
   /** This seed strikes one bit twice. Mending it would bring back a frame that a start dropped. */
-  @Example
+  @Test
   void laterDamageDoesNotMendEarlierDamage() {
-    erasureTakesOnlyWhatWasReleased(6896, true);
+    Run run = new Run(6896, true);
+    run.erasing = true;
+    run.go();
   }
 
   private static final class Struck extends RuntimeException {

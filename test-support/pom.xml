@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.skald</groupId>
+    <artifactId>skald</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>test-support</artifactId>
+  <description>Generated cases for Skald's own tests.</description>
+</project>
