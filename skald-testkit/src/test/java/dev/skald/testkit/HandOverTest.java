@@ -1,5 +1,6 @@
 package dev.skald.testkit;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.CompletableFuture.completedStage;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,17 +102,20 @@ class HandOverTest {
     }
   }
 
+  private static final Saga<Boolean, String> SALE = sale(new Bank.Pay());
+
   /** A sale that is not kept is undone after its payment. */
-  private static final Saga<Boolean, String> SALE =
-      Saga.of(
-          "sale",
-          Boolean.class,
-          plan -> {
-            plan.deadline(Duration.ofMinutes(5));
-            var paid = plan.step("pay", (kept, done) -> new Bank.Pay());
-            plan.require("kept", (kept, done) -> kept, "it was sent back");
-            return paid;
-          });
+  private static Saga<Boolean, String> sale(ExternalStep<?, String> pay) {
+    return Saga.of(
+        "sale",
+        Boolean.class,
+        plan -> {
+          plan.deadline(Duration.ofMinutes(5));
+          var paid = plan.step("pay", (kept, done) -> pay);
+          plan.require("kept", (kept, done) -> kept, "it was sent back");
+          return paid;
+        });
+  }
 
   // Answers that are no status.
   private static final int LOST = -1;
@@ -238,7 +242,7 @@ class HandOverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {400, 402, UNREACHABLE})
+  @ValueSource(ints = {400, 402})
   void anActionFallsBackOnAnotherOnceItsRequestIsSettled(int answer) {
     answers("/first-card", answer);
     bank.run = HandOverTest::fallBack;
@@ -256,6 +260,15 @@ class HandOverTest {
     answers("/first-card", 200);
     assertThat(sim.saga(SALE, "s").result(String.class)).isEqualTo("/first-card");
     assertThat(posts.values()).containsExactly("/first-card");
+  }
+
+  @Test
+  void norBecauseItNeverLeft() {
+    answers("/first-card", UNREACHABLE);
+    bank.run = HandOverTest::fallBack;
+
+    assertThat(stall()).contains("connection refused");
+    assertThat(posts).isEmpty();
   }
 
   @Test
@@ -319,6 +332,47 @@ class HandOverTest {
     bank.run = attempt -> attempt.then(new Mail.Send());
 
     assertThat(stall()).contains("can't hand over to one of mail");
+  }
+
+  /** A build whose payment has no successor. */
+  record NextBank() {
+    record Pay() implements ExternalStep<NextBank, String> {
+      @Override
+      public CompletionStage<String> run(NextBank bank, Attempt attempt) {
+        return post(attempt, "/pay");
+      }
+
+      @Override
+      public CompletionStage<?> undo(NextBank bank, String result, Attempt attempt) {
+        return post(attempt, "/refund");
+      }
+    }
+  }
+
+  private static App nextBuild() {
+    return App.named("shop")
+        .saga(sale(new NextBank.Pay()))
+        .service(Service.of("bank", NextBank.class, new NextBank()));
+  }
+
+  @Test
+  void aDeployIsRefusedIfItLacksASuccessorThatIsStillRunning() {
+    answers("/charge", 503);
+    stall();
+
+    assertThatThrownBy(() -> sim.upgrade(nextBuild())).hasMessageContaining("post");
+  }
+
+  @Test
+  void aHandOverToAnActionThatADeployRemovesWaitsForTheNewBuild() {
+    answers("/charge", 503);
+    Deployment deployment = sim.deploy(nextBuild());
+    SagaRun<String> sale = sim.start(SALE, "s", true);
+    sim.advance(Duration.ofSeconds(1));
+    deployment.finish();
+
+    assertThat(sale.result(String.class)).isEqualTo("/pay");
+    assertThat(posts.values()).containsExactly("/pay");
   }
 
   private static CompletionStage<String> fallBack(Attempt attempt) {

@@ -2,6 +2,9 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.model.UnavailableCodeException;
+import dev.skald.core.deploy.Parts;
+import dev.skald.core.deploy.Agreement;
 import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
@@ -78,13 +81,20 @@ record ActionCode(Catalog catalog, String serviceName, Call call) {
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
   }
 
-  Successor encodeSuccessor(Action<?, ?> next) throws Failure {
+  Successor encodeSuccessor(Action<?, ?> next, Agreement agreement) throws Failure {
     ActionModel model = catalog.actionOf(next);
     if (!model.service().equals(serviceName)) {
       throw new Failure(
           ResultCode.FAILED,
           "An action of %s can't hand over to one of %s. Make that a step or a call of its own"
               .formatted(serviceName, model.service()));
+    }
+    // A deploy waits for the actions that it removes to end, so those must not wait for it.
+    String part = Parts.action(serviceName, model.name());
+    if (agreement.isLeaving(part)
+        && !agreement.isLeaving(Parts.action(serviceName, name()))
+        && !agreement.isLeaving(Parts.action(serviceName, call.action()))) {
+      throw Failure.duringDeploy(UnavailableCodeException.reason(part));
     }
     byte[] body = Failure.checkSize("the successor", model.codec().toStore(next), Request.MAX_BODY);
     return Successor.after(successor(), model.name(), next.callName(), body);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Fate {
   private int open;
   private boolean applied;
+  private boolean refused;
   private boolean refusedForGood;
   private boolean inDoubt;
   private @Nullable Throwable failure;
@@ -42,6 +43,7 @@ final class Fate {
     }
     failure =
         thrown != null ? thrown : new RetryLater("the service answered " + status, Duration.ZERO);
+    refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
     inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);
   }
@@ -51,8 +53,11 @@ final class Fate {
     return applied ? null : failure;
   }
 
-  /** Whether it is known to have been applied, or known never to be. */
+  /**
+   * Whether it was applied, or refused for every attempt. One that merely never left is not
+   * settled: a decision that rested on that would come out otherwise after a restore.
+   */
   synchronized boolean settled() {
-    return applied || refusedForGood || (open == 0 && !inDoubt);
+    return applied || refusedForGood || (refused && open == 0 && !inDoubt);
   }
 }

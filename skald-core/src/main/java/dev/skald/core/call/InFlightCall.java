@@ -509,7 +509,7 @@ final class InFlightCall {
     if (value != null) {
       throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
     }
-    return new Ending.HandedOver(code.encodeSuccessor(next));
+    return new Ending.HandedOver(code.encodeSuccessor(next, home.context.agreement()));
   }
 
   /** Any thread may call it. */

@@ -182,7 +182,7 @@ final class Requests {
       if (!fate.settled()) {
         throw after(
             fate,
-            "An action can't hand over while a request may have been applied. Its reader must first accept a 2xx answer, or throw a Refusal: Refusal.keyChecked after an attempt in doubt");
+            "An action can't hand over until each request is settled. Its reader must accept a 2xx answer or throw a Refusal, which must be Refusal.keyChecked if the request may have been applied");
       }
     }
     for (Fate fate : work) {
