@@ -30,7 +30,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Resolving a call whose action has stopped waiting for a request that is still open. */
@@ -154,17 +153,43 @@ class EndedAttemptTest {
   }
 
   @Test
-  @ExpectedToFail("A node that says nothing can't be told from one that has died")
   void norIfThatNodeIsSilent() {
     assertRefusedAfterAChangeOfLeader(stillPaused -> {});
   }
 
-  private void assertRefusedAfterAChangeOfLeader(Consumer<Node> afterwards) {
+  @Test
+  void aNodeThatDiedInAnAttemptMustFirstComeBack() {
+    Node leader = leaderOfThree();
+    leader.losePower();
+    cluster.time().runFor(30_000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.CONFLICT);
+
+    leader.start();
+    cluster.time().runFor(30_000);
+    assertThat(resolve(false)).isEqualTo(ResultCode.OK);
+  }
+
+  @Test
+  void butNotOneWhoseAttemptsWereSeenToEnd() {
+    Node leader = leaderOfThree();
+    cluster.time().runFor(12_000);
+    leader.losePower();
+    cluster.time().runFor(30_000);
+
+    assertThat(resolve(false)).isEqualTo(ResultCode.OK);
+  }
+
+  private Node leaderOfThree() {
     cluster = clusterOf(3);
     asked = cluster.node(0);
     beginARetryOfAListedCall();
     Node leader = cluster.node(cluster.leaders().get(0).leader());
     asked = cluster.node((leader.index() + 1) % 3);
+    return leader;
+  }
+
+  private void assertRefusedAfterAChangeOfLeader(Consumer<Node> afterwards) {
+    Node leader = leaderOfThree();
     List<ResultCode> answers = new ArrayList<>();
     attempts
         .getLast()

@@ -1,8 +1,8 @@
 package dev.skald.testkit;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.CompletableFuture.completedStage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Action;
 import dev.skald.api.App;

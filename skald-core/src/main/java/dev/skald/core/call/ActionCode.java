@@ -2,18 +2,18 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.model.UnavailableCodeException;
-import dev.skald.core.deploy.Parts;
-import dev.skald.core.deploy.Agreement;
 import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Service;
 import dev.skald.core.context.Failure;
+import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.ServiceModel;
+import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Bytes;

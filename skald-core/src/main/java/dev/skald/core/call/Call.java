@@ -84,7 +84,7 @@ public record Call(
     byte[] body = in.bytes();
     byte[] result = in.bytes();
     ReplyTo replyTo = ReplyTo.read(in);
-    History history = History.read(in, body);
+    History history = old ? OldHistory.read(in, body) : History.read(in, body);
     OldKeys.CallTail tail =
         old
             ? OldKeys.readCallTail(

@@ -98,6 +98,7 @@ public final class Calls implements CallIntake {
   private final KeyAges ages;
 
   private final Outcomes outcomes;
+  private final RunnerInquiries inquiries;
   private final Resolutions resolutions;
   private final long openedAt;
   private long nextDeadlineCheck;
@@ -108,7 +109,8 @@ public final class Calls implements CallIntake {
     ages = new KeyAges(context);
 
     outcomes = new Outcomes(context, ages, this);
-    resolutions = new Resolutions(context, ages, outcomes);
+    inquiries = new RunnerInquiries(context);
+    resolutions = new Resolutions(context, ages, outcomes, inquiries);
     openedAt = nextDeadlineCheck = ranAt = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
   }
@@ -189,6 +191,10 @@ public final class Calls implements CallIntake {
     if (throttle != null && throttle.permits != null) {
       throttle.permits.receive(frame);
     }
+  }
+
+  public void receiveRunnerAnswer(int node, Input frame) {
+    inquiries.receive(node, frame);
   }
 
   /** Marks the calls that may go now. They are made once the batch commits. */
@@ -328,12 +334,16 @@ public final class Calls implements CallIntake {
 
   /** Whether {@link #settle} has anything to do. */
   public boolean hasOutcomes() {
-    return !ended.isEmpty() || !tasks.isEmpty();
+    return !ended.isEmpty() || !tasks.isEmpty() || inquiries.anyEnded();
   }
 
   /** Gives attempts their answers and records how they have ended, while the batch has room. */
   public void settle(Listener listener) {
     while (hasOutcomes() && context.hasRoom()) {
+      if (inquiries.anyEnded()) {
+        inquiries.finishNext();
+        continue;
+      }
       if (ended.isEmpty()) {
         Task task = tasks.remove();
         if (task.flight.home().context().equals(context)) {

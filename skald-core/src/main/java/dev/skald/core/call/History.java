@@ -15,7 +15,7 @@ import dev.skald.core.wire.Output;
  * @param lastFailure why the last attempt failed, or empty
  * @param trail what may have been sent under its present key, and the hand-overs before that
  * @param leftOpen whether an attempt may have gone on unseen though the counts don't show it. The
- *     call stores it, from format 3.
+ *     call stores it.
  */
 public record History(
     long firstAt,
@@ -26,40 +26,23 @@ public record History(
     String lastFailure,
     Trail trail,
     boolean leftOpen) {
-  /** Where formats 2 and 3 have a count of requests, which is never so high. */
-  private static final int TRAIL_TAG = 1001;
-
   static final History NONE = new History(0, 0, 0, 0, 0, "", Trail.NONE, false);
 
   static History read(Input in, byte[] actionBody) {
-    long firstAt = in.varlong();
-    int failures = in.varint();
-    if (in.remaining() == 0) { // Format 1 ends here.
-      return new History(
-          firstAt, failures, firstAt == 0 ? 0 : failures + 1, 0, 0, "", Trail.NONE, false);
-    }
     return new History(
-        firstAt,
-        failures,
+        in.varlong(),
+        in.varint(),
         in.varint(),
         in.varint(),
         in.varint(),
         in.string(),
-        readTrail(in, actionBody),
+        Trail.read(in, actionBody),
         false);
   }
 
   void writeTo(Output out, byte[] actionBody) {
     out.varint(firstAt).varint(failures).varint(attempts).varint(attemptsGranted).varint(newKeys);
-    trail.writeTo(out.string(lastFailure).varint(TRAIL_TAG), actionBody);
-  }
-
-  private static Trail readTrail(Input in, byte[] actionBody) {
-    if (in.duplicate().varint() != TRAIL_TAG) {
-      return OldRequests.read(in, actionBody);
-    }
-    in.varint();
-    return Trail.read(in, actionBody);
+    trail.writeTo(out.string(lastFailure), actionBody);
   }
 
   int weight() {

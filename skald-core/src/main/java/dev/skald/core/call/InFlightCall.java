@@ -338,7 +338,8 @@ final class InFlightCall {
   }
 
   <T> CompletionStage<T> block(Callable<T> work) {
-    return open.stage(loop.blocking(code.service(), open.thread(work), timeLeft()));
+    Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), open.thread(work));
+    return open.stage(loop.blocking(code.service(), counted, timeLeft()));
   }
 
   private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {
@@ -358,12 +359,7 @@ final class InFlightCall {
       OpenWork work = open;
       Loop clock = loop;
       long until = deadline;
-      env.lingering()
-          .add(
-              call.owner(),
-              call.idempotencyKey(),
-              () -> work.any(clock.millis(), until),
-              work::anyThread);
+      env.lingering().add(call.idempotencyKey(), () -> work.any(clock.millis(), until));
     }
   }
 

@@ -78,7 +78,7 @@ final class Resolutions {
           "nothing was recorded, since an attempt was under way and the call has gone on to its next action");
 
   private static final String STILL_OPEN =
-      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it. If its blocking code never returns, restart the node that runs it, which has led its shard";
+      "nothing was recorded, since a request of an attempt that has ended may still be sent: wait for the action's time-out, look the key up again, and then resolve it. If its blocking code never returns, restart the node that leads its shard";
 
   /** How long a call rests after an attempt that outlasted an operator's wait. */
   private static final long REST_MILLIS = 60_000;
@@ -86,6 +86,7 @@ final class Resolutions {
   private final Context context;
   private final KeyAges ages;
   private final Outcomes outcomes;
+  private final RunnerInquiries inquiries;
 
   /** On the loop's clock, when this leader took over. */
   private final long openedAt;
@@ -93,10 +94,11 @@ final class Resolutions {
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
 
-  Resolutions(Context context, KeyAges ages, Outcomes outcomes) {
+  Resolutions(Context context, KeyAges ages, Outcomes outcomes, RunnerInquiries inquiries) {
     this.context = context;
     this.ages = ages;
     this.outcomes = outcomes;
+    this.inquiries = inquiries;
     openedAt = context.loop.millis();
   }
 
@@ -135,14 +137,61 @@ final class Resolutions {
         listener);
   }
 
-  /** Answers now or, if an attempt is under way, in the batch that records its end. */
+  /**
+   * Answers now or, if other nodes must be asked or an attempt is under way, in the batch that
+   * records the end of that.
+   */
   void resolve(
       ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
       throws Failure {
-    Resolution resolution = check(calls.name, calls.get(row), body, listener);
+    Call call = calls.get(row);
+    Resolution resolution = check(calls.name, call, body, listener);
     if (!resolution.applied()) {
       requireNoEarlierSender(calls, row);
     }
+    if (resolution.applied() || inquiries.suspects(call).isEmpty()) {
+      recordOrWait(calls, row, resolution, answer, listener);
+      return;
+    }
+    inquiries.ask(
+        call,
+        obstacle -> {
+          try {
+            Key moved = rowAfterInquiry(calls, call, obstacle);
+            Resolution rechecked = check(calls.name, calls.get(moved), body, listener);
+            recordOrWait(calls, moved, rechecked, answer, listener);
+          } catch (Failure failure) {
+            answer.accept(failure.toResponse());
+          }
+        });
+  }
+
+  /** Where the call is now, if the finding can still be recorded for it. */
+  private Key rowAfterInquiry(ServiceQueue calls, Call call, @Nullable String obstacle)
+      throws Failure {
+    if (obstacle != null) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "nothing was recorded, since " + obstacle + ". Then look the key up again");
+    }
+    StalledWork.Item item =
+        context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
+    Key row = item == null ? null : new Key(item.work());
+    if (row == null
+        || calls.get(row).history().trail().handOvers() != call.history().trail().handOvers()) {
+      throw new Failure(
+          ResultCode.CONFLICT, "nothing was recorded, since the call has gone on meanwhile");
+    }
+    return row;
+  }
+
+  private void recordOrWait(
+      ServiceQueue calls,
+      Key row,
+      Resolution resolution,
+      Consumer<Response> answer,
+      Calls.Listener listener)
+      throws Failure {
     if (mayBeOvertaken(calls.get(row), resolution)) {
       throw new Failure(ResultCode.CONFLICT, STILL_OPEN);
     }
@@ -171,8 +220,8 @@ final class Resolutions {
     Call call = calls.get(row);
     History history = call.history();
     int ours = calls.isTaken(row) ? 1 : 0;
-    if (!history.inDoubt()
-        || (history.attempts() == history.failures() + ours && !history.leftOpen())) {
+    boolean allSeenToEnd = history.attempts() == history.failures() + ours && !history.leftOpen();
+    if ((!history.inDoubt() || allSeenToEnd) && inquiries.suspects(call).isEmpty()) {
       return;
     }
     long left =
@@ -252,7 +301,8 @@ final class Resolutions {
 
   /** Turns away the resolutions that have waited as long as their requests may. */
   void tick(long now) {
-    context.env.lingering().forgetEnded(now);
+    context.env.lingering().forgetEnded();
+    inquiries.tick(now);
     for (List<Waiter> waiters : waiting.values()) {
       while (!waiters.isEmpty() && waiters.getFirst().until <= now) {
         String why =

@@ -1,67 +1,52 @@
 package dev.skald.core.context;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.request.Request;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * The requests and blocking code that have outlived their attempts on this node, and may yet reach
- * a service. They outlive leaders and shards too. Blocking code has no sure end, so its node keeps
- * reporting it to whichever now leads its call. Any thread may use it.
+ * The requests and blocking code that may outlive their attempts on this node, and yet reach a
+ * service. They outlive leaders and shards too. Calls are known by their idempotency keys. Any
+ * thread may use it.
  */
 public final class LingeringWork {
-  private static final long REPORT_MILLIS = 1000;
-
-  /** How long another node's report is believed. */
-  private static final long BELIEVED_MILLIS = 5000;
-
-  private record Entry(
-      Address owner, String key, BooleanSupplier isOpen, BooleanSupplier isBlocked) {}
+  private record Entry(String key, BooleanSupplier isOpen) {}
 
   private final List<Entry> entries = new ArrayList<>();
 
-  /** When each call's code was last reported to be running on another node, by the call's key. */
-  private final Map<String, Long> heardAt = new HashMap<>();
+  /** How many threads are in each call's blocking code, whether or not its attempt has ended. */
+  private final Map<String, Integer> threads = new ConcurrentHashMap<>();
 
-  private long nextReportAt = Long.MIN_VALUE;
-
-  /**
-   * Notes work of the call with that idempotency key. Any thread may ask {@code isOpen}, and {@code
-   * isBlocked}, which says whether some of it is blocking code.
-   */
-  public synchronized void add(
-      Address owner, String key, BooleanSupplier isOpen, BooleanSupplier isBlocked) {
-    entries.add(new Entry(owner, key, isOpen, isBlocked));
+  /** Notes work that has outlived its attempt. Any thread may ask {@code isOpen}. */
+  public synchronized void add(String key, BooleanSupplier isOpen) {
+    entries.add(new Entry(key, isOpen));
   }
 
+  /** Whether anything of an attempt that has ended is still going on. */
   public synchronized boolean isOpen(String key) {
-    return heardAt.containsKey(key)
-        || entries.stream().anyMatch(each -> each.key.equals(key) && each.isOpen.getAsBoolean());
+    return entries.stream().anyMatch(each -> each.key.equals(key) && each.isOpen.getAsBoolean());
   }
 
-  /** The reports that this node should send now, if any. */
-  public synchronized List<Request> dueReports(int node, long now) {
-    if (entries.isEmpty() || now < nextReportAt) {
-      return List.of();
-    }
-    nextReportAt = now + REPORT_MILLIS;
-    return entries.stream()
-        .filter(each -> each.isBlocked.getAsBoolean())
-        .<Request>map(each -> new Request.StillRunning(each.owner, each.key, node))
-        .distinct()
-        .toList();
-  }
-
-  public synchronized void heardOf(String key, long now) {
-    heardAt.put(key, now);
-  }
-
-  public synchronized void forgetEnded(long now) {
+  public synchronized void forgetEnded() {
     entries.removeIf(each -> !each.isOpen.getAsBoolean());
-    heardAt.values().removeIf(at -> now - at > BELIEVED_MILLIS);
+  }
+
+  /** Counts a call's blocking code while it runs. */
+  public <T> Callable<T> counted(String key, Callable<T> work) {
+    return () -> {
+      threads.merge(key, 1, Integer::sum);
+      try {
+        return work.call();
+      } finally {
+        threads.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1);
+      }
+    };
+  }
+
+  public boolean hasThreads(String key) {
+    return threads.containsKey(key);
   }
 }

@@ -51,7 +51,11 @@ public final class Frames {
     /** The answer. */
     PERMIT,
     /** The sender's history and address, which a node of any history takes. */
-    GREETING;
+    GREETING,
+    /** A leader asks a node whether it still runs a call's blocking code. */
+    RUNNER_QUESTION,
+    /** The answer. */
+    RUNNER_ANSWER;
 
     /** Whether it goes from one shard to another's leader, and begins with its source. */
     public boolean isRedirected() {
@@ -83,7 +87,11 @@ public final class Frames {
 
     /** Whether the target is a loop, rather than a shard. */
     public boolean forLoop() {
-      return this == RESPONSE || this == RELAY || this == PROBE || this == GREETING;
+      return this == RESPONSE
+          || this == RELAY
+          || this == PROBE
+          || this == GREETING
+          || this == RUNNER_QUESTION;
     }
   }
 

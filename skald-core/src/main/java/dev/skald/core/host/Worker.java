@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.call.RunnerInquiries;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
@@ -125,6 +126,7 @@ public final class Worker {
       case RESPONSE -> gateway().receive(node, in);
       case RELAY -> router.receiveRelayed(node, in);
       case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
+      case RUNNER_QUESTION -> loop.send(node, RunnerInquiries.answer(env, in));
       case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
       case MAP_UPDATE -> hear(node, MapUpdate.read(in));
       case ADD_LEARNER -> {
@@ -241,10 +243,6 @@ public final class Worker {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
     router.tick();
     gateway().tick();
-    List<Request> reports = env.lingering().dueReports(env.node(), loop.millis());
-    if (!reports.isEmpty()) {
-      submit(reports, unheard -> {});
-    }
     if (health.stranded()) {
       gateway().stranded();
     }

@@ -118,7 +118,6 @@ final class Dispatcher {
               (from, paused, done) ->
                   retries.resume(retry.address(), from, this::retryForOperator, paused, done));
       case Request.Lift lift -> retries.begin(lift.address(), this::retryOwnCode, answer);
-      case Request.StillRunning report -> answer.accept(note(report));
       case Request.CancelAt cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Dismiss dismiss ->
           commands.dismiss(dismiss, answer, done -> done.accept(dismiss(dismiss)));
@@ -187,13 +186,6 @@ final class Dispatcher {
       json.json("body", Call.bodyToShow(context, new Key(item.work())));
     }
     return sagas.addStatus(item.owner(), json);
-  }
-
-  private Response note(Request.StillRunning report) {
-    if (report.node() != context.env.node()) { // A node sees its own threads.
-      context.env.lingering().heardOf(report.callKey(), context.loop.millis());
-    }
-    return Response.ok(new JsonObject().toBytes());
   }
 
   private Response dismiss(Request.Dismiss request) {

@@ -149,6 +149,10 @@ public final class Leader {
     calls.receivePermitRequest(node, frame);
   }
 
+  public void receiveRunnerAnswer(int node, Input frame) {
+    calls.receiveRunnerAnswer(node, frame);
+  }
+
   public void receivePermit(Input frame) {
     calls.receivePermit(frame);
   }

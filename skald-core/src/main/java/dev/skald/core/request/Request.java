@@ -325,9 +325,6 @@ public sealed interface Request {
     }
   }
 
-  /** Blocking code of that call has outlived its attempt, and is still running on {@code node}. */
-  record StillRunning(Address address, String callKey, int node) implements Addressed {}
-
   /** Ends a quarantine. Unlike {@link Retry}, it leaves calls and refused messages alone. */
   record Lift(Address address) implements Addressed {}
 

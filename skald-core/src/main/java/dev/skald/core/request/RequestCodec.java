@@ -32,7 +32,6 @@ public final class RequestCodec {
     HOLD,
     KEYED_RETRY,
     END_RECOVERY,
-    STILL_RUNNING,
     STALLED_CALLS,
     CHOICES
   }
@@ -66,8 +65,6 @@ public final class RequestCodec {
       case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
       case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
       case Request.Lift r -> begin(Tag.LIFT, r, out);
-      case Request.StillRunning r ->
-          begin(Tag.STILL_RUNNING, r, out).string(r.callKey()).varint(r.node());
       case Request.CancelAt r -> begin(Tag.CANCEL_AT, r, out).string(r.caller()).string(r.step());
       case Request.Retry r ->
           r.idempotencyKey().isEmpty()
@@ -119,7 +116,6 @@ public final class RequestCodec {
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case PURGE -> new Request.Purge(Address.read(in), in.string());
       case LIFT -> new Request.Lift(Address.read(in));
-      case STILL_RUNNING -> new Request.StillRunning(Address.read(in), in.string(), in.varint());
       case CANCEL_AT -> new Request.CancelAt(Address.read(in), in.string(), in.string());
       case RETRY -> new Request.Retry(Address.read(in));
       case KEYED_RETRY -> new Request.Retry(Address.read(in), in.string());

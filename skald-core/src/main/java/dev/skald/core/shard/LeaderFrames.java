@@ -49,6 +49,11 @@ final class LeaderFrames {
           leader.receivePermit(frame);
         }
       }
+      case RUNNER_ANSWER -> {
+        if (leader != null) {
+          leader.receiveRunnerAnswer(node, frame);
+        }
+      }
       case RECEIPT -> {
         if (leader != null) {
           leader.receiveReceipt(node, frame);

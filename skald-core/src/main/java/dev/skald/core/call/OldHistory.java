@@ -3,15 +3,29 @@ package dev.skald.core.call;
 import dev.skald.core.wire.Input;
 import java.util.List;
 
-/** Reads a call's saved requests as formats 2 and 3 stored them. */
-final class OldRequests {
+/** Reads a call's {@link History} as formats 1 to 3 stored it. */
+final class OldHistory {
   private static final int DIGESTED = 1;
   private static final int HAS_BUILD = 4;
 
-  private OldRequests() {}
+  private OldHistory() {}
 
-  static Trail read(Input in, byte[] actionBody) {
-    return new Trail(null, in.list(item -> request(item, actionBody)), List.of());
+  static History read(Input in, byte[] actionBody) {
+    long firstAt = in.varlong();
+    int failures = in.varint();
+    if (in.remaining() == 0) { // Format 1 ends here.
+      int attempts = firstAt == 0 ? 0 : failures + 1;
+      return new History(firstAt, failures, attempts, 0, 0, "", Trail.NONE, false);
+    }
+    return new History(
+        firstAt,
+        failures,
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.string(),
+        new Trail(null, in.list(item -> request(item, actionBody)), List.of()),
+        false);
   }
 
   private static SavedRequest request(Input in, byte[] actionBody) {
