@@ -93,7 +93,7 @@ groups:
           summary: The cluster is recovering from a restore, until an operator ends that.
           runbook: the-cluster-is-recovering
       - alert: SkaldRecoveryDeadline
-        expr: min by (job) (skald_shard_recovery_deadline_millis) / 1000 - time() < 1800
+        expr: min by (job) (skald_shard_recovery_deadline_millis > 0) / 1000 - time() < 1800
         labels: {severity: critical}
         annotations:
           summary: Outside calls stop within half an hour, or have stopped, unless the recovery is ended.

@@ -379,7 +379,7 @@ class ConsoleTest {
             ((ObjectNode) gauges)
                 .put("recovering", 1)
                 .put("callsHeld", 1)
-                .put("recoveryDeadlineMillis", 0);
+                .put("recoveryDeadlineMillis", 1);
           }
           route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
         });

@@ -15,11 +15,12 @@ record Recovery(boolean recovering, boolean callsHeld, boolean namesLost, long d
 
   /** From a leader's gauges, or from an answer with the same fields. */
   static Recovery of(JsonNode shard) {
+    long deadline = shard.path("recoveryDeadlineMillis").asLong(0);
     return new Recovery(
         shard.path("recovering").asInt(0) > 0,
         shard.path("callsHeld").asInt(0) > 0,
         shard.path("recoveryNamesLost").asInt(0) > 0,
-        shard.path("recoveryDeadlineMillis").asLong(Long.MAX_VALUE));
+        deadline == 0 ? Long.MAX_VALUE : deadline);
   }
 
   Recovery and(Recovery other) {

@@ -4,7 +4,6 @@ import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -49,19 +48,24 @@ final class CallRelease {
         answer.number("epoch", restores.epoch()).number("end", context.shard.end()).toBytes());
   }
 
-  /** Gives the numbers that tell an operator how far the recovery has got. */
+  /**
+   * Gives the numbers that tell an operator how far the recovery has got. All are 0 without one.
+   */
   void describe(BiConsumer<String, Long> number) {
     Restores restores = context.restores;
     number.accept("recovering", restores.recovering() ? 1L : 0L);
-    if (restores.recovering()) {
-      long since = restores.doubtedSince(restores.epoch());
-      number.accept("callsHeld", restores.holdsCalls() ? 1L : 0L);
-      number.accept("recoveryNamesLost", restores.keepsNames(restores.epoch()) ? 0L : 1L);
-      context.catalog.services().stream()
-          .mapToLong(ServiceModel::oldestKeyMillis)
-          .min()
-          .ifPresent(oldest -> number.accept("recoveryDeadlineMillis", since + oldest));
-    }
+    number.accept("callsHeld", restores.holdsCalls() ? 1L : 0L);
+    number.accept("recoveryNamesLost", restores.keepsNames(restores.epoch()) ? 0L : 1L);
+    number.accept("recoveryDeadlineMillis", restores.recovering() ? deadline() : 0);
+  }
+
+  /** When new calls to some service stop, since it may have forgotten the lost ones' keys. */
+  private long deadline() {
+    long since = context.restores.doubtedSince(context.restores.epoch());
+    return context.catalog.services().stream()
+        .mapToLong(service -> since + service.oldestKeyMillis())
+        .min()
+        .orElse(0);
   }
 
   void tick() {

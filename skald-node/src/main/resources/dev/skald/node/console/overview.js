@@ -46,7 +46,7 @@ export function overviewPage(state) {
 function recoveryNotice(led) {
   const recovering = led.map((shard) => shard.gauges).filter((gauges) => gauges.recovering);
   if (recovering.length === 0) return false;
-  const deadline = Math.min(...recovering.map((gauges) => gauges.recoveryDeadlineMillis ?? Infinity));
+  const deadline = Math.min(...recovering.map((gauges) => gauges.recoveryDeadlineMillis || Infinity));
   return el("p.banner.warn", el("strong", "Recovering from a restore. "),
     recovering.some((gauges) => gauges.callsHeld) &&
       el("span", "No outside call is made until ", el("code", "skald release-calls"), ". "),
