@@ -50,6 +50,7 @@ final class Call {
     field(out, "key", address.key());
     field(out, "handler", handler);
     field(out, "idempotencyKey", key);
+    CurrentTrace.get().forEachHeader((name, value) -> field(out, name, value));
     entry = out.toByteArray();
   }
 

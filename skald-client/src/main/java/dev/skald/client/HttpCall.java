@@ -3,6 +3,7 @@ package dev.skald.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.model.Address;
+import dev.skald.core.model.TraceContext;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.stream.Collectors;
@@ -16,11 +17,18 @@ import java.util.stream.Stream;
  * @param hash that of the object or saga that it concerns, or any number
  */
 public record HttpCall(
-    String method, String path, byte[] body, String idempotencyKey, Duration hold, int hash) {
+    String method,
+    String path,
+    byte[] body,
+    String idempotencyKey,
+    Duration hold,
+    int hash,
+    TraceContext trace) {
 
   /** A request for the path made of {@code segments}, which may hold any text. */
   public static HttpCall of(String method, String... segments) {
-    return new HttpCall(method, path(segments), new byte[0], "", Duration.ZERO, 0);
+    return new HttpCall(
+        method, path(segments), new byte[0], "", Duration.ZERO, 0, TraceContext.NONE);
   }
 
   /** A request to {@code /v1/objects/TYPE/KEY/REST}. */
@@ -46,7 +54,7 @@ public record HttpCall(
       return this;
     }
     String longer = path + (path.contains("?") ? "&" : "?") + name + "=" + encode(value);
-    return new HttpCall(method, longer, body, idempotencyKey, hold, hash);
+    return new HttpCall(method, longer, body, idempotencyKey, hold, hash, trace);
   }
 
   boolean writes() {
@@ -54,20 +62,25 @@ public record HttpCall(
   }
 
   public HttpCall withBody(byte[] json) {
-    return new HttpCall(method, path, json, idempotencyKey, hold, hash);
+    return new HttpCall(method, path, json, idempotencyKey, hold, hash, trace);
   }
 
   public HttpCall withIdempotencyKey(String key) {
-    return new HttpCall(method, path, body, checkIdempotencyKey(key), hold, hash);
+    return new HttpCall(method, path, body, checkIdempotencyKey(key), hold, hash, trace);
   }
 
   public HttpCall withHold(Duration wait) {
-    return new HttpCall(method, path, body, idempotencyKey, wait, hash);
+    return new HttpCall(method, path, body, idempotencyKey, wait, hash, trace);
+  }
+
+  HttpCall within(TraceContext caller) {
+    return new HttpCall(method, path, body, idempotencyKey, hold, hash, caller);
   }
 
   private static HttpCall about(String method, String kind, Address address, String... rest) {
     String path = path("v1", kind, address.type(), address.key()) + path(rest);
-    return new HttpCall(method, path, new byte[0], "", Duration.ZERO, address.hash());
+    return new HttpCall(
+        method, path, new byte[0], "", Duration.ZERO, address.hash(), TraceContext.NONE);
   }
 
   /** Allows only keys that read the same in a header as in a batch. */

@@ -2,6 +2,7 @@ package dev.skald.client;
 
 import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.model.Address;
+import dev.skald.core.model.TraceContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class SagaRun implements SagaStream.Receiver {
   private final int bytes;
   private final boolean starts;
   private final long waitUntil;
+  private final TraceContext trace = CurrentTrace.get();
 
   /** Null once the start has been acknowledged. */
   private byte @Nullable [] input;
@@ -83,7 +85,7 @@ final class SagaRun implements SagaStream.Receiver {
     transport.router().refreshIfDue();
     node = transport.router().pick(hash, failures);
     int holdMillis = (int) Math.ceilDiv(holdNanos(), 1_000_000);
-    if (!transport.streams().send(node, type, id, input, holdMillis, this)) {
+    if (!transport.streams().send(node, type, id, input, trace, holdMillis, this)) {
       unsupported();
     }
   }
@@ -94,7 +96,7 @@ final class SagaRun implements SagaStream.Receiver {
     HttpCall call =
         body == null
             ? HttpCall.saga("GET", type, id)
-            : HttpCall.saga("PUT", type, id).withBody(body);
+            : HttpCall.saga("PUT", type, id).withBody(body).within(trace);
     requests
         .attemptHeld(node, call, Duration.ofNanos(holdNanos()), deadline)
         .thenAccept(this::answered);

@@ -2,6 +2,7 @@ package dev.skald.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.model.TraceContext;
 import java.io.EOFException;
 import java.net.ConnectException;
 import java.net.http.WebSocket;
@@ -25,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
   private static final int MAX_MESSAGE = 64 << 10;
 
-  /** The largest body that surely fits in a message, beside the longest type and id. */
+  /** The largest body that surely fits in a message, beside the longest type, id and trace. */
   static final int MAX_BODY = MAX_MESSAGE - 2048;
 
   private static final int START = 1;
   private static final int INSPECT = 2;
+  private static final int TRACED_START = 3;
   private static final int REQUEST_HEAD = 4 + 1 + 4 + 3 * 2;
   private static final int ANSWER_HEAD = 4 + 2 + 4;
 
@@ -44,10 +46,21 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
     void unsupported();
   }
 
+  private static final byte[] NO_TRACE = {};
+
   private record Item(
-      byte[] type, byte[] id, byte @Nullable [] input, int waitMillis, Receiver receiver) {
+      byte[] type,
+      byte[] id,
+      byte @Nullable [] input,
+      byte[] trace,
+      int waitMillis,
+      Receiver receiver) {
     int size() {
-      return REQUEST_HEAD + type.length + id.length + (input == null ? 0 : input.length);
+      return REQUEST_HEAD
+          + type.length
+          + id.length
+          + (input == null ? 0 : input.length)
+          + trace.length;
     }
   }
 
@@ -101,14 +114,21 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
 
   /** Queues a start, or with no {@code input} a wait. Returns false if it takes no more. */
   synchronized boolean send(
-      String type, String id, byte @Nullable [] input, int waitMillis, Receiver receiver) {
+      String type,
+      String id,
+      byte @Nullable [] input,
+      TraceContext trace,
+      int waitMillis,
+      Receiver receiver) {
     if (retired) {
       return false;
     }
     if (isIdle()) {
       transport.detector().watch(node, this);
     }
-    unsent.add(new Item(type.getBytes(UTF_8), id.getBytes(UTF_8), input, waitMillis, receiver));
+    byte[] fields = input == null || trace.parent().isEmpty() ? NO_TRACE : fieldsOf(trace);
+    unsent.add(
+        new Item(type.getBytes(UTF_8), id.getBytes(UTF_8), input, fields, waitMillis, receiver));
     if (socket != null && !sending) {
       sending = true;
       transport.executor().execute(pump);
@@ -190,6 +210,17 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
     }
   }
 
+  private static byte[] fieldsOf(TraceContext trace) {
+    byte[] parent = trace.parent().getBytes(UTF_8);
+    byte[] state = trace.state().getBytes(UTF_8);
+    return ByteBuffer.allocate(2 * Short.BYTES + parent.length + state.length)
+        .putShort((short) parent.length)
+        .put(parent)
+        .putShort((short) state.length)
+        .put(state)
+        .array();
+  }
+
   /** Gives the socket to send {@link #outgoing} on, or null if there is nothing to send. */
   private synchronized @Nullable WebSocket fillMessage() {
     outgoing.clear();
@@ -199,13 +230,13 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
       sent.put(nextId, item.receiver);
       outgoing
           .putInt(nextId++)
-          .put((byte) (input == null ? INSPECT : START))
+          .put((byte) (input == null ? INSPECT : item.trace.length == 0 ? START : TRACED_START))
           .putInt(item.waitMillis);
       outgoing.putShort((short) item.type.length).put(item.type);
       outgoing.putShort((short) item.id.length).put(item.id);
       outgoing.putShort((short) (input == null ? 0 : input.length));
       if (input != null) {
-        outgoing.put(input);
+        outgoing.put(input).put(item.trace);
       }
     }
     sending = outgoing.flip().hasRemaining();

@@ -2,6 +2,7 @@ package dev.skald.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.model.TraceContext;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +37,7 @@ final class SagaStreams {
       String type,
       String id,
       byte @Nullable [] input,
+      TraceContext trace,
       int waitMillis,
       SagaStream.Receiver receiver) {
     String token;
@@ -47,7 +49,7 @@ final class SagaStreams {
     while (!closed && (input == null || input.length <= SagaStream.MAX_BODY)) {
       Slot slot = current.get(node);
       if (slot != null && slot.stream.token.equals(token)) {
-        if (slot.stream.send(type, id, input, waitMillis, receiver)) {
+        if (slot.stream.send(type, id, input, trace, waitMillis, receiver)) {
           return true;
         }
         if (slot.stream.unsupported() && System.nanoTime() - slot.openedAt < ASK_AGAIN_NANOS) {
@@ -60,7 +62,7 @@ final class SagaStreams {
           slot.stream.retire();
         }
         open.add(next);
-        boolean taken = next.send(type, id, input, waitMillis, receiver);
+        boolean taken = next.send(type, id, input, trace, waitMillis, receiver);
         next.connect();
         return taken;
       }

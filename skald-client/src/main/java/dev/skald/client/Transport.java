@@ -213,6 +213,7 @@ public final class Transport implements AutoCloseable {
     if (call.hold().isPositive()) {
       request.header("Prefer", "wait=" + call.hold().toSeconds());
     }
+    call.trace().forEachHeader(request::header);
     return request.build();
   }
 

@@ -274,10 +274,21 @@ public class SkaldTest {
       start(ClusterSetup.onLoopback(1, TestLoops.freePorts()).set("traces", address));
       String trace = "4bf92f3577b34da6a3ce929d0e0e4736";
       String parent = "00-" + trace + "-00f067aa0ba902b7-01";
-      send(nodes.getFirst(), "PUT", "/v1/sagas/bump/s1", "\"a\"", "traceparent", parent);
+      send(
+          nodes.getFirst(),
+          "PUT",
+          "/v1/sagas/bump/s1",
+          "\"a\"",
+          "traceparent",
+          parent,
+          "tracestate",
+          "vendor=kept");
 
       String id = new String(HexFormat.of().parseHex(trace), ISO_8859_1);
-      eventually(() -> assertThat(String.join("", exported)).contains(id, "counting", "bump/s1"));
+      eventually(
+          () ->
+              assertThat(String.join("", exported))
+                  .contains(id, "counting", "bump/s1", "vendor=kept"));
     } finally {
       collector.stop(0);
     }

@@ -45,6 +45,8 @@ class BoundariesTest {
             "javax..",
             "org.jspecify..",
             "tools.jackson..",
+            "io.opentelemetry.api..",
+            "io.opentelemetry.context..",
             "dev.skald.api",
             "dev.skald.client",
             "dev.skald.core.json",

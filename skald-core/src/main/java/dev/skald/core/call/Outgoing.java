@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Http;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.TraceContext;
 import dev.skald.core.wire.Bytes;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class Outgoing {
   static final String CONTENT_TYPE = "Content-Type";
   static final String JSON = "application/json";
-  private static final String TRACEPARENT = "traceparent";
 
   private Outgoing() {}
 
@@ -47,11 +48,14 @@ final class Outgoing {
     return new Http.Request(request.method(), request.uri(), typed.headers(), body(request));
   }
 
-  /** The request as part of a trace, if {@code traceparent} is not empty and it has no other. */
-  static Http.Request traced(Http.Request request, String traceparent) {
-    return traceparent.isEmpty() || header(request, TRACEPARENT) != null
-        ? request
-        : request.header(TRACEPARENT, traceparent);
+  /** The request as part of a {@link TraceContext#text trace}, unless it has one of its own. */
+  static Http.Request traced(Http.Request request, String trace) {
+    if (trace.isEmpty() || header(request, TraceContext.PARENT) != null) {
+      return request;
+    }
+    Map<String, String> headers = new LinkedHashMap<>(request.headers());
+    TraceContext.fromText(trace).forEachHeader(headers::putIfAbsent);
+    return new Http.Request(request.method(), request.uri(), headers, request.body());
   }
 
   static @Nullable String header(Http.Request request, String name) {

@@ -4,7 +4,9 @@ package dev.skald.core.port;
 public interface Observer {
   Observer NONE = new Observer() {};
 
-  /** A piece of a traced saga's work, in epoch milliseconds. {@code trace} is a W3C traceparent. */
+  /**
+   * A piece of a traced saga's work, in epoch milliseconds. {@code trace} is a TraceContext's text.
+   */
   default void span(
       String trace, String name, String address, String outcome, long from, long to) {}
 

@@ -3,6 +3,7 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.skald.core.model.Address;
+import dev.skald.core.model.TraceContext;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.wire.Bytes;
@@ -35,9 +36,17 @@ final class Batch {
   private static final byte[] BODY = ",\"body\":".getBytes(US_ASCII);
   private static final byte[] NULL = "null".getBytes(US_ASCII);
   private static final List<String> FIELDS =
-      List.of("type", "key", "handler", "idempotencyKey", "after", "body");
+      List.of(
+          "type",
+          "key",
+          "handler",
+          "idempotencyKey",
+          "after",
+          TraceContext.PARENT,
+          TraceContext.STATE,
+          "body");
   private static final int REQUIRED_FIELDS = 3;
-  private static final int BODY_FIELD = 5;
+  private static final int BODY_FIELD = 7;
 
   /** A name or a number that is too long fails only its own call, when the core reads the body. */
   private static final StreamReadConstraints LIMITS =
@@ -151,7 +160,7 @@ final class Batch {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw wrong(400, "must be a JSON object");
     }
-    String[] text = {"", "", "", "", ""};
+    String[] text = {"", "", "", "", "", "", ""};
     byte[] body = Bytes.EMPTY;
     int seen = 0;
     for (String name; (name = parser.nextName()) != null; ) {
@@ -178,8 +187,9 @@ final class Batch {
         throw wrong(400, "lacks \"" + FIELDS.get(field) + '"');
       }
     }
+    String own = text[5].isEmpty() ? trace : TraceContext.of(text[5], text[6]).text();
     return new Request.Call(
-        new Address(text[0], text[1]), text[2], body, text[3], text[4], trace, caller);
+        new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller);
   }
 
   private static String shown(String name) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.model.Address;
+import dev.skald.core.model.TraceContext;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -16,7 +17,6 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads a request's path, query and headers, strictly. What is absent is the empty string. */
@@ -24,9 +24,7 @@ final class Incoming {
   static final int MAX_WAIT_SECONDS = 60;
 
   private static final AsciiString PREFER = AsciiString.cached("prefer");
-  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
-  private static final Pattern SAMPLED =
-      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f][13579bdf]");
+  private static final AsciiString TRACEPARENT = AsciiString.cached(TraceContext.PARENT);
 
   final HttpRequest head;
   final BooleanSupplier hurried;
@@ -149,8 +147,10 @@ final class Incoming {
 
   /** The trace context, if it is valid and sampled. The W3C says to ignore any other. */
   String trace() {
-    String value = headers.get(TRACEPARENT);
-    return value != null && SAMPLED.matcher(value).matches() ? value : "";
+    String parent = headers.get(TRACEPARENT);
+    return parent == null
+        ? ""
+        : TraceContext.of(parent, String.join(",", headers.getAll(TraceContext.STATE))).text();
   }
 
   /** Gives -1 for anything but digits, and saturates. */

@@ -3,6 +3,7 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.model.Address;
+import dev.skald.core.model.TraceContext;
 import dev.skald.core.request.Request;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.http.Answer;
@@ -27,6 +28,7 @@ import java.util.function.BooleanSupplier;
 final class SagaStream implements WebSocket.Listener {
   private static final int START = 1;
   private static final int INSPECT = 2;
+  private static final int TRACED_START = 3;
 
   /** An id, an operation and a wait. */
   private static final int REQUEST_HEAD = 4 + 1 + 4;
@@ -34,7 +36,8 @@ final class SagaStream implements WebSocket.Listener {
   /** An id, a status and the body's length. */
   private static final int ANSWER_HEAD = 4 + 2 + 4;
 
-  private record Item(int id, boolean starts, int waitMillis, Address saga, byte[] body) {}
+  private record Item(
+      int id, boolean starts, int waitMillis, Address saga, byte[] body, String trace) {}
 
   private final WebSocket socket;
   private final BooleanSupplier hurried;
@@ -82,7 +85,7 @@ final class SagaStream implements WebSocket.Listener {
     } else {
       Request request =
           item.starts
-              ? new Request.Start(item.saga, item.body, item.waitMillis, "", caller.name())
+              ? new Request.Start(item.saga, item.body, item.waitMillis, item.trace, caller.name())
               : new Request.Inspect(item.saga, item.waitMillis);
       core.submit(
           List.of(request),
@@ -117,10 +120,12 @@ final class SagaStream implements WebSocket.Listener {
     int waitMillis = (int) Math.min(in.readUnsignedInt(), Incoming.MAX_WAIT_SECONDS * 1000);
     Address saga = new Address(text(in), text(in));
     int length = length(in);
-    require(operation == START || (operation == INSPECT && length == 0));
+    boolean starts = operation == START || operation == TRACED_START;
+    require(starts || (operation == INSPECT && length == 0));
     byte[] body = length == 0 ? Bytes.EMPTY : new byte[length];
     in.readBytes(body);
-    return new Item(id, operation == START, waitMillis, saga, body);
+    String trace = operation == TRACED_START ? TraceContext.of(text(in), text(in)).text() : "";
+    return new Item(id, starts, waitMillis, saga, body, trace);
   }
 
   /** Lenient decoding would make two ids one. */

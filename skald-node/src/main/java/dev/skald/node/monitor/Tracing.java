@@ -1,22 +1,38 @@
 package dev.skald.node.monitor;
 
+import dev.skald.core.model.TraceContext;
 import dev.skald.core.port.Observer;
-import io.opentelemetry.api.trace.Span;
-import io.opentelemetry.api.trace.SpanContext;
-import io.opentelemetry.api.trace.TraceFlags;
-import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Exports the core's spans by OTLP, off the loops. Spans are dropped if the collector lags. */
 public final class Tracing implements Observer, AutoCloseable {
+  private static final TextMapGetter<TraceContext> HEADERS =
+      new TextMapGetter<>() {
+        @Override
+        public Iterable<String> keys(TraceContext trace) {
+          return List.of(TraceContext.PARENT, TraceContext.STATE);
+        }
+
+        @Override
+        public @Nullable String get(@Nullable TraceContext trace, String name) {
+          return trace == null
+              ? null
+              : name.equals(TraceContext.PARENT) ? trace.parent() : trace.state();
+        }
+      };
+
   private final Observer next;
   private final SdkTracerProvider provider;
   private final Tracer tracer;
@@ -44,16 +60,12 @@ public final class Tracing implements Observer, AutoCloseable {
 
   @Override
   public void span(String trace, String name, String address, String outcome, long from, long to) {
-    String[] parts = trace.split("-", -1);
-    if (parts.length != 4) {
-      return;
-    }
-    SpanContext parent =
-        SpanContext.createFromRemoteParent(
-            parts[1], parts[2], TraceFlags.getSampled(), TraceState.getDefault());
+    Context parent =
+        W3CTraceContextPropagator.getInstance()
+            .extract(Context.root(), TraceContext.fromText(trace), HEADERS);
     tracer
         .spanBuilder(name)
-        .setParent(Context.root().with(Span.wrap(parent)))
+        .setParent(parent)
         .setStartTimestamp(from, TimeUnit.MILLISECONDS)
         .setAttribute("skald.address", address)
         .setAttribute("skald.outcome", outcome)
