@@ -33,6 +33,8 @@
             <configuration>
               <includes>
                 <include>dev/skald/core/json/*Test.java</include>
+                <include>dev/skald/core/legacyjson/*Test.java</include>
+                <include>dev/skald/core/value/*CodecTest.java</include>
               </includes>
               <reportNameSuffix>jackson-3.1</reportNameSuffix>
               <classpathDependencyExcludes>

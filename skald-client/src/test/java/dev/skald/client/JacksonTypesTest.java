@@ -21,6 +21,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.Added;
 import dev.skald.core.json.AnswerJson;
+import dev.skald.core.json.ClientJson;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import java.math.BigDecimal;
@@ -362,7 +363,7 @@ class JacksonTypesTest {
   void anAnswerHasWhatItsAbsenceWouldNotSay(Object value) {
     JavaType type = Json.mapper().constructType(value.getClass());
 
-    for (byte[] answer : List.of(Codec.of(type).write(value), Json.writeAnswer(value))) {
+    for (byte[] answer : List.of(ClientJson.of(type).write(value), Json.writeAnswer(value))) {
       assertThat(read(new String(answer, UTF_8), value.getClass())).isEqualTo(value);
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.api.App;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
+import dev.skald.api.Unknown;
 import dev.skald.testkit.Releases.Cents;
 import dev.skald.testkit.Releases.V1;
 import dev.skald.testkit.Releases.V2;
@@ -228,7 +229,7 @@ class DeploysTest {
     App app =
         App.named("shop")
             .object("basket", new Basket(List.of()))
-            .migration(V1.Visit.class, Long.class, V1.Visit::new);
+            .migration(V1.Visit.class, Long.class, count -> new V1.Visit(count, Unknown.NONE));
     assertThatThrownBy(() -> Sim.of(app)).hasMessageContaining("Migrate the whole value");
   }
 }

@@ -34,6 +34,12 @@ class LateRepeatsTest {
 
   public static final class Ordinary {
     public Set<String> tags = Set.of();
+
+    static Ordinary of(Order order) {
+      Ordinary made = new Ordinary();
+      made.tags = order.tags;
+      return made;
+    }
   }
 
   private static final String FIRST = "{'tags':['a','b']}";
@@ -111,7 +117,9 @@ class LateRepeatsTest {
 
   @Test
   void thoughItsSetIsInAnOrdinaryClass() {
-    App app = taking(Ordinary.class);
+    App app =
+        taking(Ordinary.class)
+            .storeAs(Ordinary.class, Order.class, it -> new Order(it.tags), Ordinary::of);
 
     assertThat(repeat(app, FIRST, app, TURNED)).isEqualTo(200);
   }

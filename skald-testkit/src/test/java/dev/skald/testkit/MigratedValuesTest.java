@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
@@ -162,14 +161,6 @@ class MigratedValuesTest {
     sim.upgrade(newApp());
   }
 
-  @Test
-  void aRecordWithNoRoomForItsVersionIsRefusedAtStartUp() {
-    record Money(@JsonValue long amount) {}
-
-    assertThatThrownBy(() -> Sim.of(newApp().migration(Money.class, Long.class, Money::new)))
-        .hasMessageContainingAll("Money", "JSON object");
-  }
-
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
   @JsonSubTypes(@JsonSubTypes.Type(Voucher.class))
   interface Credit {}
@@ -188,10 +179,12 @@ class MigratedValuesTest {
   void aMigratedRecordIsFoundAtStartUpBehindSubtypesClassesAndCollections() {
     record Wallet(List<Credit> credits) {}
     record Holder(Entity entity) {}
+    record Prices(List<Cents> all) {}
 
     for (Object state : List.of(new Wallet(List.of()), new Holder(new Entity()), new Shelf())) {
       App app =
           inCents(App.named("shop").object("it", state))
+              .storeAs(Entity.class, Prices.class, it -> new Prices(it.prices), it -> new Entity())
               .migration(Voucher.class, Euros.class, old -> new Voucher(100 * old.amount));
       assertThatThrownBy(() -> Sim.of(app)).hasMessageContaining("Migrate the whole value");
     }

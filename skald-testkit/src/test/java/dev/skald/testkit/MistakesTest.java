@@ -42,8 +42,8 @@ class MistakesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "HUGE_KEY_IN_STATE, could not be read back",
-    "HUGE_KEY_IN_SAGA_INPUT, could not be read back",
+    "HUGE_KEY_IN_STATE, a key may have up to 1024 bytes",
+    "HUGE_KEY_IN_SAGA_INPUT, a key may have up to 1024 bytes",
     "HUGE_CRON, 256 characters",
     "WIDE_NAMES, bytes in all",
     "UNPRINTABLE_EXCEPTION, Unprintable"

@@ -14,6 +14,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
+import dev.skald.api.Unknown;
 import dev.skald.api.View;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +33,11 @@ final class Releases {
   static final class V1 {
     record Order(String card, long amount) {}
 
-    record Visit(long count) {}
+    record Visit(long count, Unknown rest) {
+      Visit next() {
+        return new Visit(count + 1, rest);
+      }
+    }
 
     record Receipt(long amount) {}
 
@@ -83,7 +88,7 @@ final class Releases {
             return card;
           }
           turn.put(
-              VISITS, "shop", new Visit(turn.get(VISITS, "shop").map(Visit::count).orElse(0L) + 1));
+              VISITS, "shop", turn.get(VISITS, "shop").orElse(new Visit(0, Unknown.NONE)).next());
           return new Card(card.spent + amount);
         }
       }

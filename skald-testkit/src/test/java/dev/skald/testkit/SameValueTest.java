@@ -38,6 +38,12 @@ class SameValueTest {
   /** It has no {@code equals}. */
   public static final class Label {
     public String text = "";
+
+    static Label of(String text) {
+      Label label = new Label();
+      label.text = text;
+      return label;
+    }
   }
 
   public record Receipt(Label label, byte[] scan, List<Integer> lines) {}
@@ -88,6 +94,7 @@ class SameValueTest {
   private final Cluster cluster =
       new Cluster(
           App.named("tills")
+              .storeAs(Label.class, String.class, label -> label.text, Label::of)
               .object("till", new Till(0))
               .object(
                   ObjectType.of("brief", new Brief()).withJournalRetention(Duration.ofMinutes(1)))

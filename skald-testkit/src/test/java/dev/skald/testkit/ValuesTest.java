@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the application's code is given is its own, and what it stores can be read. */
 class ValuesTest {
@@ -169,7 +168,6 @@ class ValuesTest {
   }
 
   @Test
-  @ExpectedToFail("The result is shown as it is stored for the callback, without its nulls")
   void aNullReachesTheClientFromASagaWithACallback() throws Refusal {
     Sim sim = shop();
     sim.send(new Shelf.Order(), "s");
@@ -178,7 +176,7 @@ class ValuesTest {
     assertThat(sim.saga(ONE_LINE, "s").result(Lines.class)).isEqualTo(Lines.sparse(1));
   }
 
-  sealed interface Payment {}
+  interface Payment {}
 
   record Paid(String id) implements Payment {}
 
@@ -201,7 +199,7 @@ class ValuesTest {
     App app = App.named("shop").service(Service.of("provider", Provider.class, new Provider()));
 
     assertThatThrownBy(() -> Sim.of(app))
-        .hasMessageContainingAll("Payment can't be stored", "@JsonTypeInfo");
+        .hasMessageContainingAll("Payment can't be stored", "app.storeAs(Payment.class");
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -299,6 +297,6 @@ class ValuesTest {
     SagaRun<Object> run = sim.start(saga, "e", new Stops(List.of()));
     sim.advance(Duration.ofSeconds(20));
 
-    assertThat(run.stalled().orElseThrow()).contains("this Paid would come back as");
+    assertThat(run.stalled().orElseThrow()).contains("declared as Object", "Paid");
   }
 }

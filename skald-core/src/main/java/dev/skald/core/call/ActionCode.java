@@ -106,7 +106,7 @@ record ActionCode(Catalog catalog, String serviceName, Call call) {
     }
     Codec<Object> codec = model().resultCodec();
     boolean readLater = call.purpose() != Call.Purpose.ACTION || call.replyTo() != null;
-    byte[] result = readLater ? codec.toStore(value) : codec.write(value, Call.MAX_RESULT);
+    byte[] result = readLater ? codec.toStore(value) : codec.write(value);
     return Failure.checkSize("the action's result", result, Call.MAX_RESULT);
   }
 }

@@ -5,7 +5,7 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.json.Migrations;
+import dev.skald.core.value.Stored;
 import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
@@ -129,7 +129,7 @@ public record Call(
   public static byte[] bodyToShow(BatchContext context, Key row) {
     Call call = context.restores.any() ? context.rows.require(row, Call::read) : null;
     return call != null && context.restores.doubts(call.epoch) && call.body.length <= MOST_SHOWN
-        ? Migrations.untagged(call.body)
+        ? Stored.json(call.body)
         : Bytes.EMPTY;
   }
 

@@ -11,7 +11,6 @@ import dev.skald.core.context.StalledWork;
 import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.openapi.OpenApi;
@@ -20,6 +19,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -290,7 +290,7 @@ final class Resolutions {
   }
 
   private static Response overtaken(Resolution settled) {
-    String result = new String(Migrations.untagged(settled.result), UTF_8);
+    String result = new String(Stored.json(settled.result), UTF_8);
     return Response.problem(
         ResultCode.CONFLICT,
         Failure.shorten(

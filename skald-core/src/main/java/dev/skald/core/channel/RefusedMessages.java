@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
-import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -83,7 +83,7 @@ public final class RefusedMessages {
         id,
         what + ": " + Failure.shorten(reason),
         earlier == null ? 1 : earlier.failures() + 1,
-        body.length <= LARGEST_LISTED_BODY ? Migrations.untagged(body) : Bytes.EMPTY);
+        body.length <= LARGEST_LISTED_BODY ? Stored.json(body) : Bytes.EMPTY);
   }
 
   /**

@@ -4,11 +4,11 @@ import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.BodyDigest;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
-import dev.skald.core.json.ValueDigest;
+import dev.skald.core.legacyjson.ValueDigest;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Bytes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class RequestBody {
 
   /** What a handler has sent to a saga. */
   public static RequestBody fromHandler(TurnContext context, Address saga, byte[] stored) {
-    return new RequestBody(context, saga, "", Migrations.untagged(stored));
+    return new RequestBody(context, saga, "", Json.validText(Stored.json(stored)));
   }
 
   /** What to store, for {@link #repeats}. */

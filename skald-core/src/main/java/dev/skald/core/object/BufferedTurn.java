@@ -20,8 +20,6 @@ import dev.skald.core.context.ShardTime;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
-import dev.skald.core.json.UnknownFields;
-import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
@@ -33,6 +31,8 @@ import dev.skald.core.port.SideJob;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.value.Leftovers;
+import dev.skald.core.value.UnreadableException;
 import dev.skald.core.wire.Bytes;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -77,7 +77,7 @@ final class BufferedTurn implements Turn<Object> {
   private @Nullable Instant dueAt;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
-  private final UnknownFields unknown = new UnknownFields();
+  private final Leftovers leftovers = new Leftovers();
 
   BufferedTurn(TurnContext context, ObjectRow object) {
     this.context = context;
@@ -110,22 +110,12 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   Object readState(ObjectModel model, int version, byte[] stored) {
-    return model.read(version, stored, unknown.at(object.address));
+    return model.read(version, stored, leftovers);
   }
 
-  /** The turn's last write, since only then is it known where each record has gone. */
+  /** The turn's last write, since only then is it known that it would erase nothing. */
   byte[] writeState(ObjectModel model, Object state) {
-    byte[] json = model.write(state, unknown.at(object.address));
-    unknown.requireAllKept();
-    Map<byte[], byte[]> corrections = unknown.corrections();
-    if (!corrections.isEmpty()) {
-      effects.replaceAll(
-          effect ->
-              effect instanceof Effect.SetEntry set && corrections.containsKey(set.value())
-                  ? new Effect.SetEntry(set.collection(), set.key(), corrections.get(set.value()))
-                  : effect);
-    }
-    return json;
+    return model.write(state, leftovers);
   }
 
   List<Effect> effects() {
@@ -336,8 +326,7 @@ final class BufferedTurn implements Turn<Object> {
   public <V> void put(Keyed<V> collection, String key, V value) {
     Address.checkKey("An entry's key", key);
     requireNonNull(value, "value");
-    byte[] json =
-        encode(() -> catalog.codecOf(collection).toStore(value, placeOf(collection, key)));
+    byte[] json = encode(() -> catalog.codecOf(collection).toStore(value));
     setEntry(collection, key, json);
   }
 
@@ -345,11 +334,6 @@ final class BufferedTurn implements Turn<Object> {
   public void remove(Keyed<?> collection, String key) {
     guard.checkOpen();
     Address.checkKey("An entry's key", key);
-    guard.vital(
-        () -> {
-          placeOf(collection, key).remove();
-          return true;
-        });
     setEntry(collection, key, null);
   }
 
@@ -379,7 +363,7 @@ final class BufferedTurn implements Turn<Object> {
   public <V> Optional<V> get(Keyed<V> collection, String key) {
     guard.checkOpen();
     Address.checkKey("An entry's key", key);
-    return decode(collection, key, find(collection, key));
+    return decode(collection, find(collection, key));
   }
 
   private byte @Nullable [] find(Keyed<?> collection, String key) {
@@ -406,7 +390,7 @@ final class BufferedTurn implements Turn<Object> {
     for (Map.Entry<Key, byte[]> row : rows) {
       byte[] whole = row.getKey().bytes();
       String key = new String(whole, skip, whole.length - skip, UTF_8);
-      decode(collection, key, row.getValue()).ifPresent(value -> page.add(Map.entry(key, value)));
+      decode(collection, row.getValue()).ifPresent(value -> page.add(Map.entry(key, value)));
     }
     return List.copyOf(page);
   }
@@ -415,17 +399,12 @@ final class BufferedTurn implements Turn<Object> {
     return Key.of(object.childKey(Table.COLLECTION).string(collection).raw(key.getBytes(UTF_8)));
   }
 
-  private <V> Optional<V> decode(Keyed<V> collection, String key, byte @Nullable [] value) {
+  private <V> Optional<V> decode(Keyed<V> collection, byte @Nullable [] value) {
     if (value == null) {
       return Optional.empty();
     }
-    Object entry =
-        guard.vital(() -> catalog.codecOf(collection).fromStore(value, placeOf(collection, key)));
+    Object entry = guard.vital(() -> catalog.codecOf(collection).fromStore(value, leftovers));
     return Optional.ofNullable(collection.valueType().cast(entry));
-  }
-
-  private UnknownFields.Place placeOf(Keyed<?> collection, String key) {
-    return unknown.at(Map.entry(collection.name(), key));
   }
 
   /** Work for a part that the build now being deployed lacks would never be done. */

@@ -8,7 +8,6 @@ import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.request.JsonObject;
@@ -16,6 +15,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.value.Stored;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -114,7 +114,7 @@ public final class ObjectReader {
             .text("name", pending.timer().name())
             .number("dueAt", schedule.occurrence())
             .text("message", schedule.handler())
-            .json("body", Migrations.untagged(schedule.body()));
+            .json("body", Stored.json(schedule.body()));
     if (schedule.failures() > 0) {
       json.number("failures", schedule.failures());
     }

@@ -16,7 +16,6 @@ import dev.skald.core.identity.CallKey;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
-import dev.skald.core.json.Codec;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
@@ -115,7 +114,6 @@ final class Turns {
     // Off the loop, the row may change under it.
     int version = object.version;
     byte[] state = object.state;
-    boolean hasEveryField = context.agreement().lists(model.everyField());
     return slow.run(
         object.address,
         new CodeName(handler.owner(), handler.name()),
@@ -135,12 +133,7 @@ final class Turns {
           }
           byte[] written = turn.writeState(model, returned);
           return new Done(
-              Failure.checkSize(
-                  "the object's state",
-                  hasEveryField ? Codec.withEveryField(written) : written,
-                  Request.MAX_BODY),
-              result,
-              turn);
+              Failure.checkSize("the object's state", written, Request.MAX_BODY), result, turn);
         });
   }
 

@@ -3,6 +3,7 @@ package dev.skald.core.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.json.Json;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Output;
 import java.util.Arrays;
 import java.util.List;
@@ -11,8 +12,12 @@ import java.util.List;
 public final class JsonObject {
   private final Output out = new Output(64).u8('{');
 
-  /** Drops the white space that ends a stored value, which could break a line of the feed. */
-  public JsonObject json(String name, byte[] value) {
+  /**
+   * Takes JSON or a stored value. White space at its end is dropped, since it could break a line of
+   * the feed.
+   */
+  public JsonObject json(String name, byte[] given) {
+    byte[] value = Stored.jsonWithVersion(given);
     int end = value.length;
     while (end > 0 && Character.isWhitespace(value[end - 1])) {
       end--;

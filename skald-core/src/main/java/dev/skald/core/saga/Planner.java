@@ -15,8 +15,6 @@ import dev.skald.core.deploy.Agreement;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.NoResult;
-import dev.skald.core.json.UnreadableException;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
@@ -28,6 +26,10 @@ import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.value.Immutability;
+import dev.skald.core.value.NoResult;
+import dev.skald.core.value.Stored;
+import dev.skald.core.value.UnreadableException;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -103,7 +105,7 @@ final class Planner {
 
   /** Caches the parsed input for later steps, but only if it is immutable. */
   static void keepInput(SagaRow saga, Object input, int bytes) {
-    if (Codec.isImmutable(input)) {
+    if (Immutability.holds(input)) {
       saga.input = input;
       saga.inputBytes = bytes;
     }
@@ -425,15 +427,23 @@ final class Planner {
     return value == null ? Bytes.EMPTY : checkSize("the saga's result", encodeResult(saga, value));
   }
 
-  /** A callback must get the result as it was, which only its own codec can promise. */
+  /**
+   * A callback must get the result as it was, even one that a repeated start brings after the end.
+   * Clients get it as its annotations show it.
+   */
   private byte[] encodeResult(SagaRow saga, Object value) {
     ReplyTo replyTo =
         saga.hasCallback ? context.user.useShard(() -> store.origin(saga)).replyTo() : null;
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
-    return callback != null
-        ? callback.resultCodec().toStore(value)
-        : catalog.tagged(value, Json.writeAnswer(value));
+    byte[] stored =
+        callback != null ? callback.resultCodec().toStore(value) : catalog.storeUndeclared(value);
+    byte[] shown = Json.writeAnswer(value);
+    byte[] both = Stored.shownAs(stored, shown);
+    if (both.length <= Request.MAX_BODY) {
+      return both;
+    }
+    return callback != null ? stored : Stored.shownAs(Bytes.EMPTY, shown);
   }
 
   /** Use it only inside the application's code. */

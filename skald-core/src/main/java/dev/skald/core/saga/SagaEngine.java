@@ -20,7 +20,6 @@ import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
 import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.UnavailableCodeException;
@@ -32,6 +31,7 @@ import dev.skald.core.request.Search;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.List;
@@ -180,7 +180,7 @@ public final class SagaEngine {
   }
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
-    json.text("status", saga.status.label).json("result", Migrations.untagged(saga.result));
+    json.text("status", saga.status.label).json("result", Stored.json(saga.result));
     json.text("typeHash", AnswerTypes.text(saga.result.length == 0 ? 0 : saga.resultHash));
     if (saga.purged) {
       json.json("purged", Json.write(true));

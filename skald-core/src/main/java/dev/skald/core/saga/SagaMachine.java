@@ -14,9 +14,9 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.json.Json;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -520,7 +520,7 @@ final class SagaMachine {
           completed
               ? replyTo
                   .inEpoch(saga.epoch)
-                  .done(saga.address, saga.result.length > 0 ? saga.result : Json.write(null))
+                  .done(saga.address, saga.result.length > 0 ? saga.result : Stored.ofNull())
               : replyTo.refused(saga.address, saga.reason));
     }
     deferred.sendAgain(saga);

@@ -1,6 +1,6 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.json.Codec;
+import dev.skald.core.value.Immutability;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +22,7 @@ final class StepResults {
   /** Decodes a result at once, and returns it. */
   @Nullable Object add(Supplier<@Nullable Object> decoder) {
     Object value = decoder.get();
-    sources.add(value == null || Codec.isImmutable(value) ? () -> value : decoder);
+    sources.add(value == null || Immutability.holds(value) ? () -> value : decoder);
     return value;
   }
 

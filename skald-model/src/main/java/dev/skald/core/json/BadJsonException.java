@@ -1,7 +1,7 @@
 package dev.skald.core.json;
 
 /** JSON that can't be read or written. The message names the field, and is fit for a client. */
-public sealed class BadJsonException extends RuntimeException permits UnreadableException {
+public final class BadJsonException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public BadJsonException(String message) {

@@ -57,7 +57,7 @@ public final class BodyDigest {
   }
 
   private static byte[] form(String handler, byte[] json, boolean loose, int longestPart) {
-    try (JsonParser parser = Mappers.STORE.createParser(Json.orEmptyObject(json))) {
+    try (JsonParser parser = JsonMappers.TO_CLIENTS.createParser(Json.orEmptyObject(json))) {
       Output all = new Output(json.length + 64).string(handler);
       parser.nextToken();
       new BodyDigest(parser, loose, longestPart).value(all);

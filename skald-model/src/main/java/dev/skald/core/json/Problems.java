@@ -75,17 +75,7 @@ final class Problems {
 
   static BadJsonException writing(JacksonException e) {
     String subject = e.getPath().isEmpty() ? "The value" : subject(e);
-    String why =
-        e.getCause() instanceof WholeClasses.LostFieldException lost
-            ? ": " + lost.getMessage()
-            : "";
-    return new BadJsonException(subject + " can't be written as JSON" + why);
-  }
-
-  /** A value would not read back as it was. */
-  static BadJsonException changed(String path, String how) {
-    String subject = path.isEmpty() ? "The value" : "Field \"" + shorten(path, MAX_PATH) + "\"";
-    return new BadJsonException(subject + " can't be stored: " + how);
+    return new BadJsonException(subject + " can't be written as JSON");
   }
 
   private static String describe(JacksonException e) {

@@ -110,7 +110,7 @@ public final class Shape {
           JsonTypeName name = record.getAnnotation(JsonTypeName.class);
           String tag =
               name == null || name.value().isEmpty() ? record.getSimpleName() : name.value();
-          add(Mappers.STORE.constructType(record), path(path, tag));
+          add(Json.type(record), path(path, tag));
         }
       }
       default -> {}

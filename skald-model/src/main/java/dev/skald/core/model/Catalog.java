@@ -15,7 +15,9 @@ import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Codec;
-import dev.skald.core.json.UnreadableException;
+import dev.skald.core.json.Json;
+import dev.skald.core.value.UnreadableException;
+import dev.skald.core.value.ValueCodec.Role;
 import dev.skald.core.wire.Format;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,7 +45,7 @@ public final class Catalog {
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
-    records = new RecordVersions(app.migrations());
+    records = new RecordVersions(app);
     for (ObjectType<?> type : app.objects()) {
       ObjectModel model = new ObjectModel(type, records);
       Declarations.putOnce(objects, type.name(), model, "object type");
@@ -108,7 +110,7 @@ public final class Catalog {
         .filter(object -> object.stateType() == record)
         .mapToInt(ObjectModel::version)
         .max()
-        .orElseGet(() -> records.of(record).count());
+        .orElseGet(() -> records.versionOf(record));
   }
 
   public AnswerTypes answerTypes() {
@@ -139,9 +141,9 @@ public final class Catalog {
         .orElse(null);
   }
 
-  /** Marks the JSON of a saga's result with the version of its record, for a callback to read. */
-  public byte[] tagged(Object result, byte[] json) {
-    return records.of(result.getClass()).tagged(json);
+  /** Stores a saga's result for a callback that is not known yet. No bytes if it can't be. */
+  public byte[] storeUndeclared(Object result) {
+    return records.storeUndeclared(result);
   }
 
   /**
@@ -224,9 +226,9 @@ public final class Catalog {
     }
   }
 
-  @SuppressWarnings("unchecked") // A collection is given only values of its own type.
   private Codec<Object> entryCodec(Class<?> valueType) {
-    return valueCodecs.computeIfAbsent(valueType, type -> (Codec<Object>) records.forEntries(type));
+    return valueCodecs.computeIfAbsent(
+        valueType, type -> records.codec(Json.type(type), Role.ENTRY));
   }
 
   private static <T> T declared(Map<Class<?>, T> known, Object value, String where) {

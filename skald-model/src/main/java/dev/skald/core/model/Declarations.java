@@ -3,7 +3,6 @@ package dev.skald.core.model;
 import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.Named;
-import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -80,11 +79,6 @@ final class Declarations {
     return named != null
         ? named.value()
         : Character.toLowerCase(simple.charAt(0)) + simple.substring(1);
-  }
-
-  @SuppressWarnings("unchecked") // The runtime passes a codec only values of its own type.
-  static Codec<Object> codec(Class<?> type) {
-    return (Codec<Object>) Codec.of(type).storable();
   }
 
   static <K, V> void putOnce(Map<K, V> map, K key, V value, String what) {

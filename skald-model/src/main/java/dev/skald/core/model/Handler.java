@@ -11,6 +11,7 @@ import dev.skald.api.StepWithResult;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.value.ValueCodec.Role;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,19 +78,17 @@ public record Handler(
         kind,
         type,
         exposed,
-        versions.versioned(Declarations.codec(type)),
+        versions.codec(type),
         result,
-        result == null ? Declarations.codec(Void.class) : resultCodec(kind, result, versions),
+        result == null ? versions.codec(Void.class) : resultCodec(kind, result, versions),
         Parts.handler(owner, Declarations.storedName(type)));
   }
 
-  /** Most commands only answer clients, so their results are checked if a saga stores one. */
   private static Codec<Object> resultCodec(Kind kind, JavaType result, RecordVersions versions) {
     return switch (kind) {
-      case COMMAND -> versions.versionedIfStored(Codec.ofCommandResult(result));
-      case QUERY -> Codec.of(result);
-      case STEP_WITH_RESULT -> versions.versioned(Codec.ofStepResult(result).storable());
-      default -> versions.versioned(Codec.of(result).storable());
+      case COMMAND, QUERY -> versions.codecIfStorable(result, Role.COMMAND_RESULT);
+      case STEP_WITH_RESULT -> versions.codec(result, Role.STEP_RESULT);
+      default -> versions.codec(result, Role.MESSAGE);
     };
   }
 }

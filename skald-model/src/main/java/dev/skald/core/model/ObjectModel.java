@@ -4,16 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
-import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Schema;
-import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
-import dev.skald.core.json.OmissibleFields;
 import dev.skald.core.json.RecordField;
 import dev.skald.core.json.Shape;
-import dev.skald.core.json.UnknownFields;
+import dev.skald.core.value.Immutability;
+import dev.skald.core.value.Leftovers;
+import dev.skald.core.value.UnstorableException;
+import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,8 +33,6 @@ public final class ObjectModel {
   private final @Nullable Object sharedInitial;
 
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
-  private final Migrations migrations;
-  private final String everyField;
 
   ObjectModel(ObjectType<?> type, RecordVersions versions) {
     this.type = type;
@@ -47,11 +44,11 @@ public final class ObjectModel {
           "Migrate the state of " + type.name() + " with ObjectType.withMigration");
     }
     try {
-      codec = versions.versioned(Codec.<Object>withDefaults(type.initial()));
+      codec = versions.state(type);
       initial = codec.toStore(type.initial());
       Object copy = codec.fromStore(initial);
-      sharedInitial = Codec.isImmutable(copy) ? copy : null;
-    } catch (BadJsonException bad) {
+      sharedInitial = Immutability.holds(copy) ? copy : null;
+    } catch (UnstorableException bad) {
       throw new IllegalArgumentException(
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
     }
@@ -59,15 +56,6 @@ public final class ObjectModel {
       Handler handler = Handler.of(type.name(), stateType(), message, versions);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
     }
-    migrations =
-        new Migrations(
-            type.migrations().stream().<Migrations.Step<?>>map(ObjectModel::step).toList());
-    everyField =
-        Parts.everyField(type.name(), Shape.of(codec.type()), OmissibleFields.of(codec.type()));
-  }
-
-  private static <T extends Record> Migrations.Step<T> step(ObjectType.Migration<T> migration) {
-    return new Migrations.Step<>(Codec.withDefaults(migration.initial()), migration.change());
   }
 
   public String name() {
@@ -76,11 +64,6 @@ public final class ObjectModel {
 
   public Class<?> stateType() {
     return type.initial().getClass();
-  }
-
-  /** Its {@link Parts#everyField}. */
-  public String everyField() {
-    return everyField;
   }
 
   public Collection<Handler> handlers() {
@@ -97,7 +80,7 @@ public final class ObjectModel {
 
   /** The version that {@link #write} writes. */
   public int version() {
-    return migrations.count();
+    return codec.version();
   }
 
   /** A fresh copy of stored state, migrated if need be. No bytes stand for the initial state. */
@@ -105,17 +88,12 @@ public final class ObjectModel {
     return read(version, stored, null);
   }
 
-  /**
-   * As {@link #read(int, byte[])}, and leaves the fields that a newer build added at {@code place}.
-   */
-  public Object read(int version, byte[] stored, UnknownFields.@Nullable Place place) {
-    if (stored.length == 0 && sharedInitial != null) {
-      if (place != null) {
-        place.readWhole(sharedInitial);
-      }
-      return sharedInitial;
+  /** As {@link #read(int, byte[])}, and tells {@code read} of the fields that this build lacks. */
+  public Object read(int version, byte[] stored, @Nullable Leftovers read) {
+    if (stored.length == 0) {
+      return sharedInitial != null ? sharedInitial : codec.fromStore(initial);
     }
-    return codec.fromStore(stored.length == 0 ? initial : migrations.apply(version, stored), place);
+    return codec.stored().readState(stored, version, read);
   }
 
   void describeIn(Schema schema) {
@@ -127,12 +105,13 @@ public final class ObjectModel {
     }
     shapes.add(Shape.of(codec.type()));
     schema.addState(name(), fields, shapes);
-    schema.addOmissible(name(), migrations.count(), OmissibleFields.of(codec.type()));
   }
 
-  /** Gives the bytes to store, with the fields that were left at {@code place}. */
-  public byte[] write(Object state, UnknownFields.Place place) {
-    return codec.toStore(requireNonNull(state, "the handler returned no state"), place);
+  /** Gives the bytes to store, unless the turn has {@code read} something that it would erase. */
+  public byte[] write(Object state, Leftovers read) {
+    Output out = new Output(128);
+    codec.stored().write(requireNonNull(state, "the handler returned no state"), out, read);
+    return out.finish();
   }
 
   /** The state as clients see it. */

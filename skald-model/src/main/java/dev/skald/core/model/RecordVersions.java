@@ -1,11 +1,18 @@
 package dev.skald.core.model;
 
+import dev.skald.api.App;
+import dev.skald.api.ObjectType;
 import dev.skald.api.RecordMigration;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
-import dev.skald.core.json.Migrations;
-import dev.skald.core.json.StorableTypes;
+import dev.skald.core.value.StoredType;
+import dev.skald.core.value.UnstorableException;
+import dev.skald.core.value.ValueCodec;
+import dev.skald.core.value.ValueCodec.Migration;
+import dev.skald.core.value.ValueCodec.Role;
+import dev.skald.core.value.ValueTypes;
+import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,59 +20,87 @@ import java.util.Map;
 import java.util.function.Function;
 import tools.jackson.databind.JavaType;
 
-/** An application's migrations of stored records other than objects' states. */
+/** Makes an application's codecs, with its conversions and its records' migrations. */
 final class RecordVersions {
+  private final ValueTypes types;
   private final Map<Class<?>, List<RecordMigration<?>>> declared = new HashMap<>();
-  private final Map<Class<?>, Migrations> byType = new HashMap<>();
 
-  RecordVersions(List<RecordMigration<?>> migrations) {
-    for (RecordMigration<?> migration : migrations) {
+  RecordVersions(App app) {
+    types = ValueTypes.with(app.conversions());
+    for (RecordMigration<?> migration : app.migrations()) {
       declared.computeIfAbsent(migration.type(), type -> new ArrayList<>()).add(migration);
     }
-    for (Class<?> type : declared.keySet()) {
-      StorableTypes.requireRoomForVersion(type);
-      byType.put(type, migrationsOf(type, false));
-    }
-  }
-
-  private Migrations migrationsOf(Class<?> type, boolean state) {
-    return new Migrations(
-        declared.getOrDefault(type, List.of()).stream()
-            .<Migrations.Step<?>>map(migration -> step(migration, state))
-            .toList());
-  }
-
-  /** The old type gets its added fields by the same rules as the record itself. */
-  private static <T> Migrations.Step<T> step(RecordMigration<T> migration, boolean state) {
-    Class<T> from = migration.from();
-    return new Migrations.Step<>(
-        state ? Codec.withoutDefaults(from) : Codec.of(from).storable(), migration.change());
+    declared.keySet().forEach(type -> codec(Json.type(type), Role.MESSAGE));
   }
 
   boolean has(Class<?> type) {
-    return byType.containsKey(type);
+    return declared.containsKey(type);
   }
 
-  Migrations of(Class<?> type) {
-    return byType.getOrDefault(type, Migrations.NONE);
+  /** The number of its migrations. */
+  int versionOf(Class<?> type) {
+    return declared.getOrDefault(type, List.of()).size();
   }
 
-  /** Gives {@code codec}, for values that are stored, with the migrations of its type. */
-  <T> Codec<T> versioned(Codec<T> codec) {
-    StorableTypes.requireNoneInside(codec.type(), byType.keySet());
-    return versionedIfStored(codec);
+  /** For a message, an action, a signal or a saga's input. */
+  Codec<Object> codec(Class<?> type) {
+    return codec(Json.type(type), Role.MESSAGE);
   }
 
-  /** As {@link #versioned}, but a migrated record inside a value fails only once it is stored. */
-  <T> Codec<T> versionedIfStored(Codec<T> codec) {
-    return codec.withMigrations(of(codec.type().getRawClass()), byType.keySet());
+  Codec<Object> codec(JavaType type, Role role) {
+    return Codec.of(stored(type, role));
   }
 
-  /** The codec for a collection's values. */
-  <T> Codec<T> forEntries(Class<T> type) {
-    Codec<T> codec = Codec.withoutDefaults(type);
-    StorableTypes.requireNoneInside(codec.type(), byType.keySet());
-    return codec.withMigrations(migrationsOf(type, true), byType.keySet());
+  /** Most commands only answer clients, so their results are refused only if a saga needs one. */
+  Codec<Object> codecIfStorable(JavaType type, Role role) {
+    return Codec.ifStorable(type, () -> stored(type, role));
+  }
+
+  private ValueCodec stored(JavaType type, Role role) {
+    List<Migration> steps = new ArrayList<>();
+    for (RecordMigration<?> step : declared.getOrDefault(type.getRawClass(), List.of())) {
+      ValueCodec from = new ValueCodec(types, Json.type(step.from()), role, null, List.of());
+      steps.add(migration(from, step.change()));
+    }
+    return whole(new ValueCodec(types, type, role, null, steps));
+  }
+
+  Codec<Object> state(ObjectType<?> type) {
+    List<Migration> steps = new ArrayList<>();
+    for (ObjectType.Migration<?> step : type.migrations()) {
+      steps.add(migration(state(step.initial(), List.of()), step.change()));
+    }
+    return Codec.of(whole(state(type.initial(), steps)));
+  }
+
+  private ValueCodec state(Object initial, List<Migration> steps) {
+    return new ValueCodec(types, Json.type(initial.getClass()), Role.STATE, initial, steps);
+  }
+
+  @SuppressWarnings("unchecked") // It is given only what its own old type has read.
+  private static Migration migration(ValueCodec from, Function<?, ?> change) {
+    return new Migration(from, (Function<Object, ?>) change);
+  }
+
+  /** Only a whole value has a header, so a migrated record inside another would be misread. */
+  private ValueCodec whole(ValueCodec codec) {
+    for (StoredType part : codec.model().descendants()) {
+      if (has(part.type())) {
+        throw new IllegalArgumentException(
+            "%s has a migration, but is also stored inside %s, where it would not be applied. Migrate the whole value instead."
+                .formatted(part.type().getName(), codec.model().type().getName()));
+      }
+    }
+    return codec;
+  }
+
+  /** Stores a value by the classes that it has. Gives no bytes if those can't be stored. */
+  byte[] storeUndeclared(Object value) {
+    try {
+      return ValueCodec.writeUndeclared(types, value, versionOf(value.getClass()));
+    } catch (UnstorableException onlyForClients) {
+      return Bytes.EMPTY;
+    }
   }
 
   /** The old type of each of its migrations, and then the type itself. */
@@ -79,8 +114,8 @@ final class RecordVersions {
   }
 
   void describeIn(Schema schema, Function<Class<?>, String> storedName) {
-    byType.forEach(
-        (type, its) -> schema.addRecord(nameOf(type), storedName.apply(type), its.count()));
+    declared.forEach(
+        (type, its) -> schema.addRecord(nameOf(type), storedName.apply(type), its.size()));
   }
 
   void describeCommandResult(Class<?> type, Schema schema) {

@@ -39,11 +39,11 @@ public final class SagaModel {
   @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
   SagaModel(Saga<?, ?> declared, RecordVersions versions) {
     saga = (Saga<Object, Object>) declared;
-    input = versions.versioned(Codec.of(saga.inputType()).storable());
+    input = versions.codec(saga.inputType());
     Output shape = new Output(128).i32(saga.firstFinalStage());
     for (Plan.Entry<Object> step : saga.steps()) {
       shape.string(step.name()).string(step.kind().name()).varint(step.stage());
-      signals.add(versions.versioned(Declarations.codec(step.signalType())));
+      signals.add(versions.codec(step.signalType()));
     }
     terms =
         new Terms(

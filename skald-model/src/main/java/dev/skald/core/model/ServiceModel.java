@@ -1,11 +1,10 @@
 package dev.skald.core.model;
 
 import dev.skald.api.Action;
-import dev.skald.api.ExternalStep;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Service;
-import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.value.ValueCodec.Role;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -33,11 +32,8 @@ public final class ServiceModel {
               service.name(),
               Declarations.storedName(type),
               type,
-              versions.versioned(Declarations.codec(type)),
-              versions.versioned(Codec.of(Json.typeArgument(type, Action.class, 1))));
-      if (ExternalStep.class.isAssignableFrom(type)) {
-        action.resultCodec().storable(); // Its undo is given the result.
-      }
+              versions.codec(type),
+              versions.codec(Json.typeArgument(type, Action.class, 1), Role.MESSAGE));
       Declarations.putOnce(actions, action.name(), action, service.name() + " action");
     }
   }

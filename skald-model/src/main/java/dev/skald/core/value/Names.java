@@ -1,16 +1,23 @@
 package dev.skald.core.value;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategy;
 import tools.jackson.databind.annotation.JsonNaming;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
@@ -25,6 +32,9 @@ final class Names {
   /** Finds annotations as Jackson does, so also in supertypes and in bundles. */
   static final JsonMapper JACKSON = JsonMapper.shared();
 
+  private static final List<Class<? extends Annotation>> OWN_FORMS =
+      List.of(JsonCreator.class, JsonAnyGetter.class, JsonValue.class);
+
   private final AnnotatedClass annotated;
 
   Names(Class<?> type) {
@@ -38,6 +48,17 @@ final class Names {
   boolean isIgnored(RecordComponent component) {
     JsonIgnore ignore = find(component, JsonIgnore.class);
     return ignore != null && ignore.value();
+  }
+
+  /** Whether Jackson would write or read the class by other means than its components. */
+  boolean hasOwnForm() {
+    return annotated.hasAnnotation(JsonSerialize.class)
+        || Stream.<Stream<? extends Annotated>>of(
+                annotated.getConstructors().stream(),
+                annotated.getFactoryMethods().stream(),
+                StreamSupport.stream(annotated.memberMethods().spliterator(), false))
+            .flatMap(members -> members)
+            .anyMatch(member -> OWN_FORMS.stream().anyMatch(member::hasAnnotation));
   }
 
   String of(RecordComponent component) {
@@ -75,13 +96,20 @@ final class Names {
         .orElse(own == null || own.value().isEmpty() ? type.getSimpleName() : own.value());
   }
 
-  /** Those that it permits if it is sealed, or else those that it lists. */
+  static boolean isMemberOfChoice(Class<?> type) {
+    return Stream.of(type.getInterfaces())
+        .anyMatch(parent -> new Names(parent).subtypes().contains(type));
+  }
+
+  /** Those that it permits if it is sealed, or else those that its annotations name. */
   List<Class<?>> subtypes() {
     Class<?> type = annotated.getRawType();
     return type.isSealed()
         ? List.of(type.getPermittedSubclasses())
-        : listed()
-            .<Class<?>>map(JsonSubTypes.Type::value)
+        : Stream.<Class<?>>concat(
+                listed().map(JsonSubTypes.Type::value),
+                Stream.ofNullable(annotated.getAnnotation(JsonTypeInfo.class)).map(JsonTypeInfo::defaultImpl))
+            .distinct()
             .filter(listed -> listed != type && type.isAssignableFrom(listed))
             .toList();
   }

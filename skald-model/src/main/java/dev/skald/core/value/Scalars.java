@@ -61,7 +61,7 @@ final class Scalars {
     add(OffsetDateTime.class, Kind.TEXT, OffsetDateTime::parse);
     add(ZonedDateTime.class, Kind.TEXT, ZonedDateTime::parse);
     add(MonthDay.class, Kind.TEXT, MonthDay::parse);
-    add(Year.class, Kind.TEXT, text -> Year.of(Integer.parseInt(text)));
+    add(Year.class, Kind.WHOLE, text -> Year.of(Integer.parseInt(text)));
     add(ZoneId.class, Kind.TEXT, ZoneId::of);
     add(ZoneOffset.class, Kind.TEXT, ZoneOffset::of);
     // Its toString leaves out the sign that its parser needs after the year 9999.

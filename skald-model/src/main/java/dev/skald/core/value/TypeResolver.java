@@ -102,7 +102,9 @@ public final class TypeResolver {
     } else if (Containers.isCollection(raw)) {
       return new Sequence(raw, of(type.containedTypeOrUnknown(0), place));
     } else if (Containers.isMap(raw)) {
-      return new Mapping(raw, of(type.getKeyType(), place), of(type.getContentType(), place));
+      JavaType key = type.getKeyType();
+      JavaType keys = key.isJavaLangObject() ? TYPES.constructType(String.class) : key;
+      return new Mapping(raw, of(keys, place), of(type.getContentType(), place));
     } else if (raw.isEnum()) {
       return constants(raw, place);
     } else if (raw == Unknown.class) {
@@ -154,6 +156,10 @@ public final class TypeResolver {
           throw refusal(place, "another field is also called " + field.name());
         }
         struct.fields.add(field);
+      } else if (names.hasOwnForm()) {
+        throw refusal(
+            place,
+            "@JsonIgnore would drop it, though the record's own JSON form may rely on it. Remove that annotation, or declare the record with app.storeAs");
       }
     }
     return struct;

@@ -3,6 +3,7 @@ package dev.skald.core.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A growing buffer that {@link Input} reads back. Fixed-width numbers sort as their bytes do. */
 public final class Output {
@@ -24,6 +25,12 @@ public final class Output {
 
   public Output clear() {
     size = 0;
+    return this;
+  }
+
+  /** Takes back what was written after {@code size}, or takes in what was put in {@link #array}. */
+  public Output resize(int size) {
+    this.size = Objects.checkIndex(size, bytes.length + 1);
     return this;
   }
 

@@ -209,20 +209,6 @@ class SchemaTest {
   }
 
   @Test
-  void aStateHasEveryFieldOnlyIfNoBuildHasHadMore() {
-    record Street(String zip, Optional<String> street) {}
-    record Added(long balance, List<Street> addresses) {}
-    Added added = new Added(0, List.of());
-    Schema history = Schema.empty().union(of(WALLET));
-    Catalog catalog = new Catalog(App.named("shop").object("wallet", WALLET));
-
-    assertThat(history.statesWithEveryField(of(WALLET)))
-        .containsExactly(catalog.objectOf(Wallet.class).everyField());
-    assertThat(history.union(of(added)).statesWithEveryField(of(WALLET))).isEmpty();
-    assertThat(history.union(of(added)).statesWithEveryField(of(added))).hasSize(1);
-  }
-
-  @Test
   void aFieldsTypeMayOnlyWiden() {
     record Decimal(BigDecimal balance, List<Zip> addresses) {}
     record Single(long balance, Zip addresses) {}

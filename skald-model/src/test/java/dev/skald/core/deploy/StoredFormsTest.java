@@ -2,8 +2,6 @@ package dev.skald.core.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Reply;
@@ -13,10 +11,6 @@ import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.json.Shape;
 import dev.skald.core.model.Catalog;
-import java.time.LocalDate;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a build's catalog makes of the values that another build stores. */
@@ -80,32 +74,6 @@ class StoredFormsTest {
 
     assertThat(Shape.of(Json.mapper().constructType(Address.class), 5))
         .containsExactlyInAnyOrder("RECORD ", "ANY /country", "TEXT /zip");
-  }
-
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Perks(@JsonFormat(pattern = "yyyy-MM-dd") LocalDate since, Optional<Perks> former) {}
-
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  record MorePerks(
-      @JsonFormat(pattern = "yyyy-MM-dd") LocalDate since,
-      Optional<MorePerks> former,
-      @Nullable String coupon) {}
-
-  @Test
-  void aFieldIsMissedEvenInARecordThatHasNoShape() {
-    record Older(List<Perks> perks) {}
-    record Newer(List<MorePerks> perks) {}
-    Catalog older = new Catalog(App.named("shop").object("customer", new Older(List.of())));
-    Catalog newer = new Catalog(App.named("shop").object("customer", new Newer(List.of())));
-    Schema history =
-        Schema.empty().union(older.manifest().schema()).union(newer.manifest().schema());
-
-    assertThat(history.statesWithEveryField(older.manifest().schema())).isEmpty();
-    assertThat(history.statesWithEveryField(newer.manifest().schema()))
-        .containsExactly(newer.objectOf(Newer.class).everyField())
-        .doesNotContain(older.objectOf(Older.class).everyField());
-    Schema forced = older.manifest().schema();
-    assertThat(history.restartedFrom(forced).statesWithEveryField(forced)).isEmpty();
   }
 
   @Test

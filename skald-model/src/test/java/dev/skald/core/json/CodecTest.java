@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -48,10 +47,6 @@ class CodecTest {
 
   record Tree(@Nullable Tree child) {}
 
-  record Limits(int low, int high) {}
-
-  record Account(long balance, String currency, Limits limits, List<Limits> past) {}
-
   enum Colour {
     RED
   }
@@ -68,16 +63,6 @@ class CodecTest {
 
   record Meeting(ZonedDateTime starts, OffsetDateTime booked) {}
 
-  static class Tally {
-    public int shown;
-    transient int cached;
-    @JsonIgnore int scratch;
-  }
-
-  static final class SecretiveTally extends Tally {
-    int hidden;
-  }
-
   enum Stage {
     PAID,
     REFUNDED;
@@ -89,8 +74,6 @@ class CodecTest {
   }
 
   record Sale(Stage stage) {}
-
-  record Score(Tally tally) {}
 
   record Mixed(
       @JsonProperty("made_at") Instant madeAt,
@@ -163,21 +146,6 @@ class CodecTest {
   }
 
   @Test
-  void aClassIsStoredOnlyIfNoFieldWouldBeLost() {
-    Codec<Score> codec = Codec.of(Score.class);
-
-    assertThat(codec.toStore(new Score(new Tally())))
-        .asString(UTF_8)
-        .isEqualTo("{\"tally\":{\"shown\":0}}");
-    assertThatThrownBy(() -> codec.toStore(new Score(new SecretiveTally())))
-        .isInstanceOf(BadJsonException.class)
-        .hasMessageContainingAll("\"tally\"", "SecretiveTally.hidden would be lost");
-    assertThatThrownBy(() -> Codec.of(SecretiveTally.class).toStore(new SecretiveTally()))
-        .isInstanceOf(BadJsonException.class)
-        .hasMessageContaining("SecretiveTally.hidden would be lost");
-  }
-
-  @Test
   void optionalFieldsMayBeLeftOutAndHelpersAreNotFields() {
     Codec<Cart> codec = Codec.of(Cart.class);
     Cart cart = codec.fromClient(json("\uFEFF{'lines':[{'sku':'é😀','quantity':2}]}\r\n"));
@@ -198,19 +166,6 @@ class CodecTest {
   }
 
   @Test
-  void storedStateGainsFieldsButNeverLosesThem() {
-    Codec<Account> codec =
-        Codec.withDefaults(new Account(0, "EUR", new Limits(1, 9), List.of(new Limits(7, 7))));
-    assertThat(codec.fromStore(json("{'balance':5,'limits':{'low':2},'past':[]}")))
-        .isEqualTo(new Account(5, "EUR", new Limits(2, 9), List.of()));
-    assertThat(codec.fromStore(json("{'currency':null}")).currency()).isNull();
-    assertThat(Codec.of(Account.class).fromStore(json("{}")))
-        .isEqualTo(new Account(0, "", null, List.of()));
-    assertThatThrownBy(() -> codec.fromStore(json("{'owner':'x'}")))
-        .hasMessageContaining("is missing while owner is unknown");
-  }
-
-  @Test
   void richerTypesSurviveARoundTrip() {
     Codec<Mixed> codec = Codec.of(Mixed.class);
     Mixed mixed =
@@ -222,7 +177,7 @@ class CodecTest {
             new Dot());
     assertThat(new String(codec.write(mixed), UTF_8)).contains("\"made_at\":\"1970-");
     assertThat(codec.fromClient(codec.write(mixed))).isEqualTo(mixed);
-    assertThat(codec.fromStore(Json.write(mixed))).isEqualTo(mixed);
+    assertThat(codec.fromStore(codec.toStore(mixed))).isEqualTo(mixed);
   }
 
   @Test
@@ -250,7 +205,7 @@ class CodecTest {
         assertThat(e.getMessage()).doesNotContain("java", "jackson", "CodecTest");
         continue;
       }
-      assertThat(codec.fromStore(codec.write(read))).isEqualTo(read);
+      assertThat(codec.fromStore(codec.toStore(read))).isEqualTo(read);
       accepted++;
     }
     assertThat(accepted).isPositive();
@@ -267,8 +222,8 @@ class CodecTest {
   @Test
   void typeArgumentsKeepTheirGenerics() {
     abstract class Lines implements Supplier<List<Line>> {}
-    Codec<Object> codec = Codec.of(Json.typeArgument(Lines.class, Supplier.class, 0));
-    assertThat(codec.fromStore(codec.write(List.of(new Line("a", 1)))))
+    ClientJson<Object> codec = ClientJson.of(Json.typeArgument(Lines.class, Supplier.class, 0));
+    assertThat(codec.read(codec.write(List.of(new Line("a", 1)))))
         .isEqualTo(List.of(new Line("a", 1)));
   }
 
@@ -277,7 +232,7 @@ class CodecTest {
   record Paid(String receipt) implements Verdict {}
 
   private static String answer(TypeReference<?> type, Object result) {
-    byte[] json = Codec.of(Json.mapper().constructType(type)).write(result);
+    byte[] json = ClientJson.of(Json.mapper().constructType(type)).write(result);
     return new String(json, UTF_8).replace('"', '\'');
   }
 
@@ -347,7 +302,7 @@ class CodecTest {
 
     results.forEach(
         (type, result) ->
-            assertThat(Codec.of(Json.mapper().constructType(type)).write(result))
+            assertThat(ClientJson.of(Json.mapper().constructType(type)).write(result))
                 .isEqualTo(json("[{'sku':'a'}]")));
   }
 

@@ -34,11 +34,11 @@ class OwnItemsTest {
   record Trip(Tour tour) {}
 
   private static void check(TypeReference<?> type, String around) {
-    Codec<Object> codec = Codec.of(Json.mapper().constructType(type.getType()));
+    ClientJson<Object> codec = ClientJson.of(Json.mapper().constructType(type.getType()));
     byte[] json = around.formatted("{\"name\":\"Wien\"}").getBytes(UTF_8);
 
-    assertThat(codec.write(codec.fromClient(json))).isEqualTo(json);
-    assertThatThrownBy(() -> codec.fromClient(around.formatted("null").getBytes(UTF_8)))
+    assertThat(codec.write(codec.read(json))).isEqualTo(json);
+    assertThatThrownBy(() -> codec.read(around.formatted("null").getBytes(UTF_8)))
         .isInstanceOf(BadJsonException.class)
         .hasMessageContaining("null");
   }

@@ -1,0 +1,93 @@
+package dev.skald.core.value;
+
+import dev.skald.core.legacyjson.OldHeader;
+import dev.skald.core.legacyjson.OldJsonException;
+import dev.skald.core.legacyjson.OldReader;
+import dev.skald.core.legacyjson.Reading;
+import dev.skald.core.value.StoredType.Struct;
+import dev.skald.core.value.ValueCodec.Role;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+
+/** Takes one type's values that have no header to the frozen reader. */
+final class OldValues {
+  private final ValueTypes types;
+  private final JavaType type;
+  private final OldHeader.Form form;
+  private final OldReader.Defaults defaults;
+
+  OldValues(ValueTypes types, JavaType type, Role role, Supplier<@Nullable Object> initial) {
+    this.types = types;
+    this.type = type;
+    defaults =
+        new OldReader.Defaults(
+            initial,
+            (field, json) -> AbsentFields.added(json, types.compile(field).coder()),
+            NoResult.INSTANCE);
+    boolean isDocument =
+        type.getRawClass().getClassLoader() == null || type.isTypeOrSubTypeOf(JsonNode.class);
+    form =
+        switch (role) {
+          case STATE -> OldHeader.Form.STATE;
+          case ENTRY -> isDocument ? OldHeader.Form.DOCUMENT : OldHeader.Form.ENTRY;
+          case MESSAGE -> OldHeader.Form.MESSAGE;
+          case STEP_RESULT -> OldHeader.Form.STEP_RESULT;
+          case COMMAND_RESULT ->
+              type.isRecordType() ? OldHeader.Form.COMMAND_RESULT : OldHeader.Form.MESSAGE;
+        };
+  }
+
+  /** Negative if it does not say. */
+  int versionOf(byte[] stored) {
+    return OldHeader.versionOf(stored, form);
+  }
+
+  byte[] untagged(byte[] stored) {
+    return form.isDocument() ? stored : OldHeader.untagged(stored);
+  }
+
+  @Nullable Object read(byte[] json, @Nullable Leftovers read) {
+    Reading reading = parse(json);
+    if (read != null) {
+      reading.compareWithRewritten();
+      if (form == OldHeader.Form.STATE) {
+        List<String> own =
+            ((Struct) types.compile(type).model())
+                .fields().stream().map(StoredType.Field::name).toList();
+        read.kept = reading.takeTopLevel(own);
+      }
+      read.lose(reading.loss());
+    }
+    return reading.value();
+  }
+
+  /** For a migration, which may convert or retire what it reads, but must see every field. */
+  @Nullable Object readWhole(byte[] json) {
+    Reading reading = parse(json);
+    String loss = reading.loss();
+    if (loss != null) {
+      throw new UnreadableException(loss);
+    }
+    return reading.value();
+  }
+
+  boolean fits(byte[] json) {
+    try {
+      readWhole(json);
+      return true;
+    } catch (UnreadableException another) {
+      return false;
+    }
+  }
+
+  private Reading parse(byte[] json) {
+    try {
+      return OldReader.read(json, type, form, defaults);
+    } catch (OldJsonException unreadable) {
+      throw new UnreadableException(Fault.shorten(unreadable.getMessage(), 500));
+    }
+  }
+}

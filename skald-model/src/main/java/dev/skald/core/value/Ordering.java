@@ -1,0 +1,98 @@
+package dev.skald.core.value;
+
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How a collection or a map places its members, which {@code equals} does not compare. */
+final class Ordering {
+  private Ordering() {}
+
+  /** The class of its comparator, {@code Comparable} for the natural order, or null for none. */
+  static @Nullable Class<?> of(Object container) {
+    return switch (container) {
+      case SortedSet<?> set -> classOf(set.comparator());
+      case SortedMap<?, ?> map -> classOf(map.comparator());
+      case PriorityQueue<?> queue -> classOf(queue.comparator());
+      case PriorityBlockingQueue<?> queue -> classOf(queue.comparator());
+      case IdentityHashMap<?, ?> map -> map.getClass();
+      default -> null;
+    };
+  }
+
+  private static Class<?> classOf(@Nullable Comparator<?> comparator) {
+    return comparator == null || comparator.equals(Comparator.naturalOrder())
+        ? Comparable.class
+        : comparator.getClass();
+  }
+
+  /** Whether it has an order that can't be stored. */
+  static boolean isCustom(Object container) {
+    Class<?> order = of(container);
+    return order != null && order != Comparable.class;
+  }
+
+  static Fault change(Object container, Class<?> declared) {
+    return new Fault(
+        isCustom(container)
+            ? "can't be stored: its comparator would be lost"
+            : "can't be stored: a %s would come back as a plain %s"
+                .formatted(container.getClass().getSimpleName(), declared.getSimpleName()));
+  }
+
+  /**
+   * Pairs off two collections of one size whose orders differ. Members may lack {@code equals}, so
+   * candidates are found by what is stored for their {@code key}.
+   */
+  static <T> boolean sameMembers(
+      Collection<? extends T> a,
+      Collection<? extends T> b,
+      Coder keys,
+      Function<T, @Nullable Object> key,
+      BiPredicate<T, T> same) {
+    Map<Long, List<T>> unpaired = new HashMap<>();
+    for (T member : b) {
+      unpaired
+          .computeIfAbsent(hash(keys, key.apply(member)), none -> new ArrayList<>())
+          .add(member);
+    }
+    for (T member : a) {
+      List<T> candidates = unpaired.getOrDefault(hash(keys, key.apply(member)), List.of());
+      int at = candidates.size() - 1;
+      while (at >= 0 && !same.test(member, candidates.get(at))) {
+        at--;
+      }
+      if (at < 0) {
+        return false;
+      }
+      candidates.remove(at);
+    }
+    return true;
+  }
+
+  /** A sum over the pieces between JSON's punctuation, so the order of an inner set is lost. */
+  private static long hash(Coder coder, @Nullable Object value) {
+    Output json = coder.encode(value).u8(',');
+    long sum = 0;
+    for (int from = 0, at = 0; at < json.size(); at++) {
+      if (",[]{}".indexOf(json.array()[at]) >= 0) {
+        sum += Bytes.hash(json.array(), from, at - from);
+        from = at + 1;
+      }
+    }
+    return sum;
+  }
+}
