@@ -1,11 +1,11 @@
 package dev.skald.core.value;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.annotation.Annotation;
@@ -108,7 +108,8 @@ final class Names {
         ? List.of(type.getPermittedSubclasses())
         : Stream.<Class<?>>concat(
                 listed().map(JsonSubTypes.Type::value),
-                Stream.ofNullable(annotated.getAnnotation(JsonTypeInfo.class)).map(JsonTypeInfo::defaultImpl))
+                Stream.ofNullable(annotated.getAnnotation(JsonTypeInfo.class))
+                    .map(JsonTypeInfo::defaultImpl))
             .distinct()
             .filter(listed -> listed != type && type.isAssignableFrom(listed))
             .toList();

@@ -7,13 +7,13 @@ import static dev.skald.core.value.Codecs.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.App;
@@ -194,7 +194,8 @@ class ValueCodecTest {
     assertStoredAs(
         new Order(List.of(new Paid("a"), new Free(), Voucher.GIFT), new Listed()),
         "{'payments':[{'@type':'paid','id':'a'},{'@type':'Free'},{'@type':'Voucher','@value':'GIFT'}],'open':{'@type':'listed'}}");
-    assertStoredAs(new Order(null, new Fallback()), "{'payments':null,'open':{'@type':'Fallback'}}");
+    assertStoredAs(
+        new Order(null, new Fallback()), "{'payments':null,'open':{'@type':'Fallback'}}");
     assertRefused(new Order(List.of(), new Unlisted()), "\"open\"", "Unlisted");
     Forest forest = new Forest(new Fork<>(new Leaf<>(new Line("a", 1)), new Leaf<>(null)));
     assertThat(roundTrip(forest)).isEqualTo(forest);
