@@ -34,6 +34,8 @@ They are in [the manual](../docs/actions.md#the-rules-for-repeats). We left out 
   So the look-up and the registration are two actions, where the design had one.
 - **A non-2xx answer settles a request only through a `Refusal`.** We first meant to accept any answer below 500 on a first send. But `attempt.http(request)` has
   no reader to say what a 409 or a 429 means, and an action that fell back on one would have passed its tests and stalled only after a lost answer.
+- **A request that never left is not settled.** At first it was, since nothing can have been applied. But a cluster that had fallen back on a second card for that reason
+  would, once restored, reach the first card and charge it too. A fallback now rests only on the service's own answer.
 - **JSON objects are compared as trees.** `Map.of` has another order in each process, so a comparison of bytes would stall an innocent action after a failover,
   and never in a test, which has one process. The saved bytes are still what is sent.
 - **An `HttpAction` takes over a saved request only if an `HttpAction` saved it.** Otherwise a deploy that shortens "register, then charge" to one `HttpAction`
@@ -66,6 +68,17 @@ operator's new key repeats the successor and not the first action.
 A key means something only where it was first seen. We could have sent the repeat to the saved host, but that gives the new host's credentials to the old one, which
 may have changed hands. The call stalls instead. The header is saved for the same reason: a service that never read the key can't recognise the repeat.
 
+A hand-over to an action that a deploy is removing waits for the new build, as a turn's call does. It does not wait if the deploy removes the running action too, or each would wait for the other.
+
+## Code that a silent node may still be running
+
+Blocking code has no sure end, so no wait makes "not applied" safe. In 0.3.0 a node reported such code every second, and was believed for five. Silence therefore counted as
+"finished", and a paused node is silent. The call's row now lists each node that has begun an attempt with the action's own code, until that attempt is seen to end. Before it
+records "not applied", the leader asks those nodes, and takes only an answer or a removal. An `HttpAction` runs no such code, so a checkout stores nothing more.
+
+Listing a node only when it calls `blocking` would spare other actions the wait for a dead node, but would cost a commit before each piece of blocking work. Asking every node needs
+no list, but in a large cluster one is always down.
+
 ## The test kit
 
 Since the break is latent, the kit loses each answer once. Two choices keep that from failing sound tests:
@@ -77,4 +90,4 @@ Since the break is latent, the kit loses each answer once. Two choices keep that
 
 `GeneratedActionsTest` writes chains of actions at random. The careless ones number, date or randomise their keys, vary bodies, skip what is done, go on past failures and
 fall back on another card, and each deploy rewrites them. A third of requests fail, come late or lose their answers. Over 40 seeds of 60 purchases each, no effect was applied twice,
-and every purchase ended right or was listed. With careful actions, all ended. Removing any one of the four rules fails the test within its four usual seeds.
+and every purchase ended right or was listed. With careful actions all ended, also across a restore. Removing any one of the four rules fails the test within its four usual seeds.

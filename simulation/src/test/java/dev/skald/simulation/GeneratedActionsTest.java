@@ -2,14 +2,22 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.App;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Snapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,16 +44,42 @@ class GeneratedActionsTest {
     assertThat(purchasesEnded(seed, true)).isStrictlyBetween(0L, (long) PURCHASES);
   }
 
+  /** The backup catches some calls between their actions, and the old cluster goes on with them. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thoseThatKeepThemAlsoEndRightAfterARestore(long seed) throws IOException {
+    Random random = new Random(seed);
+    App app = new GeneratedShop(seed, false, random).app();
+    EffectLedger ledger = new EffectLedger(random);
+    Cluster lost = start(app, ledger, seed, null);
+    List<Request> starts = IntStream.range(0, PURCHASES).mapToObj(GeneratedShop::start).toList();
+    starts.subList(0, PURCHASES / 2).forEach(new Client(lost)::askOk);
+    Snapshot backup = new Snapshot.Taker(lost).take();
+    starts.subList(PURCHASES / 2, PURCHASES).forEach(new Client(lost)::askOk);
+    lost.time().runFor(random.nextInt(2000));
+
+    Cluster cluster = start(app, ledger, seed + 100, backup);
+    cluster.time().skip(Duration.ofMinutes(1).toMillis());
+    Client client = new Client(cluster);
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
+    }
+    starts.reversed().forEach(client::askOk);
+
+    assertThat(purchasesEnded(cluster, ledger)).isEqualTo(PURCHASES);
+  }
+
+  private static Cluster start(App app, EffectLedger ledger, long seed, @Nullable Snapshot backup) {
+    Cluster cluster = new Cluster(app, new Layout(3, 1, 2, Settings.DEFAULT), seed, null, backup);
+    ledger.serve(cluster);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    return cluster;
+  }
+
   private static long purchasesEnded(long seed, boolean careless) {
     Random random = new Random(seed);
-    Cluster cluster =
-        new Cluster(
-            new GeneratedShop(seed, careless, random).app(),
-            new Layout(3, 1, 2, Settings.DEFAULT),
-            seed,
-            null);
     EffectLedger ledger = new EffectLedger(random);
-    ledger.serve(cluster);
+    Cluster cluster = start(new GeneratedShop(seed, careless, random).app(), ledger, seed, null);
     Client client = new Client(cluster);
     for (int number = 0; number < PURCHASES; number++) {
       cluster.time().runUntil(cluster::healthy, 60_000);
@@ -64,9 +98,14 @@ class GeneratedActionsTest {
         }
       }
     }
+    return purchasesEnded(cluster, ledger);
+  }
+
+  /** Lets the provider recover, and audits every purchase. */
+  private static long purchasesEnded(Cluster cluster, EffectLedger ledger) {
     ledger.mishapEvery = 0;
     cluster.time().runFor(40_000);
-
+    Client client = new Client(cluster);
     return IntStream.range(0, PURCHASES)
         .filter(number -> GeneratedShop.audit(client, ledger, number))
         .count();
