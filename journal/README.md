@@ -45,6 +45,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Splitting a shard](splitting.md) | Both halves can start from hard links to the same files, so nothing is copied. |
 | [The directory](directory.md) | As a table in the first shard, it needs no replication of its own. |
 | [Founding in containers](founding-by-command.md) | A new cluster needs a one-off command, because empty volumes may also mean lost data. |
+| [Histories](histories.md) | Terms and epochs mean nothing across two pasts, so each disk and frame must name its own. |
 | [Leaving and returning](leaving-and-returning.md) | Only a returning node knows when it is ready to lead again. |
 | [Health](health.md) | Load balancers and operators ask different questions, and need different answers. |
 | [A slow host](slow-hosts.md) | A slow host costs more than a dead one, and comparing two followers finds it. |

@@ -226,6 +226,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 ## Backups
 
+- [A backup to a URL reported success, and stayed on the local disk](backup-to-url-stays-local.md)
 - [A backup held a client's later write and lacked its earlier ones](backup-reorders-client-writes.md)
 - [A damaged file in the backup folder spoilt every later backup](damaged-backup-file-reused.md)
 - [A damaged manifest spoilt every backup](backup-copies-damaged-manifest.md)
@@ -455,6 +456,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [With n1's folder lost, the node could not be replaced and no token revoked](lost-first-folder-stops-healing.md)
 - [`skald found` founded a cluster again after every volume was lost](found-again-after-total-loss.md)
 - [A node with an old disk ignored its only live peer, and the whole cluster stayed down](old-disk-ignores-its-only-peer.md)
+- [A node that returned after `assume-lost` undid the writes confirmed since](returned-node-drops-later-writes.md)
 - [A node closed idle connections before its load balancer did](idle-close-races-balancer.md)
 - [Five wrong assumptions about pods](wrong-assumptions-about-pods.md)
 

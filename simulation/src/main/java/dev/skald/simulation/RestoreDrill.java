@@ -34,6 +34,7 @@ final class RestoreDrill {
   private final CheckoutLoad checkouts;
   private final RandomGenerator random;
   private final Snapshot.Taker taker;
+  private final boolean fromCopy;
   private @Nullable Snapshot backup;
 
   /** The sagas that clients knew of before the backup began. */
@@ -43,6 +44,7 @@ final class RestoreDrill {
     this.world = world;
     this.checkouts = checkouts;
     random = world.cluster().newRandom();
+    fromCopy = random.nextBoolean();
     taker = new Snapshot.Taker(world.cluster());
   }
 
@@ -72,7 +74,7 @@ final class RestoreDrill {
     world.time().runFor(random.nextInt(20));
     List<String> knownNow = checkouts.known();
     try {
-      backup = taker.take();
+      backup = fromCopy ? Snapshot.ofCopy(world.cluster()) : taker.take();
       known = knownNow;
     } catch (IOException spoiled) {
       world.cluster().trace().note(() -> "the backup fails: " + spoiled.getMessage());

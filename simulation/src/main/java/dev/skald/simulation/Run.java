@@ -46,6 +46,9 @@ final class Run {
   /** One seed in this many is also backed up and restored. */
   private static final int RESTORE_EVERY = 7;
 
+  /** As many, those with this remainder, end by losing writes with a node. */
+  private static final int LOSES = 3;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
@@ -74,6 +77,9 @@ final class Run {
     try {
       Run run = new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), reader));
       run.play(seed % RESTORE_EVERY == 0, reader);
+      if (seed % RESTORE_EVERY == LOSES && LossDrill.suits(run.world.cluster())) {
+        new LossDrill(run.world).run();
+      }
       return new Verdict(seed, null, run.world.cluster().trace().hash(), run.nemesis.injected());
     } catch (Violation e) {
       return new Verdict(seed, e, 0, Map.of());

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.cluster.History;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Relay;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
+import dev.skald.tidewell.Checkout;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was lost with a node that an operator gave up never mixes with what came after. */
 class HistoriesTest {
@@ -125,8 +132,129 @@ class HistoriesTest {
           lost.disk().wipe();
           lost.start();
           stage.finish();
+          // A real connection begins with this. The simulated network has no connections.
+          others.getFirst().host().worker(0).receive(lost.index(), lost.host().greeting());
           stage.await(() -> others.getFirst().host().unrelatedPeers().isEmpty());
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eventsCrossShardsOnceEachWayAfterOneOfThemHasLostSome(boolean splitFirst) {
+    Stage.play(
+        new Layout(4, 1, 4, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        stage -> {
+          // The first shard is on the nodes that fail, and the other keeps a sound replica.
+          String here = stage.keyOn(0, "relay");
+          String there = stage.keyOn(2, "relay");
+          exchange(stage, here, there, 1);
+          lose(stage, () -> exchange(stage, here, there, 5));
+          String nextHere = stage.keyOn(0, "relay");
+          String nextThere = stage.keyOn(2, "relay");
+          Node lost = stage.cluster.node(0);
+          assertThat(stage.client.state("relay", here, Relay.class).sent()).containsValue(1);
+          assertThat(stage.client.state("relay", there, Relay.class).sent()).containsValue(6);
+          lost.start();
+          stage.world.awaitHealth();
+          if (splitFirst) {
+            new Reshaper(stage.cluster).split(stage.cluster.topology().shards().get(2));
+            stage.await(() -> stage.cluster.topology().shards().size() == 5);
+          }
+
+          exchange(stage, nextHere, nextThere, 3);
+          stage.blackout();
+          exchange(stage, nextHere, nextThere, 4);
+
+          stage.finish();
+          for (Relay relay :
+              stage.client.states("relay", List.of(nextHere, nextThere), Relay.class)) {
+            assertThat(relay.wrong()).isEmpty();
+            assertThat(relay.heard()).containsValue(7);
+          }
+        });
+  }
+
+  private static void exchange(Stage stage, String one, String other, int times) {
+    for (int i = 0; i < times; i++) {
+      stage.call("relay", one, new Relay.Emit(other, 1, Flaw.NONE, 0));
+      stage.call("relay", other, new Relay.Emit(one, 1, Flaw.NONE, 0));
+    }
+  }
+
+  @Test
+  void aShardThatMayHaveLostCallsHoldsThemAndChargesARepeatedPurchaseOnce() {
+    Stage.play(
+        1,
+        stage -> {
+          Checkout cart = stage.cart("pen", "ann", 500);
+          stage.start(
+              Checkout.SAGA, "first", cart); // The shard's secret comes with its first call.
+          stage.awaitEnd(Checkout.SAGA, "first");
+          Runnable buy = () -> stage.start(Checkout.SAGA, "order", cart);
+          lose(
+              stage,
+              () -> {
+                buy.run();
+                assertThat(stage.awaitEnd(Checkout.SAGA, "order")).isEqualTo("completed");
+              });
+          int calls = stage.provider.calls();
+
+          buy.run();
+          stage.time.runFor(60_000);
+          assertThat(stage.provider.calls()).isEqualTo(calls);
+          assertThat(stage.stalled()).contains("release-calls");
+
+          stage.client.askOk(new Request.ReleaseCalls(0));
+          assertThat(stage.awaitEnd(Checkout.SAGA, "order")).isEqualTo("completed");
+          assertThat(stage.provider.charges("order")).hasSize(1);
+        });
+  }
+
+  @Test
+  void aShardThatKeptItsLeaderHoldsNothingThenOrLater() {
+    Stage.play(
+        1,
+        stage -> {
+          Checkout cart = stage.cart("pen", "ann", 500);
+          Node lost = stage.cluster.node(2);
+          lost.crash();
+          stage.time.runFor(5000);
+          stage.cluster.assumeLost(lost, stage.others(lost));
+          stage.time.runFor(2000);
+          stage.blackout();
+
+          stage.start(Checkout.SAGA, "order", cart);
+
+          assertThat(stage.awaitEnd(Checkout.SAGA, "order")).isEqualTo("completed");
+        });
+  }
+
+  @Test
+  void aJournalsCursorThatHasSeenLostEntriesIsRefusedAndAnEarlierOneGoesOn() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.append("t", 1, 3);
+          List<String> cursors = new ArrayList<>(List.of(nextPage(stage)));
+          lose(
+              stage,
+              () -> {
+                stage.append("t", 4, 6);
+                cursors.add(nextPage(stage));
+              });
+          stage.append("t", 7, 12);
+
+          assertThat(stage.client.ask(page(cursors.getFirst())).status()).isEqualTo(200);
+          assertThat(stage.client.ask(page(cursors.getLast())).status()).isEqualTo(410);
+        });
+  }
+
+  private static String nextPage(Stage stage) {
+    return stage.client.askOk(page("")).path("next").asString();
+  }
+
+  private static Request page(String cursor) {
+    return Request.journal("tape", "t", cursor, 1);
   }
 
   /** Marks 4 to 6 are lost with the node that this gives, which would like to lead. */

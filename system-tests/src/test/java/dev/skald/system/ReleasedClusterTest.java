@@ -47,6 +47,9 @@ class ReleasedClusterTest {
           "logged-2 0fe9adbb44078cadb5139681-0",
           "logged-3 16156efe0eb49124d278a4ad-0");
 
+  private static final List<String> ALL_CALLS =
+      Stream.concat(CALLS_IN_BACKUP.stream(), LATER_CALLS.stream()).toList();
+
   private final List<Process> started = new ArrayList<>();
 
   /** Nothing listens there. */
@@ -61,27 +64,12 @@ class ReleasedClusterTest {
 
   @Test
   void twoNodesMigrateAndTheThirdFollowsWhenItReturns() throws Exception {
-    Path dir = temp.resolve("cluster");
-    Cli.succeed(
-        "init",
-        "--dir",
-        dir,
-        "--port",
-        RealCluster.freePorts(),
-        "--shards=3",
-        "--loops=1",
-        "--memory=768MiB",
-        "--retention=87600h",
-        provider);
+    Path dir = unpack();
     try (RealCluster cluster = new RealCluster(dir)) {
       JsonNode nodes = cluster.description().path("nodes");
-      for (JsonNode node : nodes) {
-        replaceData(node);
-      }
-      List<String> calls = Stream.concat(CALLS_IN_BACKUP.stream(), LATER_CALLS.stream()).toList();
       Process first = start(nodes.get(0));
       start(nodes.get(1));
-      assertWhole(cluster, 1001, calls);
+      assertWhole(cluster, 1001, ALL_CALLS);
 
       start(nodes.get(2));
       while (Cli.run("status", "--dir", dir).exit() != 0 || !isSafeToStop(cluster)) {
@@ -89,7 +77,7 @@ class ReleasedClusterTest {
       }
       first.destroyForcibly().onExit().join();
 
-      assertWhole(cluster, 1001, calls);
+      assertWhole(cluster, 1001, ALL_CALLS);
     }
   }
 
@@ -111,6 +99,45 @@ class ReleasedClusterTest {
 
       assertWhole(cluster, 1000, CALLS_IN_BACKUP);
     }
+  }
+
+  @Test
+  void aCopyOfItsFoldersIsRestoredWhole() throws Exception {
+    Path dir = temp.resolve("restored");
+    Cli.succeed(
+        "restore",
+        "--from-copy",
+        unpack(),
+        "--dir",
+        dir,
+        "--nodes=1",
+        "--port",
+        RealCluster.freePorts());
+    try (RealCluster cluster = new RealCluster(dir)) {
+      Cli.succeed("up", "--dir", dir);
+
+      assertWhole(cluster, 1001, ALL_CALLS);
+    }
+  }
+
+  /** Gives the cluster's folder. */
+  private Path unpack() throws IOException {
+    Path dir = temp.resolve("cluster");
+    Cli.succeed(
+        "init",
+        "--dir",
+        dir,
+        "--port",
+        RealCluster.freePorts(),
+        "--shards=3",
+        "--loops=1",
+        "--memory=768MiB",
+        "--retention=87600h",
+        provider);
+    for (JsonNode node : Json.tree(Files.readAllBytes(dir.resolve("cluster.json"))).path("nodes")) {
+      replaceData(node);
+    }
+    return dir;
   }
 
   private static boolean isSafeToStop(RealCluster cluster) throws Exception {

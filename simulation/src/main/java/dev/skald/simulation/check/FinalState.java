@@ -37,6 +37,7 @@ public final class FinalState {
           Table.BUILDS,
           Table.LAST_BUILD,
           Table.BACKUP,
+          Table.HISTORY,
           Table.SECRET,
           Table.USED_NAME,
           Table.RESTORES,

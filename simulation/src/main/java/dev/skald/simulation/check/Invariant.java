@@ -22,6 +22,8 @@ public enum Invariant {
   REFUSALS_HAVE_NO_EFFECT,
   /** A repeat under one key has no effect, and gets the first answer. */
   REPEATS_ARE_HARMLESS,
+  /** What was lost with a node that was given up never returns, nor undoes what came after. */
+  HISTORIES_NEVER_MIX,
   /** Once the faults are over, every node recovers and all work ends. */
   EVERYTHING_ENDS,
   /** A shard's replicas end with the same rows. */

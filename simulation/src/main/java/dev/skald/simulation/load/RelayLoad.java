@@ -14,9 +14,14 @@ public final class RelayLoad implements Load {
   private final Map<List<String>, Integer> emitted = new HashMap<>();
 
   public RelayLoad(Client client, Dice dice) {
+    this(client, dice, "r");
+  }
+
+  /** Two loads in one cluster need different prefixes for their objects' keys. */
+  public RelayLoad(Client client, Dice dice, String prefix) {
     this.client = client;
     this.dice = dice;
-    relays = dice.keys("r", 5);
+    relays = dice.keys(prefix, 5);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.skald.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
+import dev.skald.core.port.DamagedException;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.Folders;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,19 +31,28 @@ import picocli.CommandLine.Option;
     name = "restore",
     sortOptions = false,
     description = {
-      "Make a new cluster from a backup. Its outside calls are held until skald release-calls.",
+      "Make a new cluster from a backup, or from a copy of a stopped one.",
+      "Its outside calls are held until skald release-calls.",
       "Its code, settings and number of nodes are the backup's, unless options say otherwise."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RestoreCommand extends FolderCommand {
   private final Example example;
 
-  @Option(
-      names = "--from",
-      required = true,
-      paramLabel = "FOLDER",
-      description = "The folder of backups.")
-  private Path from;
+  /** Exactly one is given. */
+  private static final class Source {
+    @Option(names = "--from", paramLabel = "FOLDER", description = "The folder of backups.")
+    @Nullable Path backups;
+
+    @Option(
+        names = "--from-copy",
+        paramLabel = "FOLDER",
+        description = "A copy of a stopped cluster's folder. It is only read.")
+    @Nullable Path copy;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Source source;
 
   @Option(names = "--backup", paramLabel = "NAME", description = "Which one. Default: the latest.")
   private @Nullable String name;
@@ -61,40 +74,58 @@ public final class RestoreCommand extends FolderCommand {
 
   @Override
   void run() throws IOException, InterruptedException {
-    try (BackupFolder folder = BackupFolder.forReading(from)) {
-      String chosen = choose(folder);
-      BackupFolder.Contents backup = folder.read(chosen);
-      requireEmpty();
-      boolean whole = false;
-      try {
-        ClusterFile cluster = restore(backup, folder);
-        whole = true;
-        say(
-            "Restored backup "
-                + chosen
-                + " as a "
-                + cluster.nodes().size()
-                + "-node cluster in "
-                + cluster.dir()
-                + ", with new tokens.");
-        say(
-            cluster.separateHosts()
-                ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
-                : "Start it with: skald up --dir " + dir);
-        say(
-            "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
-                + dir);
-      } catch (StorageException e) {
-        throw new IOException(e.getMessage(), e);
-      } finally {
-        if (!whole) {
-          removeContents(); // Half a cluster must not be started by mistake.
-        }
+    if (source.copy != null && name != null) {
+      throw new ConfigException("--backup goes with --from, and not with --from-copy");
+    }
+    requireEmpty();
+    boolean whole = false;
+    try {
+      Restored restored =
+          source.copy != null ? fromCopy(source.copy) : fromBackup(requireNonNull(source.backups));
+      whole = true;
+      report(restored.what(), restored.cluster());
+    } catch (StorageException | DamagedException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      if (!whole) {
+        removeContents(); // Half a cluster must not be started by mistake.
       }
     }
   }
 
-  private String choose(BackupFolder folder) throws IOException {
+  private record Restored(String what, ClusterFile cluster) {}
+
+  private Restored fromBackup(Path from) throws IOException, InterruptedException {
+    try (BackupFolder folder = BackupFolder.forReading(from)) {
+      String chosen = choose(folder, from);
+      return new Restored("backup " + chosen, restore(folder.read(chosen), folder));
+    }
+  }
+
+  private Restored fromCopy(Path copy) throws IOException, InterruptedException {
+    Path work = Folders.create(dir).resolve("backup-of-copy");
+    ClusterFile cluster;
+    try (BackupFolder folder = BackupFolder.forWriting(work)) {
+      cluster = restore(Copies.backUp(copy, folder, work.resolve("nodes")), folder);
+    }
+    Folders.delete(work);
+    return new Restored("the copy in " + copy, cluster);
+  }
+
+  private void report(String what, ClusterFile cluster) {
+    say(
+        "Restored %s as a %d-node cluster in %s, with new tokens."
+            .formatted(what, cluster.nodes().size(), cluster.dir()));
+    say(
+        cluster.separateHosts()
+            ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
+            : "Start it with: skald up --dir " + dir);
+    say(
+        "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
+            + dir);
+  }
+
+  private String choose(BackupFolder folder, Path from) throws IOException {
     List<String> names = folder.names();
     if (names.isEmpty()) {
       throw new ConfigException(from + " holds no backup");

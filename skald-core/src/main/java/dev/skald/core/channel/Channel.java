@@ -31,6 +31,9 @@ final class Channel {
    */
   private final boolean circular;
 
+  /** None if it is circular, since both its ends lose the same commits. */
+  private final Restarts restarts;
+
   /** The parcels before this one may be sent. */
   private long committed;
 
@@ -57,10 +60,18 @@ final class Channel {
 
   /** All of {@code backlog} must be committed. */
   Channel(BatchContext context, Leaders leaders, Backlog backlog) {
-    this(context, leaders, backlog, backlog.next());
+    this(context, leaders, backlog, backlog.next(), restartsOf(context, backlog));
   }
 
-  private Channel(BatchContext context, Leaders leaders, Backlog backlog, long committed) {
+  private static Restarts restartsOf(BatchContext context, Backlog backlog) {
+    return backlog.destination == context.shard.id()
+        ? Restarts.NONE
+        : Restarts.of(context, backlog);
+  }
+
+  private Channel(
+      BatchContext context, Leaders leaders, Backlog backlog, long committed, Restarts restarts) {
+    this.restarts = restarts;
     this.leaders = leaders;
     this.context = context;
     this.backlog = backlog;
@@ -76,7 +87,8 @@ final class Channel {
    * inherited the mark, and so is sent the same parcels under the same numbers.
    */
   Channel divide(int middle) {
-    Channel upper = new Channel(context, leaders, backlog.divide(middle), committed);
+    Backlog half = backlog.divide(middle);
+    Channel upper = new Channel(context, leaders, half, committed, restarts.save(context, half));
     filling = null;
     long shared = backlog.next();
     context.afterCommit(
@@ -159,7 +171,9 @@ final class Channel {
         .i32(context.shard.id())
         .u8(backlog.lane.ordinal())
         .varint(context.cuts.stamp())
-        .varint(number);
+        .varint(number)
+        .varint(sent.size());
+    restarts.writeTo(frame);
     parcel.writeTo(number == 0 ? backlog.predecessor().writeTo(frame) : frame);
     noteSent(parcel.weight());
     context.loop.send(leader.node(), frame.toBytes());
@@ -176,6 +190,9 @@ final class Channel {
 
   /** {@code siblings} are all the channels of its lane. */
   void receive(Receipt receipt, List<Channel> siblings) {
+    if (receipt.era() < restarts.era()) {
+      return; // It may count parcels that this shard has lost.
+    }
     long now = context.loop.millis();
     heldUntil = now + Math.min(receipt.holdMillis(), Congestion.LIMIT_MILLIS);
     if (receipt.handled() > backlog.confirmed() && receipt.handled() <= sendable()) {

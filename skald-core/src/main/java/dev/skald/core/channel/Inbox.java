@@ -59,6 +59,10 @@ public final class Inbox {
     long expected;
     int node;
 
+    // The sender's era that the mark belongs to, and that of `committed`. Read on first need.
+    int era;
+    int committedEra;
+
     /** The highest parcel that has come too early since the last receipt, or -1. */
     long tooEarly = -1;
 
@@ -73,6 +77,10 @@ public final class Inbox {
       this.lane = lane;
       key = Key.of(Table.INBOX_MARK.key().i32(shard).u8(lane.ordinal()));
       context.rows.get(key, this::restore);
+    }
+
+    Key eraKey() {
+      return Key.of(Table.HISTORY.key().u8(2).i32(shard).u8(lane.ordinal()));
     }
 
     boolean isOwn() {
@@ -135,14 +143,62 @@ public final class Inbox {
     Lane lane = Lane.read(frame);
     long stamp = frame.varlong();
     long number = frame.varlong();
+    long confirmed = number - frame.varint();
+    Restarts restarts = Restarts.read(frame);
     Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
     Source source = source(shard, lane);
     source.node = node;
+    Runnable take =
+        () -> {
+          if (align(source, confirmed, restarts)) {
+            queue(source, number, first, frame);
+          }
+        };
     if (context.cuts.admits(stamp)) {
-      queue(source, number, first, frame);
+      take.run();
     } else {
-      context.cuts.hold(stamp, () -> queue(source, number, first, frame));
+      context.cuts.hold(stamp, take);
     }
+  }
+
+  /**
+   * Moves the mark if either end has lost commits: back to the first number that the sender uses
+   * again, or on to the first parcel that it still has. Gives false for a parcel of a past era.
+   */
+  private boolean align(Source source, long confirmed, Restarts restarts) {
+    int era = restarts.era();
+    if (era > 0 && source.era == 0) {
+      Row.Raw stored = context.rows.get(source.eraKey(), Row.Raw::read);
+      source.era = source.committedEra = stored == null ? 0 : new Input(stored.bytes()).varint();
+    }
+    if (era > source.era) {
+      long reused = restarts.firstReusedAfter(source.era);
+      source.era = era;
+      context.rows.put(source.eraKey(), new Row.Raw(new Output(5).varint(era).toBytes()));
+      moveMark(source, Math.min(source.handled, reused), source.handled < reused);
+    }
+    if (confirmed > source.expected && context.lineage.era() > 0) {
+      moveMark(source, confirmed, false);
+    }
+    return era == source.era;
+  }
+
+  private void moveMark(Source source, long handled, boolean keepsPart) {
+    Queue queue = queues[source.lane.ordinal()];
+    source.overtaking.values().forEach(kept -> queue.overtakingBytes -= overtakingCost(kept));
+    source.overtaking.clear();
+    source.handled = handled;
+    forgetQueued(source, keepsPart ? source.handledBytes : 0);
+    int era = source.era;
+    context.afterEventualCommit(
+        () -> {
+          source.committedEra = era;
+          confirm(source, handled, 0);
+        });
+  }
+
+  private static int overtakingCost(Input parcel) {
+    return OVERTAKING_OVERHEAD + parcel.remaining();
   }
 
   void receiveOwn(Lane lane, long number, Predecessor first, Input messages) {
@@ -154,12 +210,12 @@ public final class Inbox {
     if (number > source.expected
         && queue.overtakingBytes < OVERTAKING_BYTES
         && source.overtaking.putIfAbsent(number, frame) == null) {
-      queue.overtakingBytes += OVERTAKING_OVERHEAD + frame.remaining();
+      queue.overtakingBytes += overtakingCost(frame);
     }
     queueIfNext(source, number, first, frame);
     while (!source.overtaking.isEmpty() && source.overtaking.firstKey() <= source.expected) {
       Map.Entry<Long, Input> kept = source.overtaking.pollFirstEntry();
-      queue.overtakingBytes -= OVERTAKING_OVERHEAD + kept.getValue().remaining();
+      queue.overtakingBytes -= overtakingCost(kept.getValue());
       queueIfNext(source, kept.getKey(), Predecessor.NONE, kept.getValue());
     }
   }
@@ -272,11 +328,15 @@ public final class Inbox {
   private void drop(Arrival arrival, int at, BadMessageException cause) {
     Source source = arrival.source();
     LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
+    forgetQueued(source, at - arrival.start());
+  }
+
+  private void forgetQueued(Source source, int handledBytes) {
     Queue queue = queues[source.lane.ordinal()];
     queue.arrivals.removeIf(queued -> queued.source().equals(source));
     queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();
     source.expected = source.handled;
-    source.handledBytes = at - arrival.start();
+    source.handledBytes = handledBytes;
     context.rows.put(source.key, source);
   }
 
@@ -303,6 +363,7 @@ public final class Inbox {
             context.shard.id(),
             context.shard.end(),
             source.lane,
+            source.committedEra,
             source.committed,
             source.tooEarly >= source.expected ? source.expected : -1,
             window,

@@ -8,6 +8,7 @@ import dev.skald.core.wire.MalformedException;
  * A receiver's word to the sender of a channel.
  *
  * @param end where the receiver's range ends now. It has passed over messages beyond that.
+ * @param era the latest of the sender's {@link Restarts} that it has allowed for
  * @param handled every parcel before this one has taken effect, durably
  * @param resendFrom the parcel that it is missing, or -1
  * @param window how many bytes may be on their way
@@ -17,6 +18,7 @@ public record Receipt(
     int destination,
     int end,
     Lane lane,
+    int era,
     long handled,
     long resendFrom,
     int window,
@@ -32,6 +34,7 @@ public record Receipt(
         in.i32(),
         in.i32(),
         Lane.read(in),
+        in.varint(),
         in.varlong(),
         in.varlong() - 1,
         in.varint(),
@@ -45,6 +48,7 @@ public record Receipt(
         .i32(destination)
         .i32(end)
         .u8(lane.ordinal())
+        .varint(era)
         .varint(handled)
         .varint(resendFrom + 1)
         .varint(window)

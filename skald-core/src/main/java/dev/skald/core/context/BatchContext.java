@@ -3,6 +3,7 @@ package dev.skald.core.context;
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.Retention;
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.identity.Names;
 import dev.skald.core.port.Loop;
@@ -35,6 +36,7 @@ public sealed class BatchContext permits TurnContext {
   public final OpenBatch batch;
   public final StalledWork stalledWork;
   public final Cuts cuts;
+  public final Lineage lineage;
   public final Names names;
   public final Restores restores;
 
@@ -57,6 +59,7 @@ public sealed class BatchContext permits TurnContext {
       CommittedState state,
       ShardClock clock,
       Settings settings,
+      History history,
       IntSupplier format,
       LongSupplier retentionMillis) {}
 
@@ -76,8 +79,13 @@ public sealed class BatchContext permits TurnContext {
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());
-    names = new Names(rows, loop);
     restores = new Restores(rows);
+    lineage = new Lineage(rows);
+    if (lineage.elected(replica.history())) {
+      // Before Names can make a secret, since the one that calls had used may be lost too.
+      restores.begin(Math.max(state.time(), lastSeen.time()));
+    }
+    names = new Names(rows, loop);
   }
 
   /** See {@link ShardTime#now}. */

@@ -25,6 +25,7 @@ public final class Context extends TurnContext {
             state,
             clock,
             env.settings(),
+            env.clusterMap().history(),
             () -> env.clusterMap().agreement().format(),
             () -> env.clusterMap().agreement().retentionOr(env.settings().retention())),
         env.catalog(),

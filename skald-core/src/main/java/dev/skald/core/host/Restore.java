@@ -5,6 +5,7 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.Lineage;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
@@ -96,6 +97,7 @@ public final class Restore {
     Restores restores = new Restores(rows);
     restores.begin(backupAt);
     restores.setHistory(history);
+    new Lineage(rows).restored();
     Position last = state.position();
     state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));
     state.checkpointNow(index -> done.run());

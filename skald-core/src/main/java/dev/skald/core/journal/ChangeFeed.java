@@ -123,7 +123,7 @@ public final class ChangeFeed {
         || cursor.mark() != journal.provenance.markBefore(cursor.batch())) {
       throw new Failure(
           ResultCode.GONE,
-          "the cursor has read changes that this cluster does not have, as after a copy was put back;"
+          "the cursor has read changes that this cluster does not have, as after assume-lost;"
               + " export again");
     }
   }

@@ -133,7 +133,10 @@ public final class Journal {
         }
         at = stored == null ? Head.NONE : stored.previous();
       }
-      byte[] next = at.number() == 0 ? null : cursors.write(owner, at, began);
+      byte[] next =
+          at.number() == 0
+              ? null
+              : cursors.write(owner, at, began, head.batch(), provenance.markOf(head.batch()));
       return Response.ok(Cursors.page("entries", entries, next));
     } catch (MalformedException notOurs) {
       throw new Failure(ResultCode.INVALID, "the cursor is not one of this journal's");
@@ -143,6 +146,11 @@ public final class Journal {
   /** A cursor from before its owner was deleted leads nowhere. */
   private Head placeOf(String text, Address owner, Head head, long began) throws Failure {
     PageCursors.Cursor cursor = cursors.read(owner, Cursors.decode(text));
+    if (cursor.batch() > 0 && cursor.mark() != provenance.markOf(cursor.batch())) {
+      throw new Failure(
+          ResultCode.GONE,
+          "the cursor is from before a restore or a loss of writes; read the journal from its start");
+    }
     if (cursor.place().number() > head.number() || (cursor.signed() && cursor.began() != began)) {
       return Head.NONE;
     }

@@ -21,9 +21,11 @@ final class PageCursors {
 
   /**
    * @param began tells the journal from others that its address has had
+   * @param batch the last that its reader has seen entries of, or 0 if it does not say
+   * @param mark that batch's {@link Provenance#markOf}
    * @param signed whether this shard made it, for the owner that it was presented for
    */
-  record Cursor(Head place, long began, boolean signed) {}
+  record Cursor(Head place, long began, long batch, long mark, boolean signed) {}
 
   private final BatchContext context;
 
@@ -31,19 +33,24 @@ final class PageCursors {
     this.context = context;
   }
 
-  byte[] write(Address owner, Head place, long began) {
-    return place.writeTo(new Output(48)).varint(began).raw(sign(owner, place, began)).toBytes();
+  byte[] write(Address owner, Head place, long began, long batch, long mark) {
+    Output cursor = place.writeTo(new Output(64)).varint(began).raw(sign(owner, place, began));
+    return cursor.varint(batch).i64(mark).toBytes();
   }
 
+  /** Those of earlier releases end after the place, or after the signature. */
   Cursor read(Address owner, byte[] cursor) {
     Input in = new Input(cursor);
     Head place = Head.read(in);
     if (in.remaining() == 0) {
-      return new Cursor(place, 0, false);
+      return new Cursor(place, 0, 0, 0, false);
     }
     long began = in.varlong();
-    byte[] signature = in.raw(in.remaining());
-    return new Cursor(place, began, MessageDigest.isEqual(signature, sign(owner, place, began)));
+    byte[] signature = in.raw(Math.min(SIGNATURE_BYTES, in.remaining()));
+    boolean signed = MessageDigest.isEqual(signature, sign(owner, place, began));
+    return in.remaining() == 0
+        ? new Cursor(place, began, 0, 0, signed)
+        : new Cursor(place, began, in.varlong(), in.i64(), signed);
   }
 
   private byte[] sign(Address owner, Head place, long began) {

@@ -80,6 +80,11 @@ final class Provenance {
         .orElse(UNMARKED);
   }
 
+  /** Differs if that batch has been lost, or the cluster has been restored. */
+  long markOf(long batch) {
+    return markBefore(batch + 1) ^ context.restores.history();
+  }
+
   /** An entry of that type is being written. One leadership has one retention for each type. */
   void writing(String type, int retentionSeconds) {
     if (typesRecorded.add(type)) {

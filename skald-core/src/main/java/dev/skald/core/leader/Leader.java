@@ -262,6 +262,7 @@ public final class Leader {
     cutRequests.tick();
     context.noteRetention();
     context.noteRunning();
+    context.lineage.servesIn(context.env.clusterMap().history());
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
     outbox.tick();

@@ -1,11 +1,11 @@
 package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.port.Loop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ final class ShardLog implements Log {
   }
 
   private final int shard;
-  private final Loop loop;
+  private final Executor loop;
   private final Shared shared;
   private final ShardIndex durable;
   private final List<Read> reads = new ArrayList<>();
@@ -57,7 +57,7 @@ final class ShardLog implements Log {
   /** The mark of the latest write that replaced every entry. */
   private long restarted;
 
-  ShardLog(int shard, Loop loop, Shared shared) {
+  ShardLog(int shard, Executor loop, Shared shared) {
     this.shard = shard;
     this.loop = loop;
     this.shared = shared;

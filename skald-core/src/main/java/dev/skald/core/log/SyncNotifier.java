@@ -1,23 +1,23 @@
 package dev.skald.core.log;
 
-import dev.skald.core.port.Loop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Wakes one loop at most once for a sync, however many of its replicas had writes in it. */
 final class SyncNotifier {
-  private final Loop loop;
+  private final Executor loop;
   private final List<ShardLog> logs = new CopyOnWriteArrayList<>();
   private final AtomicBoolean posted = new AtomicBoolean();
   private final Runnable deliver = this::deliver;
   private long announced;
 
-  SyncNotifier(Loop loop) {
+  SyncNotifier(Executor loop) {
     this.loop = loop;
   }
 
-  boolean serves(Loop other) {
+  boolean serves(Executor other) {
     return loop.equals(other);
   }
 

@@ -1,7 +1,6 @@
 package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.port.Loop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -96,7 +96,7 @@ public final class WriteAheadLog {
   }
 
   /** Gives a replica's share, which stays with the loop that first asked for it. */
-  public synchronized Log open(int shard, Loop loop) {
+  public synchronized Log open(int shard, Executor loop) {
     ShardLog log = logs.get(shard);
     if (log == null) {
       log = new ShardLog(shard, loop, shared);
@@ -133,7 +133,7 @@ public final class WriteAheadLog {
     shared.catalog().segments().forEach(segment -> segment.file.close());
   }
 
-  private SyncNotifier notifierFor(Loop loop) {
+  private SyncNotifier notifierFor(Executor loop) {
     for (SyncNotifier notifier : notifiers) {
       if (notifier.serves(loop)) {
         return notifier;

@@ -4,12 +4,13 @@ import dev.skald.api.Http;
 import dev.skald.api.Service;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop. Only {@link #execute} may be called from another thread. */
-public interface Loop {
+public interface Loop extends Executor {
   /** Monotonic time, from an origin that only the loops of one process share. */
   long nanos();
 
@@ -30,6 +31,7 @@ public interface Loop {
   }
 
   /** Runs {@code task} on this loop, soon but never inside this call, in the order given. */
+  @Override
   void execute(Runnable task);
 
   /** Runs {@code task} on this loop after a delay. */

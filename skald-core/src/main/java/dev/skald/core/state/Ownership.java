@@ -63,6 +63,7 @@ final class Ownership {
           SECRET,
           RESTORES,
           MIGRATION,
+          HISTORY,
           BACKUP ->
           Clue.NONE;
       case CLIENT_KEY, SAGA -> Clue.EXPIRING_PREFIX;

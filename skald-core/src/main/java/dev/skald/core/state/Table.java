@@ -82,7 +82,9 @@ public enum Table {
   /** The times that the shard was restored, and how far it has recovered. */
   RESTORES(62),
   /** How far the migration from an earlier format has got. */
-  MIGRATION(39);
+  MIGRATION(39),
+  /** When the shard, or one that sends to it, may have lost commits with a node. */
+  HISTORY(68);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

@@ -4,6 +4,7 @@ import dev.skald.api.App;
 import dev.skald.api.Http;
 import dev.skald.api.Service;
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.model.Catalog;
@@ -58,6 +59,7 @@ public final class LoneShard implements Loop {
         state,
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
+        History.FIRST,
         Format::oldestWritten,
         Settings.DEFAULT.retention()::toMillis);
   }

@@ -146,12 +146,16 @@ public final class NodeStorage implements Storage, AutoCloseable {
 
   @Override
   public Log openLog(int shard, Loop loop) {
+    return openLog(shard, (Executor) loop);
+  }
+
+  Log openLog(int shard, Executor loop) {
     return log.open(shard, loop);
   }
 
   @Override
   public Store openStore(int shard, Loop loop) {
-    return openStore(shard, (Executor) loop::execute);
+    return openStore(shard, (Executor) loop);
   }
 
   Store openStore(int shard, Executor loop) {

@@ -3,12 +3,16 @@ package dev.skald.testkit.cluster;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
+import dev.skald.core.host.StoppedCopy;
 import dev.skald.core.json.Json;
+import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.wire.Output;
+import dev.skald.testkit.storage.SimStorage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +31,45 @@ public final class Snapshot {
 
   private Snapshot(List<ShardCut> cuts) {
     this.cuts = cuts;
+  }
+
+  /** Copies every disk at this instant, as if the nodes had been killed, and backs the copy up. */
+  public static Snapshot ofCopy(Cluster cluster) throws IOException {
+    Timeline time = new Timeline();
+    StoppedCopy.Waiter waiter =
+        new StoppedCopy.Waiter() {
+          @Override
+          public <T> T await(CompletableFuture<T> result) throws IOException {
+            if (!time.runUntil(result::isDone, PATIENCE_MILLIS)) {
+              throw new IOException("A disk of the copy does not answer");
+            }
+            return result.join();
+          }
+        };
+    Layout layout = cluster.layout();
+    StoppedCopy copy = new StoppedCopy(Topology.even(layout.nodes(), layout.shards()), waiter);
+    List<StoppedCopy.Disk> disks = new ArrayList<>();
+    for (Node node : cluster.nodes()) {
+      SimStorage disk = new SimStorage(time::afterMicros, cluster.newRandom());
+      disk.restore(node.disk().copy());
+      try {
+        disks.add(disk.openAsCopy(node.index()));
+      } catch (DamagedException damage) {
+        copy.lacks(node.index(), String.valueOf(damage.getMessage()));
+      }
+    }
+    List<StoppedCopy.Part> parts = copy.read(disks);
+    Snapshot snapshot = new Snapshot(parts.stream().map(StoppedCopy.Part::cut).toList());
+    for (StoppedCopy.Part shard : parts) {
+      Output store = new Output(1024);
+      for (int part = 0; part < shard.cut().parts().size(); part++) {
+        CompletableFuture<byte[]> bytes = new CompletableFuture<>();
+        shard.files().read(part, 0, (int) shard.cut().parts().get(part).size(), bytes::complete);
+        store.raw(waiter.await(bytes));
+      }
+      snapshot.stores.add(store.toBytes());
+    }
+    return snapshot;
   }
 
   /** Takes backups of one cluster, while its time passes. */

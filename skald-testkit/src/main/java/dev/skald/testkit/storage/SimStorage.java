@@ -2,6 +2,7 @@ package dev.skald.testkit.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.host.StoppedCopy;
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.log.WriteAheadLog;
 import dev.skald.core.port.Log;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +123,42 @@ public final class SimStorage {
     } finally {
       disk.log.full = full;
     }
+  }
+
+  /**
+   * Opens the disk as {@code skald restore --from-copy} does, with no node's loop. Damage in its
+   * log throws DamagedException.
+   */
+  public StoppedCopy.Disk openAsCopy(int node) {
+    Running running = (Running) start(true);
+    Executor atOnce = Runnable::run;
+    return new StoppedCopy.Disk() {
+      @Override
+      public int node() {
+        return node;
+      }
+
+      @Override
+      public byte @Nullable [] savedHistory() {
+        return running.loadHistory();
+      }
+
+      @Override
+      public List<Integer> shards() {
+        return running.found();
+      }
+
+      @Override
+      public Log log(int shard) {
+        return running.log.open(shard, atOnce);
+      }
+
+      @Override
+      public Store store(int shard) {
+        return running.stores.computeIfAbsent(
+            shard, any -> new MemoryStore(new ShardHome(shard), atOnce, running.owner, random));
+      }
+    };
   }
 
   /** Ends the process. What it had written survives, until a power loss. */
@@ -295,7 +333,7 @@ public final class SimStorage {
     @Override
     public Store openStore(int shard, Loop loop) {
       return stores.computeIfAbsent(
-          shard, unused -> new MemoryStore(new ShardHome(shard), loop::execute, owner, random));
+          shard, unused -> new MemoryStore(new ShardHome(shard), loop, owner, random));
     }
 
     @Override

@@ -1,0 +1,156 @@
+package dev.skald.simulation;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Lab;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Dice;
+import dev.skald.simulation.load.Load;
+import dev.skald.simulation.load.RelayLoad;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.storage.SimStorage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Loses acknowledged writes with a node, has an operator give that node up, and brings it back with
+ * its disk amid other faults. Whatever was acknowledged after the operator's word must stay, and
+ * whatever was gone then must stay gone.
+ */
+final class LossDrill {
+  private static final int TAPES = 8;
+  private static final int KEPT = 1;
+  private static final int DOOMED = 2;
+  private static final int LATER_MARKS = 3;
+  private static final long PATIENCE_MILLIS = 120_000;
+
+  /** None spoils a disk, since the lost node's counts as spoilt until it has been rebuilt. */
+  private static final Set<Fault> FAULTS =
+      EnumSet.of(Fault.BAD_NETWORK, Fault.PARTITION, Fault.PAUSE, Fault.POWER_LOSS, Fault.SPLIT);
+
+  private final World world;
+  private final Cluster cluster;
+  private final Client client;
+  private final RandomGenerator random;
+  private final List<String> tapes;
+
+  LossDrill(World world) {
+    this.world = world;
+    cluster = world.cluster();
+    client = world.client();
+    random = cluster.newRandom();
+    tapes = Stream.generate(() -> client.newName("drill")).limit(TAPES).toList();
+  }
+
+  /** Damage that nobody has met yet would be one bad disk more than the drill means to have. */
+  static boolean suits(Cluster cluster) {
+    return cluster.nodes().size() > 1
+        && cluster.nodes().stream().noneMatch(node -> node.disk().holdsDamage());
+  }
+
+  /** Call it on a healthy cluster whose work has ended. */
+  void run() {
+    List<ShardSpec> shards = cluster.topology().shards();
+    List<Node> members =
+        new ArrayList<>(
+            shards.get(random.nextInt(shards.size())).nodes().stream().map(cluster::node).toList());
+    Collections.shuffle(members, random);
+    Node lost = members.get(0);
+    lose(lost, members.get(1), members.get(2));
+    List<Tape> survived = client.states("tape", tapes, Tape.class);
+
+    Nemesis nemesis = new Nemesis(cluster, FAULTS, 700);
+    nemesis.start();
+    cluster.time().afterMillis(random.nextInt(3000), lost::start);
+    Load later = emit();
+    for (int mark = DOOMED + 1; mark <= DOOMED + LATER_MARKS; mark++) {
+      appendToAll(mark);
+      cluster.time().runFor(random.nextInt(1000));
+    }
+    cluster.time().runFor(3000);
+    nemesis.heal();
+    finishWork();
+
+    FinalState.check(cluster);
+    later.audit();
+    List<Tape> ends = client.states("tape", tapes, Tape.class);
+    for (int i = 0; i < TAPES; i++) {
+      List<Integer> expected = new ArrayList<>(survived.get(i).marks());
+      Invariant.ACKNOWLEDGED_IS_DURABLE.require(
+          expected.contains(KEPT), () -> "A write that all replicas had is gone");
+      Stream.iterate(DOOMED + 1, mark -> mark + 1).limit(LATER_MARKS).forEach(expected::add);
+      Invariant.HISTORIES_NEVER_MIX.requireEqual(
+          "tape/" + tapes.get(i), ends.get(i).marks(), expected);
+    }
+  }
+
+  /** {@code stale} misses some writes, and {@code spoilt} forgets them. */
+  private void lose(Node lost, Node stale, Node spoilt) {
+    appendToAll(KEPT);
+    emit();
+    finishWork();
+    SimStorage.Image earlier = spoilt.disk().copy();
+    stale.crash();
+    emit();
+    appendToAll(DOOMED);
+    cluster.time().runFor(random.nextInt(1500));
+    lost.losePower();
+    spoilt.losePower();
+    if (random.nextBoolean()) {
+      spoilt.disk().wipe();
+    } else {
+      spoilt.disk().restore(earlier);
+    }
+    List.of(stale, spoilt).forEach(Node::start);
+    cluster.time().runFor(random.nextInt(1000));
+    cluster.assumeLost(
+        lost, cluster.nodes().stream().filter(node -> node.up() && !node.removed()).toList());
+    Invariant.EVERYTHING_ENDS.require(
+        cluster.time().runUntil(() -> stale.saysWhole() && spoilt.saysWhole(), PATIENCE_MILLIS),
+        () -> "Shards still wait for a node that was given up: " + cluster.describe());
+  }
+
+  /** Starts sending events between new objects, and so across shards. */
+  private Load emit() {
+    Dice dice = new Dice(cluster.newRandom(), client, 0, 0);
+    Load load = new RelayLoad(client, dice, client.newName("drill") + "-");
+    for (int i = random.nextInt(1, 30); i > 0; i--) {
+      client.later(random.nextInt(1000), load::act);
+    }
+    return load;
+  }
+
+  private void appendToAll(int mark) {
+    Tape.Append append = new Tape.Append(mark, false, Flaw.NONE, Lab.padding(200));
+    tapes.forEach(tape -> client.persist(client.call("tape", tape, append)));
+    awaitAnswers();
+  }
+
+  private void awaitAnswers() {
+    Invariant.EVERYTHING_ENDS.require(
+        cluster.time().runUntil(client::idle, PATIENCE_MILLIS),
+        () -> "Clients get no outcome: " + cluster.describe());
+  }
+
+  private void finishWork() {
+    world.awaitHealth();
+    awaitAnswers();
+    cluster.time().awaitArrivals();
+    Invariant.EVERYTHING_ENDS.require(
+        new Pace(cluster).drain(Duration.ofMinutes(30)),
+        () -> "Work is left: " + cluster.describe());
+  }
+}

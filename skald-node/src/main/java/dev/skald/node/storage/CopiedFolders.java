@@ -1,0 +1,179 @@
+package dev.skald.node.storage;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.host.StoppedCopy;
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Log;
+import dev.skald.core.port.Store;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the data folders of a {@link StoppedCopy}. Opening a folder changes it, so it works on
+ * copies of its own.
+ */
+public final class CopiedFolders implements AutoCloseable {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  private final Path scratch;
+  private final String clusterId;
+  private final StorageLimits limits;
+  private final StoppedCopy copy;
+  private final List<Folder> folders = new ArrayList<>();
+  private final List<Store> stores = new ArrayList<>();
+  private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+  private final Executor loop = callbacks::add;
+  private volatile @Nullable Throwable failure;
+
+  /** It makes {@code scratch}, and deletes it when it is closed. */
+  public CopiedFolders(Path scratch, String clusterId, Topology founding, StorageLimits limits) {
+    this.scratch = scratch;
+    this.clusterId = clusterId;
+    this.limits = limits;
+    copy = new StoppedCopy(founding, this::await);
+  }
+
+  /** Takes in a node's folder, which may be missing or damaged. */
+  public void add(int node, Path dataDir) throws IOException {
+    if (DataFolder.isInUse(dataDir)) {
+      throw new IOException(
+          "A node is running on " + dataDir + ". Stop the cluster, or use skald backup");
+    }
+    if (DataFolder.essentialsIn(dataDir).stream().noneMatch(Files::exists)) {
+      copy.lacks(node, dataDir + " holds no data");
+      return;
+    }
+    Path own = scratch.resolve("n" + (node + 1));
+    Folders.createPrivate(own);
+    for (Path part : DataFolder.essentialsIn(dataDir)) {
+      copyAll(part, own.resolve(part.getFileName()));
+    }
+    try {
+      // As the only copy, it is refused for damage that a node with peers would pass over.
+      folders.add(
+          new Folder(
+              node, NodeStorage.open(own, clusterId, node, true, limits, bad -> failure = bad)));
+    } catch (StorageException unusable) {
+      copy.lacks(node, String.valueOf(unusable.getMessage()));
+    }
+  }
+
+  private static void copyAll(Path from, Path to) throws IOException {
+    if (Folders.exists(from)) {
+      try (Stream<Path> paths = Files.walk(from, FileVisitOption.FOLLOW_LINKS)) {
+        for (Path path : paths.toList()) {
+          Path target = to.resolve(from.relativize(path));
+          if (Files.isDirectory(path)) {
+            Files.createDirectory(target);
+          } else {
+            // Not with its permissions, since the copy may have been made read-only.
+            try (OutputStream out = Files.newOutputStream(target)) {
+              Files.copy(path, out);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** The shards of the backup that the folders amount to. */
+  public List<StoppedCopy.Part> read() throws IOException {
+    return copy.read(folders);
+  }
+
+  /** Writes one of a shard's files. */
+  public void write(StoppedCopy.Part shard, int number, Path file) throws IOException {
+    ShardCut cut = shard.cut();
+    long size = cut.parts().get(number).size();
+    try (OutputStream out = Files.newOutputStream(file)) {
+      for (long at = 0; at < size; at += CHUNK_BYTES) {
+        CompletableFuture<Optional<byte[]>> chunk = new CompletableFuture<>();
+        int length = (int) Math.min(CHUNK_BYTES, size - at);
+        shard.files().read(number, at, length, bytes -> chunk.complete(Optional.ofNullable(bytes)));
+        out.write(
+            await(chunk).orElseThrow(() -> new IOException("Can't read shard " + cut.shard())));
+      }
+    }
+  }
+
+  /** A store retries for ever on a full disk, which a command must not. */
+  private <T> T await(CompletableFuture<T> result) throws IOException {
+    while (!result.isDone()) {
+      if (failure != null) {
+        throw new IOException("The copy can't be read: " + failure, failure);
+      }
+      if (stores.stream().anyMatch(store -> store.trouble() != null || store.damaged())) {
+        throw new IOException("A store in the copy is damaged, or " + scratch + " has no room");
+      }
+      try {
+        Optional.ofNullable(callbacks.poll(1, TimeUnit.SECONDS)).ifPresent(Runnable::run);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
+    return result.join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    folders.forEach(folder -> folder.storage.close());
+    Folders.delete(scratch);
+  }
+
+  private final class Folder implements StoppedCopy.Disk {
+    private final int node;
+    private final NodeStorage storage;
+
+    Folder(int node, NodeStorage storage) {
+      this.node = node;
+      this.storage = storage;
+    }
+
+    @Override
+    public int node() {
+      return node;
+    }
+
+    @Override
+    public byte @Nullable [] savedHistory() {
+      return storage.loadHistory();
+    }
+
+    @Override
+    public List<Integer> shards() {
+      return storage.found();
+    }
+
+    @Override
+    public Log log(int shard) {
+      return storage.openLog(shard, loop);
+    }
+
+    @Override
+    public Store store(int shard) {
+      try {
+        Store store = storage.openStore(shard, loop);
+        stores.add(store);
+        return store;
+      } catch (StorageException unusable) {
+        throw new DamagedException(String.valueOf(unusable.getMessage()), unusable);
+      }
+    }
+  }
+}
