@@ -315,6 +315,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 ## The Java client
 
+- [The Java client dropped its caller's trace](client-drops-trace.md)
 - [A proxy's error was reported as "no effect"](proxy-500-taken-for-no-effect.md)
 - [The JDK's own retry could hide that a call had been sent](hidden-retry-taken-for-no-effect.md)
 - [The repeat of an unknown call could say "no effect"](repeat-of-unknown-call-says-no-effect.md)
