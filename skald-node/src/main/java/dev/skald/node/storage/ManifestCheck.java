@@ -3,21 +3,30 @@ package dev.skald.node.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Checks the framing of RocksDB's list of files before RocksDB reads it. Its own reader loops for
  * ever on some damaged record types, and takes a damaged length for the end of the list.
+ *
+ * <p>A record of a type that this does not know is damage only if it fails its checksum, since a
+ * later RocksDB may write such records.
  */
 final class ManifestCheck {
   private static final int BLOCK = 32 << 10;
 
-  /** Four bytes of checksum, which RocksDB checks, two of length, low first, and one of type. */
+  /** Four bytes of checksum and two of length, each low first, and one of type. */
   private static final int HEADER = 7;
+
+  /** What RocksDB adds to a checksum, after rotating it. */
+  private static final int CHECKSUM_MASK = 0xa282ead8;
 
   private static final int UNWRITTEN = 0;
   private static final int WHOLE = 1;
@@ -72,13 +81,16 @@ final class ManifestCheck {
       int end = Math.min(bytes.length, block + BLOCK);
       int at = block;
       while (end - at >= HEADER) {
-        type = bytes[at + 6] & 0xFF;
-        if (type > LAST_FRAGMENT) {
+        int next = at + HEADER + (bytes[at + 4] & 0xFF) + ((bytes[at + 5] & 0xFF) << 8);
+        int found = bytes[at + 6] & 0xFF;
+        if (found <= LAST_FRAGMENT) {
+          type = found;
+        } else if (next > end || !passesChecksum(bytes, at, next)) {
           throw new DamagedFilesException("the manifest has a bad record at byte " + at);
         }
-        clean &= type != UNWRITTEN;
-        at += HEADER + (bytes[at + 4] & 0xFF) + ((bytes[at + 5] & 0xFF) << 8);
-        if (type == WHOLE || type == LAST_FRAGMENT) {
+        clean &= found != UNWRITTEN;
+        at = next;
+        if (found == WHOLE || found == LAST_FRAGMENT) {
           ends.add(at);
         }
       }
@@ -86,5 +98,12 @@ final class ManifestCheck {
       clean &= at == end || (at < end && end < bytes.length);
     }
     return clean && (type == WHOLE || type == LAST_FRAGMENT);
+  }
+
+  private static boolean passesChecksum(byte[] bytes, int from, int to) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from + HEADER - 1, to - (from + HEADER - 1));
+    int stored = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(from);
+    return stored == Integer.rotateRight((int) crc.getValue(), 15) + CHECKSUM_MASK;
   }
 }

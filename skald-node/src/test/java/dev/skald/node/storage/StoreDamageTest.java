@@ -3,6 +3,7 @@ package dev.skald.node.storage;
 import static dev.skald.node.storage.Rows.journalKey;
 import static dev.skald.node.storage.Rows.key;
 import static dev.skald.node.storage.Rows.value;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,9 @@ import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -178,6 +182,28 @@ class StoreDamageTest {
     assertThat(done[0]).isTrue();
     assertThat(store.unreadable()).isFalse();
     model.map.putAll(rows.map);
+    assertAllRows();
+  }
+
+  /** RocksDB itself vouches for the record, since it opens the store. */
+  @Test
+  void aManifestRecordOfANewTypeIsDamageOnlyIfItFailsItsChecksum() throws Exception {
+    stop();
+    byte ignorable = (byte) 0xE4;
+    CRC32C crc = new CRC32C();
+    crc.update(new byte[] {ignorable, 42});
+    ByteBuffer record = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN);
+    record.putInt(Integer.rotateRight((int) crc.getValue(), 15) + 0xa282ead8);
+    record.putShort((short) 1).put(ignorable).put((byte) 42);
+    Path manifest = Files.write(ManifestCheck.in(folder), record.array(), APPEND);
+    byte[] sound = Files.readAllBytes(manifest);
+
+    flip(manifest, sound.clone(), sound.length - 1);
+    assertThatThrownBy(() -> ManifestCheck.requireReadable(folder)).hasMessageContaining("bad");
+
+    Files.write(manifest, sound);
+    ManifestCheck.requireComplete(folder);
+    start(true);
     assertAllRows();
   }
 
