@@ -33,7 +33,7 @@ A committed entry of the child proves that two replicas hold it. So any snapshot
 proof, and a replica that takes one can safely start the child empty. It also makes replay the only recovery path: after any
 crash, the entry is applied again and the clone offered again. A child that already has something declines it.
 
-The price is that the parent stalls, once its unsaved batches reach their bound, if the child can't start. That suggested a
+The price, [since removed](bugs/unstarted-half-stalls-parent.md), was that the parent stalls, once its unsaved batches reach their bound, if the child can't start. That suggested a
 deadlock: two nodes stalled in replay, waiting for a child whose guard waits for a third node that has not reached the split.
 So a child that the map names starts empty after 3 s, which lets it answer its peers, and still takes a clone that comes later.
 An empty replica never stands, so starting early is always safe.

@@ -18,3 +18,5 @@ The model also showed that a deposed leader's uncommitted entries can make the b
 It would have to refuse only replicas that have lost their own stores, which needs a new kind of probe, and was not built.
 
 **Tests.** `MissingStoresTest.norIfTheyGoInTurnFasterThanTheyAreRebuilt`, and `norIfTheLastToGoLackedTheLastWrite`, which is expected to fail. The model's flaws are `LOST_REPORTS`, `CLEARS_LAST_COPY` and `WAITS_FOR_ALL`.
+
+**Later.** [One rule for every lost file](../lost-files.md) replaced this fix, and closed what remained.

@@ -11,10 +11,11 @@
 
 **Cost.** Those entries are written again each time that the log has turned over.
 
-**What remains.** They go in one frame, so stuck stores that together lack over 32 MiB of entries still hold the log. After a restart, the eraser no longer knows of a relocation, so it may report
-those entries' data as erased up to two passes early. They still go once the store has them.
+**The second fix.** The entries first went in one frame, since an entry replaces all later ones and a crash between two frames would lose the rest. So stuck stores that together lacked over 32 MiB still held the log.
+A larger frame would only have moved that limit. A new kind of record, the copy, now gives an entry a new place and replaces nothing, so the log copies up to 2 MiB from its oldest segment at a time.
+Entries are then no longer in the order of their segments. Each opening lists every run of them in the segment before, and recovery drops whatever precedes a gap. We missed that one reader also assumed
+rising offsets within a segment, which `LogRecoveryTest` found at once.
 
-A larger frame would only move that limit, and is held in memory twice over. Several frames need a new kind of record, since an entry replaces all later ones and a crash between two frames would lose the rest.
-That changes the log's recovery and its format, and was not built.
+**What remains.** After a restart, the eraser may no longer know of a relocation, so it may report those entries' data as erased up to two passes early. They still go once the store has them.
 
-**Tests.** `SharedLogTest.aStoreThatCantBeWrittenKeepsItsEntriesWithoutTheRestOfTheLog`, and `LogRecoveryTest.norDoesThatOfAStuckStoresEntries`.
+**Tests.** `SharedLogTest.aStoreThatCantBeWrittenKeepsItsEntriesWithoutTheRestOfTheLog` and `evenIfItLacksVeryMany`, and `LogRecoveryTest.norDoesThatOfAStuckStoresEntries`.

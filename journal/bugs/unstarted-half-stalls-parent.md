@@ -1,8 +1,16 @@
-# A split's lower half stalls while the upper can't start
+# A split's lower half stalled while the upper couldn't start
 
-It is a known gap, and stays open. `UnstartedHalfTest` shows it by dropping the frames of the upper half's group, and shows that the lower half recovers once they flow.
+`UnstartedHalfTest` showed it, by dropping the frames of the upper half's group.
 
-**Cause.** Until the upper half has committed an entry, the lower half's store is the only sure copy of its rows, so it takes no checkpoint. Its changes stay in memory, up to their bound.
+**Cause.** Until the upper half had committed an entry, the lower half took no checkpoint, so its changes stayed in memory up to their bound. Its entries also held back its node's log.
+The hold had two purposes: a restart must replay the split until this node has its copy, and no replica may skip the split by a snapshot while there may be only one copy.
 
-**Why it stays.** With a checkpoint, a lagging replica could get a snapshot from after the split, and so never make its copy. One lost disk could then lose the upper half's rows. Both halves are on the
-same three nodes, so what stops the upper half on two of them, a cut link or a full disk, usually stops the lower anyway. A fix needs a second durable copy that snapshots carry, and a change to the model. We did not attempt it.
+**Fix.** Each purpose now has its own rule. Checkpoints wait only for this node's copy. Snapshots, moves and splits wait until the upper half has committed an entry. A restart no longer replays the split,
+so the split entry writes a row, `UpperHalf`, which the leader deletes once it has seen that commit. In the model, `SPLIT_SKIPPED` loses the upper half's rows if snapshots do not wait.
+
+**What we rejected.** Snapshots that carry the upper half would be up to twice as large, and would have to install two stores on two loops as one step. A row that is never deleted needs no batch,
+but a replica's later trouble with the upper half would then stop its snapshots of the lower, for as long as the shard lives.
+
+**Cost.** While the upper half can't start, a replica of the lower that needs a snapshot waits.
+
+**Tests.** `UnstartedHalfTest`, and `SplitTest`'s `noStoreGoesPastASplitUntilItHasBeenCopied` and `noSnapshotSkipsASplitUntilTheNewShardHasCommitted`.

@@ -26,7 +26,7 @@
 #define NO_TERM_GAP 13      /* Founders go on from their own terms. */
 #define COMMIT_AFTER_END 14 /* The old group commits entries after its last batch. */
 #define ALWAYS_WAIVED 15    /* A split's child skips the guard even when the split is replayed. */
-#define PARENT_NOT_HELD 16  /* The parent checkpoints past a split at once. */
+#define PARENT_NOT_HELD 16  /* The parent checkpoints past a split before it has made its copy. */
 #define OWN_PROOF_ALONE 17  /* A restarted replica's own exclusion is enough, whatever its peer has. */
 #define NO_OWN_PROOF 18     /* It never goes by its own exclusion, and so waits in vain. */
 #define LOW_NEWCOMERS 19    /* Only founders start above the old group's terms. */
@@ -35,6 +35,7 @@
 #define MARK_NOT_SAVED 22   /* It does so after a restart, once it has cleared what was left. */
 #define MARK_ENDS_EARLY 23  /* It does so as soon as it has joined. */
 #define ANY_REPORT 24       /* It goes by the report of another that is rebuilding. */
+#define SPLIT_SKIPPED 25    /* The parent sends snapshots before the child has committed an entry. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -545,9 +546,10 @@ end_:
   :: d_step { splitCommitted && r[n].role == Absent -> guard(n) }
   /* The parent's store passes the split: by a checkpoint, or by a peer's snapshot. */
   :: d_step {
-       !r[n].pastSplit &&
-       (r[n].commit > 1 || (r[n].length > 0 && FLAW == PARENT_NOT_HELD) ||
-           r[(n + 1) % 3].pastSplit || r[(n + 2) % 3].pastSplit) -> r[n].pastSplit = 1
+       splitCommitted && !r[n].pastSplit &&
+       (r[n].length > 0 || FLAW == PARENT_NOT_HELD ||
+        ((r[(n + 1) % 3].pastSplit || r[(n + 2) % 3].pastSplit) &&
+         (chosenLength > 1 || FLAW == SPLIT_SKIPPED))) -> r[n].pastSplit = 1
      }
   :: d_step {
        /* The upper half's rows are always somewhere. */

@@ -10,6 +10,7 @@ import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.state.UpperHalf;
 import dev.skald.core.wire.Bytes;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.lab.Alarm;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -279,22 +281,58 @@ class SplitTest {
   }
 
   @Test
-  void noStoreGoesPastASplitUntilTheNewShardHasCommitted() {
+  void noStoreGoesPastASplitUntilItHasBeenCopied() {
     Stage.play(
         1,
         stage -> {
-          String tape = keyIn(stage, 7, "tape");
-          stage.append(tape, 1, 3);
+          String upper = keyIn(stage, 7, "tape");
+          stage.append(upper, 1, 3);
+          List<Node> nodes = stage.cluster.nodes();
           Network.Trap child = stage.network.trap(SplitTest::amongUpperHalf);
-          split(stage, 1, 7);
-          stage.time.runFor(20_000);
-          for (Node node : stage.cluster.nodes()) {
-            assertThat(node.disk().position(0)).isEqualTo(node.disk().position(MIDDLE));
-          }
+          new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
+          assertThat(stage.time.runUntil(() -> stage.cluster.topology().shards().size() == 2, 2000))
+              .isTrue();
+          // A copy that fails is tried again later than a checkpoint would be.
+          nodes.forEach(node -> node.disk().setFull(true));
+          stage.time.runFor(10_200);
+          nodes.forEach(node -> node.disk().setFull(false));
+
+          Predicate<Node> past = node -> node.disk().rows(0).containsKey(UpperHalf.KEY.bytes());
+          assertThat(stage.time.runUntil(() -> nodes.stream().anyMatch(past), 20_000)).isTrue();
+          assertThat(nodes).filteredOn(past).allMatch(n -> n.disk().position(MIDDLE).index() > 0);
           child.open();
           stage.blackout();
           stage.finish();
-          assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(3));
+          assertThat(stage.marks(upper)).isEqualTo(Stage.upTo(3));
+        });
+  }
+
+  @Test
+  void noSnapshotSkipsASplitUntilTheNewShardHasCommitted() {
+    Stage.play(
+        1,
+        stage -> {
+          String lower = keyIn(stage, 0, "tape");
+          String upper = keyIn(stage, 7, "tape");
+          stage.append(upper, 1, 3);
+          Node late = stage.cluster.node(2);
+          SimStorage.Image before = late.disk().copy();
+          Network.Trap child = stage.network.trap(SplitTest::amongUpperHalf);
+          split(stage, 1, 7);
+          late.crash();
+          late.disk().restore(before);
+          stage.append(lower, 1, 600);
+          stage.time.runFor(10_000);
+          // Only their rows can now tell the others that the split is not over.
+          stage.others(late).forEach(Node::crash);
+          stage.cluster.nodes().forEach(Node::start);
+          stage.time.runFor(20_000);
+
+          assertThat(stage.marks(lower)).isEqualTo(Stage.upTo(600));
+          assertThat(late.disk().position(0)).isLessThan(stage.leader(0).disk().position(MIDDLE));
+          child.open();
+          stage.finish();
+          assertThat(stage.marks(upper)).isEqualTo(Stage.upTo(3));
         });
   }
 

@@ -6,22 +6,27 @@ import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
+import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.frame.Frames;
+import dev.skald.core.host.Restore;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.core.state.UpperHalf;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.storage.Exports;
+import dev.skald.testkit.storage.SimStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The upper half of a split can't elect a leader, while the lower half is written to. */
 class UnstartedHalfTest {
@@ -65,7 +70,6 @@ class UnstartedHalfTest {
   }
 
   @Test
-  @ExpectedToFail("The lower half's store is all that keeps the upper half's rows, so it is held")
   void theLowerHalfGoesOn() {
     assertThat(lowerKeys.stream().allMatch(this::write)).isTrue();
   }
@@ -78,6 +82,24 @@ class UnstartedHalfTest {
     cluster.time().runFor(5000);
 
     assertThat(lowerKeys).allMatch(this::write);
+  }
+
+  @Test
+  void aRestoredLowerHalfDoesNotWaitForTheUpper() {
+    lowerKeys.forEach(this::write);
+    cluster.nodes().forEach(Node::crash);
+    SimStorage disk = cluster.node(0).disk();
+    assertThat(disk.rows(0)).containsKey(UpperHalf.KEY.bytes());
+    List<ShardCut> cuts =
+        cluster.topology().shards().stream()
+            .map(half -> new ShardCut(1, half.id(), half.end(), 0, 0, List.of()))
+            .toList();
+    Restore restore = new Restore(cuts, 4, Topology.even(4, 1), 1);
+
+    restore.adapt(restore.shards().getFirst(), disk.putStore(0, Exports.of(disk, 0)), () -> {});
+    cluster.time().runFor(1000);
+
+    assertThat(disk.rows(0)).doesNotContainKey(UpperHalf.KEY.bytes());
   }
 
   private boolean write(String key) {

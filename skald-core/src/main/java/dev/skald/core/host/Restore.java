@@ -19,6 +19,7 @@ import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
 import dev.skald.core.state.Table;
+import dev.skald.core.state.UpperHalf;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,7 @@ public final class Restore {
     rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
     Builds.forgetNodes(rows);
     Placement.put(rows, shard);
+    rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.
     OldRestoration.takeOver(rows, backupAt);
     Restores restores = new Restores(rows);
     restores.begin(backupAt);

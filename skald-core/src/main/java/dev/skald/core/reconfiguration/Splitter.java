@@ -8,6 +8,7 @@ import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
+import dev.skald.core.state.UpperHalf;
 import java.util.List;
 
 /**
@@ -30,7 +31,12 @@ public final class Splitter {
   private long lapsesAt = Long.MIN_VALUE;
   private boolean closing;
 
-  public Splitter(Context context, Replica replica, CheckpointPolicy checkpoints) {
+  /** Whether the shard still has the {@link UpperHalf} row of its last split. */
+  private boolean remembersHalf;
+
+  public Splitter(
+      Context context, Replica replica, CheckpointPolicy checkpoints, boolean remembersHalf) {
+    this.remembersHalf = remembersHalf;
     this.checkpoints = checkpoints;
     this.context = context;
     this.replica = replica;
@@ -42,8 +48,15 @@ public final class Splitter {
     lapsesAt = context.loop.millis() + ORDER_MILLIS;
   }
 
-  /** Goes on if every replica has just answered. Call it only if no other change is under way. */
+  /**
+   * Goes on if every replica has just answered. Call it only if no other change is under way, and
+   * the upper half of any earlier split has committed an entry.
+   */
   public void tick() {
+    if (remembersHalf) {
+      remembersHalf = false;
+      context.rows.delete(UpperHalf.KEY);
+    }
     long now = context.loop.millis();
     if (closing || now >= lapsesAt) {
       return;
@@ -78,6 +91,7 @@ public final class Splitter {
     Rows rows = new Rows(state);
     ShardSpec whole = Placement.get(rows, context.shard);
     Placement.put(rows, whole.lowerHalf());
+    rows.put(UpperHalf.KEY, new UpperHalf(whole.upperHalf(), state.position().term()));
     return new SplitEntry(whole.lowerHalf(), whole.upperHalf(), rows.seal(state.time()))
         .toPayload();
   }

@@ -50,6 +50,11 @@ public interface Replica {
     /** Whether to begin fetching a snapshot now. If not, it is offered again. */
     boolean mayFetch();
 
+    /** Whether a peer may be sent a snapshot now, and so skip the entries in it. */
+    default boolean mayOffer() {
+      return true;
+    }
+
     /** A peer's snapshot has replaced the store. Applying goes on from the store's position. */
     void restored();
 

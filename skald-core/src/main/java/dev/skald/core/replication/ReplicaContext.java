@@ -109,6 +109,11 @@ final class ReplicaContext {
     }
   }
 
+  /** See {@link Replica.Owner#mayOffer}. */
+  boolean mayOffer() {
+    return owner.mayOffer();
+  }
+
   /** Whether the store lacks entries that the log has dropped. Only a bad disk does that. */
   boolean storeLost() {
     return log.firstIndex() > store.position().index() + 1;

@@ -41,6 +41,10 @@ final class SnapshotSender {
   }
 
   void start() {
+    if (!context.mayOffer()) {
+      close();
+      return;
+    }
     context.store.export(
         made -> {
           export = made;

@@ -121,8 +121,8 @@ final class ChildBootstrap {
 
   private boolean isOver(SplitChild splitChild) {
     ShardSupervisor supervisor = replicas.get(splitChild.child.id());
-    if (supervisor != null && supervisor.test(child -> child.applied() > splitChild.base.index())) {
-      splitChild.establish();
+    if (supervisor != null) {
+      supervisor.with(child -> splitChild.reached(child.position()));
     }
     return splitChild.over(env.clusterMap());
   }

@@ -29,6 +29,7 @@ import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.shard.Proposer.Speculation;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.UpperHalf;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -98,6 +99,12 @@ final class Shard implements Replica.Owner {
     reconfiguration = new Reconfiguration(env, loop, log, spec, replica, loop.random().nextLong());
     reconfiguration.inspect(state);
     leaderFrames = new LeaderFrames(env, loop, spec.id(), () -> replica.referral(), this::trouble);
+    UpperHalf upper = UpperHalf.in(state);
+    if (upper != null && upper.spec().isOn(env.node())) {
+      env.clusterMap().learn(upper.spec());
+      splitChild = new SplitChild(upper);
+      childReceiver.take(splitChild, null);
+    }
   }
 
   private CheckpointPolicy newCheckpointPolicy(CommittedState of) {
@@ -175,8 +182,9 @@ final class Shard implements Replica.Owner {
     ifLeading(speculation -> speculation.splitter().order(epoch));
   }
 
-  long applied() {
-    return state.applied();
+  /** The last entry applied. */
+  Position position() {
+    return state.position();
   }
 
   void receive(int node, Frames.Kind kind, Input frame) {
@@ -290,6 +298,18 @@ final class Shard implements Replica.Owner {
     return split.batch();
   }
 
+  private void tendChild(SplitChild child) {
+    if (child.over(env.clusterMap())) {
+      forgetChild();
+    } else if (child.needsCopy()) {
+      child.offer(store, childReceiver, loop.millis());
+    } else if (UpperHalf.in(state) == null) {
+      forgetChild(); // A leader has seen it established, though its replica here lags.
+    } else {
+      checkpoints.endHold();
+    }
+  }
+
   private void forgetChild() {
     splitChild = null;
     checkpoints.endHold();
@@ -327,7 +347,7 @@ final class Shard implements Replica.Owner {
         leader,
         new OpenRequests(),
         new Mover(context, replica, reconfiguration, spec, leadingTerm),
-        new Splitter(context, replica, checkpoints),
+        new Splitter(context, replica, checkpoints, UpperHalf.in(state) != null),
         context.shard.end());
   }
 
@@ -391,6 +411,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean mayOffer() {
+    return splitChild == null;
+  }
+
+  @Override
   public void restored() {
     LOG.info("Shard {} was rebuilt from a peer's snapshot.", spec.id());
     forgetChild();
@@ -404,20 +429,18 @@ final class Shard implements Replica.Owner {
   }
 
   void tick(Willingness willingness) {
-    if (splitChild != null && splitChild.over(env.clusterMap())) {
-      forgetChild();
-    } else if (splitChild != null) {
-      splitChild.offer(store, childReceiver, loop.millis());
+    if (splitChild != null) {
+      tendChild(splitChild);
     }
     checkpoints.tick();
-    log.setStoreStuck(store.trouble() != null || replica.storeLost());
+    boolean held = splitChild != null && splitChild.needsCopy();
+    log.setStoreStuck(held || store.trouble() != null || replica.storeLost());
     expiry.tick(spec, clock, state, this);
     retainedCut.tick();
     reconfiguration.tick();
     if (replica.fetching()) {
       env.rejoinPacer().mayFetch(spec.id(), loop.millis());
     }
-
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
       placement.tick(spec, replica, checkpoints);

@@ -8,6 +8,7 @@ import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
+import dev.skald.core.log.LogLimits;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -260,7 +261,8 @@ class MissingStoresTest {
   private static Cluster clusterOf(int shards) {
     return new Cluster(
         App.named("counters").object("counter", new Counter(0)),
-        new Layout(3, 1, shards, new Settings(Duration.ofHours(1), 4 << 10, 8)),
+        new Layout(3, 1, shards, new Settings(Duration.ofHours(1), 4 << 10, 8))
+            .with(new LogLimits(1024, 4096, 32 << 10)),
         1,
         null);
   }
