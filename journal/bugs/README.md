@@ -27,6 +27,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An arriving snapshot made a renamed data folder again](snapshot-recreates-data-folder.md)
 - [One damaged store kept its node's whole log while a peer was away](damaged-store-pins-log.md)
 - [Stores that went missing in turn lost confirmed writes](missing-stores-in-turn-clear-logs.md)
+- [A shard that moved away while its store was lost kept its node's whole log](moved-shard-of-lost-store-pins-log.md)
+- [A later RocksDB's manifest could have passed for damage](manifest-of-later-rocksdb-condemned.md)
 - [A cleared log kept its old commit index](cleared-log-keeps-commit-index.md)
 
 ## Outside calls
@@ -407,7 +409,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Every 30 s, a node stood still while it indexed all that its followers held](follower-indexes-on-its-loop.md)
 - [Deleting an object read all its steps' keys in one turn](deletion-reads-every-step-key.md)
 - [Three shards with no leader held up the rest of a batch](leaderless-shards-hold-up-batch.md)
-- [A split's lower half stalls while the upper can't start](unstarted-half-stalls-parent.md)
+- [A split's lower half stalled while the upper couldn't start](unstarted-half-stalls-parent.md)
 - [Where the seconds go after a power cut](where-a-power-cut-goes.md)
 - [Many slowly streamed answers made a service's quick answers time out](many-slow-answers-stop-sound-answers.md)
 - [Batches got 429 behind a handler that had not answered yet](unanswered-handler-holds-up-batches.md)
