@@ -168,7 +168,7 @@ class DeploysTest {
     Sim sim = Sim.of(V1.app());
     sim.send(new V1.Card.Charge(5, 0), "ann");
     assertThatThrownBy(() -> sim.upgrade(Cents.withoutMigrations()))
-        .hasMessageContaining("from [spent] to [cents] without a migration");
+        .hasMessageContaining("the state of card at /spent without a migration");
 
     sim.forceDeploy(Cents.withoutMigrations()).finish();
     assertThatThrownBy(() -> sim.state(Cents.Card.class, "ann"))

@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saga's start is repeated in other JSON, or a signal comes, after the saga has ended. */
 class LateRepeatsTest {
@@ -98,14 +97,50 @@ class LateRepeatsTest {
     assertThat(repeat(taking(Order.class), FIRST, taking(Renamed.class), TURNED)).isEqualTo(200);
   }
 
-  @Test
-  @ExpectedToFail("A hash can't be migrated")
-  void thoughItHasBeenMigrated() {
-    App next =
-        taking(Migrated.class)
-            .migration(Migrated.class, Order.class, old -> new Migrated(old.tags));
+  private static final App MIGRATED =
+      taking(Migrated.class).migration(Migrated.class, Order.class, old -> new Migrated(old.tags));
 
-    assertThat(repeat(taking(Order.class), FIRST, next, "{'labels':['a','b']}")).isEqualTo(200);
+  @Test
+  void thoughItHasBeenMigrated() {
+    assertThat(repeat(taking(Order.class), FIRST, MIGRATED, FIRST)).isEqualTo(200);
+    assertThat(repeat(taking(Order.class), FIRST, MIGRATED, TURNED)).isEqualTo(200);
+  }
+
+  @Test
+  void inTheNewFormItIsNeverCalledAnotherRequestOnceTheFirstBodyIsGone() {
+    assertThat(repeat(taking(Order.class), FIRST, MIGRATED, "{'labels':['a','b']}")).isEqualTo(410);
+    assertThat(repeat(taking(Order.class), FIRST, MIGRATED, "{'labels':['c']}")).isEqualTo(410);
+    assertThat(repeat(MIGRATED, "{'labels':['a']}", MIGRATED, "{'labels':['c']}")).isEqualTo(409);
+  }
+
+  public record Amount(long amount) {}
+
+  public record Euros(long amount) {}
+
+  @Test
+  void aMigrationThatKeepsTheNamesDoesNotMakeItAnotherRequestEither() {
+    App cents =
+        taking(Amount.class)
+            .migration(Amount.class, Euros.class, old -> new Amount(100 * old.amount));
+
+    assertThat(repeat(taking(Amount.class), "{'amount':5}", cents, "{ 'amount':5}")).isEqualTo(200);
+    assertThat(repeat(taking(Amount.class), "{'amount':5}", cents, "{'amount':500}"))
+        .isEqualTo(410);
+  }
+
+  @Test
+  void thoughItsLongIsNowInQuotes() {
+    App app = taking(Amount.class);
+
+    assertThat(repeat(app, "{'amount':5}", app, "{'amount':'5'}")).isEqualTo(200);
+    assertThat(repeat(app, "{'amount':5}", app, "{'amount':'6'}")).isEqualTo(409);
+  }
+
+  @Test
+  void theSameBytesAreARepeatThoughARollbackCannotReadThem() {
+    String noted = "{'tags':['a'],'note':'x'}";
+
+    assertThat(repeat(taking(Noted.class), noted, taking(Order.class), noted)).isEqualTo(200);
   }
 
   @Test

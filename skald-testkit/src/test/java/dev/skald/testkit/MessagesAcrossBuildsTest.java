@@ -18,7 +18,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.host.Restore;
+import dev.skald.core.host.RestoreCheck;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
@@ -34,13 +34,11 @@ import dev.skald.testkit.storage.Exports;
 import dev.skald.testkit.storage.SimStorage;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check before an upgrade counts messages that no handler has taken yet. */
 class MessagesAcrossBuildsTest {
@@ -273,7 +271,7 @@ class MessagesAcrossBuildsTest {
   }
 
   @Test
-  void aConstantInACommandsResultMayGoAgainUnlessEveryBuildHadIt() {
+  void aConstantInACommandsResultMayNotGoWhileASagaHoldsOne() {
     Saga<Boolean, Depot.Label> narrow = sendingTwice(new Depot.Print(), Duration.ofDays(3));
     Saga<Boolean, NextDepot.NextLabel> wide =
         sendingTwice(new NextDepot.Print(), Duration.ofDays(3));
@@ -287,7 +285,7 @@ class MessagesAcrossBuildsTest {
       sim.advance(Duration.ofSeconds(1));
     }
 
-    added.upgrade(without);
+    assertThatThrownBy(() -> added.upgrade(without)).hasMessageContaining("depot.print");
     assertThatThrownBy(() -> always.upgrade(without)).hasMessageContaining("depot.print");
   }
 
@@ -370,7 +368,6 @@ class MessagesAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("A saga is held at a leaving action even if the deploy waits for it to end")
   void aSagaThatTheDeployWaitsForMayRunALeavingAction() {
     Saga<Boolean, String> before = weighingFirst(new Scales.Weigh(), new Mail.Send());
     Sim sim =
@@ -403,7 +400,6 @@ class MessagesAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("A command's result is compared only with that of the builds that are running")
   void aRenameInACommandsResultIsRefusedEvenIfItTakesTwoDeploys() {
     Duration days = Duration.ofDays(3);
     Saga<Boolean, Scales.Grams> first = sendingTwice(new Scales.Weigh(), days);
@@ -421,7 +417,6 @@ class MessagesAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("A restore compares no command's result")
   void aRestoreNoticesARenameInACommandsResultThatASagaHolds() throws IOException {
     App app = BEFORE.object("scales", new Scales()).saga(Scales.SHIP);
     Layout layout = new Layout(1, 1, 1, Settings.DEFAULT);
@@ -439,9 +434,9 @@ class MessagesAcrossBuildsTest {
     Manifest renaming =
         new Catalog(BEFORE.object("scales", new NextScales()).saga(NextScales.SHIP)).manifest();
 
-    List<String> obstacles = new ArrayList<>(Restore.unreadableBy(renaming.schema(), store));
-    obstacles.addAll(Restore.lackedBy(renaming, shard, store));
+    RestoreCheck check = new RestoreCheck(renaming);
+    check.add(shard, store);
 
-    assertThat(obstacles).anyMatch(obstacle -> obstacle.contains("scales.weigh"));
+    assertThat(check.obstacles()).anyMatch(obstacle -> obstacle.contains("scales.weigh"));
   }
 }

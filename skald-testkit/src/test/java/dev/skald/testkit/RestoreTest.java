@@ -26,7 +26,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.host.Restore;
+import dev.skald.core.host.RestoreCheck;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
@@ -774,8 +774,10 @@ class RestoreTest {
     Store store = disk.putStore(shard.id(), Exports.of(disk, shard.id()));
     Manifest withoutHandlers = new Manifest(Format.newest(), new TreeSet<>(), Schema.empty());
 
-    assertThat(Restore.lackedBy(withoutHandlers, shard, store))
-        .anyMatch(part -> part.contains("press"));
+    RestoreCheck check = new RestoreCheck(withoutHandlers);
+    check.add(shard, store);
+
+    assertThat(check.obstacles()).anyMatch(obstacle -> obstacle.contains("press"));
   }
 
   /** Starts a cluster of three, and gives a door whose messages can't reach {@code target}. */

@@ -160,6 +160,17 @@ class ContractTest {
     assertThat(await("customer/" + encoded, "events", 1).path("digest").asLong()).isEqualTo(1);
   }
 
+  @Test
+  void aLongMayBeSentAsAStringOfDigits() throws Exception {
+    String path = "/v1/objects/wallet/quoted/deposit";
+    for (String body : List.of("{'amount':'9007199254740993'}", "{'amount':9007199254740993}")) {
+      assertThat(cluster.insist("POST", path, body, "Idempotency-Key", "k").status())
+          .isEqualTo(200);
+    }
+    assertThat(cluster.state("wallet/quoted").path("balance").asLong())
+        .isEqualTo(9007199254740993L);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -174,7 +185,7 @@ class ContractTest {
           wallet/guarded/deposit | {'amount':1,'bonus':2}            | 400 | bonus
           wallet/guarded/deposit | {'amount':-1}                     | 400 | negative
           wallet/guarded/deposit | {'amount':1.5}                    | 400 | whole number
-          wallet/guarded/deposit | {'amount':'1'}                    | 400 | whole number
+          wallet/guarded/deposit | {'amount':'1x'}                   | 400 | whole number
           wallet/guarded/deposit | {'amount':9223372036854775808}    | 400 | range
           wallet/guarded/deposit | {'amount':9223372036854775807}    | 422 | overflow
           stock/guarded/restock  | {'quantity':-1}                   | 400 | negative

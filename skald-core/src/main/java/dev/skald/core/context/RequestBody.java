@@ -1,103 +1,211 @@
 package dev.skald.core.context;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.BodyDigest;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.ValueHash;
+import dev.skald.core.legacyjson.BodyDigest;
 import dev.skald.core.legacyjson.ValueDigest;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.value.Stored;
+import dev.skald.core.value.UnreadableException;
 import dev.skald.core.wire.Bytes;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 
-/** The body of a call, a start or a signal, which tells its repeat from another use of its key. */
+/**
+ * The body of a call, a start or a signal, which tells its repeat from another use of its key. A
+ * repeat has the first request's bytes, or reads as its value. A hash can't be migrated, so across
+ * a migration that value is the first body's, for as long as it is kept.
+ */
 public final class RequestBody {
   /** Gives the first request's body as it was stored, or null if that is no longer kept. */
   public interface FirstBody {
     byte @Nullable [] get() throws Failure;
   }
 
+  /** The body as one type reads it. {@code isFirst} says that it has the first's hash. */
+  private record Reading(Codec<Object> codec, long hash, boolean isFirst) {}
+
   private final TurnContext context;
   private final Address owner;
   private final String handler;
   private final byte[] json;
 
-  /** What formats 1 and 2 store. */
-  private final long weak;
+  /** Null if a client sent it. */
+  private final byte @Nullable [] stored;
 
-  private long meaning;
+  private int version;
+  private long valueHash;
 
-  private RequestBody(TurnContext context, Address owner, String handler, byte[] json) {
+  private RequestBody(
+      TurnContext context, Address owner, String handler, byte[] json, byte @Nullable [] stored) {
     this.context = context;
     this.owner = owner;
     this.handler = handler;
     this.json = json;
-    weak = Json.fingerprint(json) + handler.hashCode();
+    this.stored = stored;
   }
 
-  /** {@code handler} is empty for a saga. Fails unless the body is JSON. */
+  /** {@code handler} is empty for a saga. */
   public static RequestBody fromClient(
-      TurnContext context, Address owner, String handler, byte[] json) throws Failure {
-    try {
-      return new RequestBody(context, owner, handler, json);
-    } catch (BadJsonException bad) {
-      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
-    }
+      TurnContext context, Address owner, String handler, byte[] json) {
+    return new RequestBody(context, owner, handler, json, null);
   }
 
   /** What a handler has sent to a saga. */
   public static RequestBody fromHandler(TurnContext context, Address saga, byte[] stored) {
-    return new RequestBody(context, saga, "", Json.validText(Stored.json(stored)));
+    return new RequestBody(context, saga, "", Stored.json(stored), stored);
+  }
+
+  /** Parses a client's body, and hashes its value before a handler can change that. */
+  public UserCode.Parsed<Object> read(Codec<Object> codec) throws Failure {
+    version = codec.version();
+    return run(
+        "parse",
+        () -> {
+          UserCode.Parsed<Object> parsed = UserCode.parsed(codec, json, Request.MAX_BODY);
+          valueHash = codec.hash(parsed.value());
+          return parsed;
+        });
   }
 
   /** What to store, for {@link #repeats}. */
   public RequestDigest digest() {
-    return RequestDigest.ofEarlierRelease(BodyDigest.exact(handler, json), meaning);
-  }
-
-  /** Takes what it has been read as, before a handler can change that. */
-  public void wasReadAs(Object value) throws Failure {
-    meaning =
-        context.user.runFirmly(
-            owner, code(), UserCode.inputOf("digest", json), () -> ValueDigest.of(handler, value));
-  }
-
-  private CodeName code() {
-    return new CodeName(owner.type(), handler);
+    return new RequestDigest(version, handlerHash(), textHash(), valueHash);
   }
 
   /**
-   * Whether it is the request that was stored with that fingerprint. Other JSON can be the same
-   * value, as when a set is written in another order or a field has been added since. The first
-   * body shows that best, since it can be migrated. Once it is no longer kept, its hash must do.
+   * Whether it is the request that has that digest.
    *
-   * @param codec null if this build has none for it
+   * @param codecs the types that it may have been written for
+   * @throws Failure if it is valid for none of them, or if there is no telling
    */
-  public boolean repeats(RequestDigest taken, @Nullable Codec<Object> codec, FirstBody first)
+  public boolean repeats(RequestDigest first, List<Codec<Object>> codecs, FirstBody firstBody)
       throws Failure {
-    long fingerprint = taken.text();
-    long firstMeaning = taken.value();
-    if (fingerprint == weak || fingerprint == BodyDigest.exact(handler, json)) {
+    if (!first.isOfEarlierRelease() && first.handler() != handlerHash()) {
+      return false;
+    } else if (hasTextOf(first)) {
       return true;
     }
-    if (codec == null) {
+    List<Reading> readings = new ArrayList<>();
+    Failure invalid = null;
+    for (Codec<Object> codec : codecs) {
+      if (isFirstInAnOldForm(first, codec)) {
+        return true;
+      }
+      try {
+        Reading reading = readAs(codec, codec.version(), first);
+        if (reading.isFirst()) {
+          return true;
+        }
+        readings.add(reading);
+      } catch (Failure failure) {
+        invalid = invalid == null ? requireInvalid(failure) : invalid;
+      }
+    }
+    if (readings.isEmpty()) {
+      throw invalid != null ? invalid : incomparable("this build has no type for its body");
+    }
+    byte[] body = firstBody.get();
+    if (body != null && body.length > 0) {
+      return run("compare", () -> readings.stream().anyMatch(reading -> holds(body, reading)));
+    } else if (first.value() == 0
+        || !readings.stream().allMatch(reading -> first.isOf(reading.codec().version()))) {
+      throw incomparable("its body is no longer kept");
+    }
+    return false;
+  }
+
+  private boolean hasTextOf(RequestDigest first) throws Failure {
+    if (!first.isOfEarlierRelease()) {
+      return first.text() == textHash();
+    }
+    try {
+      if (first.text() == Json.fingerprint(json) + handler.hashCode()) {
+        return true; // That of formats 1 and 2.
+      }
+    } catch (BadJsonException bad) {
+      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
+    }
+    try (JsonParser body = Json.parser(json)) {
+      return first.text() == BodyDigest.of(handler, body);
+    }
+  }
+
+  /** A client that repeats a request need not know that its type has been migrated since. */
+  @SuppressWarnings("unchecked") // It hashes only what it has read.
+  private boolean isFirstInAnOldForm(RequestDigest first, Codec<Object> codec) throws Failure {
+    for (int old = 0; stored == null && old < codec.version(); old++) {
+      try {
+        if (first.mayBeOf(old)
+            && readAs((Codec<Object>) codec.earlier(old), old, first).isFirst()) {
+          return true;
+        }
+      } catch (Failure failure) {
+        requireInvalid(failure);
+      }
+    }
+    return false;
+  }
+
+  private Reading readAs(Codec<Object> codec, int itsVersion, RequestDigest first) throws Failure {
+    return run(
+        "parse",
+        () -> {
+          try {
+            Object value = stored == null ? codec.fromClient(json) : codec.fromStore(stored);
+            long hash = codec.hash(value);
+            long likeFirst = first.isOfEarlierRelease() ? ValueDigest.of(handler, value) : hash;
+            return new Reading(
+                codec,
+                hash,
+                first.mayBeOf(itsVersion) && first.value() != 0 && first.value() == likeFirst);
+          } catch (BadJsonException | UnreadableException bad) {
+            throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
+          }
+        });
+  }
+
+  private static boolean holds(byte[] firstBody, Reading reading) {
+    try {
+      return reading.codec().hash(reading.codec().fromStore(firstBody)) == reading.hash();
+    } catch (UnreadableException another) {
       return false;
     }
-    byte[] stored = Objects.requireNonNullElse(first.get(), Bytes.EMPTY);
-    if (stored.length == 0 && firstMeaning == 0) {
-      return false;
+  }
+
+  private static Failure requireInvalid(Failure failure) throws Failure {
+    if (failure.code() != ResultCode.INVALID) {
+      throw failure;
     }
-    Object value = context.user.parse(owner, code(), codec, json, Request.MAX_BODY).value();
+    return failure;
+  }
+
+  private static Failure incomparable(String why) {
+    return new Failure(
+        ResultCode.GONE,
+        "an earlier request has used that id or key, and can't be compared with this one, since "
+            + why);
+  }
+
+  private <T> T run(String what, UserCode.Code<T> code) throws Failure {
     return context.user.runFirmly(
-        owner,
-        code(),
-        UserCode.inputOf("compare", json),
-        () ->
-            stored.length == 0
-                ? ValueDigest.of(handler, value) == firstMeaning
-                : codec.holds(stored, value));
+        owner, new CodeName(owner.type(), handler), UserCode.inputOf(what, json), code);
+  }
+
+  private int handlerHash() {
+    byte[] name = handler.getBytes(UTF_8);
+    return name.length == 0 ? 0 : (int) Bytes.hash(name, 0, name.length) | 1;
+  }
+
+  private long textHash() {
+    return ValueHash.ofBytes(json, json.length);
   }
 }

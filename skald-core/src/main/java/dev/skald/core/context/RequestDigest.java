@@ -7,7 +7,7 @@ import dev.skald.core.wire.Output;
  * What is stored of a request's body, so that {@link RequestBody} can recognise its repeat.
  *
  * @param version how many migrations its type had, or {@link #EARLIER_RELEASE}
- * @param handler the hash code of its handler's name, which is empty for a saga
+ * @param handler a hash of its handler's name, or 0 for a saga
  * @param text the hash of its bytes, which any build can compare
  * @param value the hash of the value that it was read as, or 0 if it was not read
  */
@@ -45,5 +45,15 @@ public record RequestDigest(int version, int handler, long text, long value) {
 
   boolean isOfEarlierRelease() {
     return version == EARLIER_RELEASE;
+  }
+
+  /** Whether it may have been taken of a type that had so many migrations. */
+  boolean mayBeOf(int migrations) {
+    return version == migrations || isOfEarlierRelease();
+  }
+
+  /** Whether it was taken of a type that has so many now, and so has had none since. */
+  boolean isOf(int migrations) {
+    return Math.max(version, 0) == migrations;
   }
 }

@@ -338,23 +338,21 @@ public final class UserCode {
 
   public <T> Parsed<T> parse(Address owner, CodeName name, Codec<T> codec, byte[] body, int limit)
       throws Failure {
-    return runFirmly(
-        owner,
-        name,
-        inputOf("parse", body),
-        () -> {
-          try {
-            T value = codec.fromClient(body);
-            byte[] json = codec.toStore(value);
-            if (json.length > limit) {
-              throw new Failure(
-                  ResultCode.TOO_LARGE, "the body may have up to " + limit + " bytes");
-            }
-            return new Parsed<>(value, json);
-          } catch (BadJsonException bad) {
-            throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
-          }
-        });
+    return runFirmly(owner, name, inputOf("parse", body), () -> parsed(codec, body, limit));
+  }
+
+  /** Call it only as the application's code. */
+  static <T> Parsed<T> parsed(Codec<T> codec, byte[] body, int limit) throws Failure {
+    try {
+      T value = codec.fromClient(body);
+      byte[] json = codec.toStore(value);
+      if (json.length > limit) {
+        throw new Failure(ResultCode.TOO_LARGE, "the body may have up to " + limit + " bytes");
+      }
+      return new Parsed<>(value, json);
+    } catch (BadJsonException bad) {
+      throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
+    }
   }
 
   private static void warn(Address owner, Throwable thrown) {

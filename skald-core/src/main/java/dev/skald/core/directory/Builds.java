@@ -12,6 +12,7 @@ import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.ClientJson;
 import dev.skald.core.json.Json;
+import dev.skald.core.legacy.OldSchema;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
@@ -49,9 +50,10 @@ public final class Builds {
   private static final int NODE = 0;
   private static final int BUILD = 1;
   private static final int AGREEMENT = 2;
-  private static final int HISTORY = 3;
+  private static final int OLD_HISTORY = 3;
   private static final int NEXT = 4;
   private static final int RETENTION = 5;
+  private static final int HISTORY = 6;
 
   private record Next(Manifest build, long digest, boolean firm, long lapsesAt, boolean forced) {}
 
@@ -80,7 +82,7 @@ public final class Builds {
         case NODE -> digestByNode.put((int) id.i64(), new Input(value).i64());
         case BUILD -> manifests.put(id.i64(), Json.read(value, Manifest.class));
         case AGREEMENT -> agreement = Agreement.read(new Input(value));
-        case HISTORY -> history = Json.read(value, Schema.class);
+        case HISTORY, OLD_HISTORY -> history = historyIn(context.rows);
         case NEXT -> next = Json.read(value, Next.class);
         case RETENTION -> retentionByNode.put((int) id.i64(), new Input(value).varlong());
         default -> throw new MalformedException("unknown kind of row about builds");
@@ -114,7 +116,11 @@ public final class Builds {
   /** The forms of data that any node may have written. Only the directory's shard has any. */
   public static Schema historyIn(Rows rows) {
     Row.Raw stored = rows.get(key(HISTORY, 0), Row.Raw::read);
-    return stored == null ? Schema.empty() : Json.read(stored.bytes(), Schema.class);
+    if (stored != null) {
+      return Json.read(stored.bytes(), Schema.class);
+    }
+    Row.Raw old = rows.get(key(OLD_HISTORY, 0), Row.Raw::read);
+    return old == null ? Schema.empty() : OldSchema.read(old.bytes());
   }
 
   BuildReport.Reply receive(int node, BuildReport report) {
@@ -192,7 +198,9 @@ public final class Builds {
       Schema deployed = next.build().schema();
       if (next.forced() && !history.unreadableBy(deployed).isEmpty()) {
         // The operator is not asked about the same data again.
-        setHistory(history.restartedFrom(deployed));
+        setHistory(Schema.empty().union(deployed));
+      } else if (next.firm() && !history.commandsUnreadableBy(deployed).isEmpty()) {
+        setHistory(history.withResultsOf(deployed)); // The sagas that held the old ones have ended.
       }
       withdraw();
     } else if (next != null && next.lapsesAt() <= context.passed()) {
@@ -214,7 +222,6 @@ public final class Builds {
     }
     Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
     builds.forEach(build -> everywhere.retainAll(build.parts()));
-    builds.forEach(build -> everywhere.addAll(history.statesWithEveryField(build.schema())));
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
     long retention = longestRetention(nodes);
     if (!agreement.equals(
@@ -229,9 +236,7 @@ public final class Builds {
    */
   private Set<String> stayingIn(Manifest build) {
     Set<String> parts = new HashSet<>(build.parts());
-    for (Manifest running : buildsOf(counted)) {
-      running.schema().commandsUnreadableBy(build.schema(), history).forEach(parts::remove);
-    }
+    history.commandsUnreadableBy(build.schema()).forEach(parts::remove);
     return parts;
   }
 
@@ -320,6 +325,7 @@ public final class Builds {
     history = later;
     changed = true;
     put(HISTORY, 0, Json.write(later));
+    context.rows.delete(key(OLD_HISTORY, 0));
   }
 
   private void put(int kind, long id, byte[] value) {

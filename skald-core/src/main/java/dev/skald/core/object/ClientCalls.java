@@ -104,10 +104,10 @@ final class ClientCalls {
     return response;
   }
 
-  private @Nullable Codec<Object> codecOf(Request.Call request) {
+  private List<Codec<Object>> codecOf(Request.Call request) {
     ObjectModel model = context.catalog.object(request.address().type());
     Handler handler = model == null ? null : model.handler(request.handler());
-    return handler == null || !handler.exposed() ? null : handler.codec();
+    return handler == null || !handler.exposed() ? List.of() : List.of(handler.codec());
   }
 
   private byte @Nullable [] firstBody(Request.Call repeat, Remembered first) throws Failure {
@@ -150,17 +150,15 @@ final class ClientCalls {
     ObjectRow object = ObjectRow.load(context.rows, address);
     boolean query = handler.kind() == Handler.Kind.QUERY;
     UserCode.Parsed<Object> message =
-        context.user.parse(
-            address,
-            new CodeName(handler.owner(), handler.name()),
-            handler.codec(),
-            request.body(),
-            Request.MAX_BODY);
+        keyed != null
+            ? keyed.read(handler.codec())
+            : context.user.parse(
+                address,
+                new CodeName(handler.owner(), handler.name()),
+                handler.codec(),
+                request.body(),
+                Request.MAX_BODY);
     byte[] body = message.json();
-    if (keyed != null) {
-      keyed.wasReadAs(message.value());
-    }
-
     try {
       Turns.Done done =
           turns.run(

@@ -50,6 +50,7 @@ public final class OpenApi {
     String path = "/v1/objects/" + object.name() + "/{key}";
     ObjectNode answer = Schemas.typed("object");
     answer.putObject("properties").set("state", schemas.of(object.stateType()));
+    answer.withObjectProperty("properties").set("typeHash", reference("schemas", "TypeHash"));
     answer.putArray("required").add("state");
     new Operation("get", path, object.name(), "get", "Read the state")
         .answers(200, "The state, which is the initial one if it was never written.", answer)
@@ -75,7 +76,7 @@ public final class OpenApi {
       call.answers(200, "The handler's result.", schemas.of(result));
     }
     if (handler.kind() != Handler.Kind.QUERY) {
-      call.header("idempotencyKey", "Idempotency-Key: " + name + "-1").fails(409);
+      call.header("idempotencyKey", "Idempotency-Key: " + name + "-1").fails(409, 410);
     }
     call.finish();
   }
@@ -104,7 +105,7 @@ public final class OpenApi {
         String signal = step.name();
         aboutSaga("post", path + "/signals/" + signal, name, "signal." + signal, "Send " + signal)
             .takes(step.signalType())
-            .fails(409)
+            .fails(409, 410)
             .finish();
       }
     }

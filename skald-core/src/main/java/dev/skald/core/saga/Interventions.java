@@ -7,7 +7,6 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -69,13 +68,7 @@ final class Interventions {
         body,
         Entry.client(request.caller()),
         true,
-        (plan, step) -> {
-          UserCode.Parsed<Object> parsed =
-              context.user.parse(
-                  saga.address, plan.signalCodec(step), request.body(), Request.MAX_BODY);
-          body.wasReadAs(parsed.value());
-          return parsed.json();
-        });
+        (plan, step) -> body.read(plan.signalCodec(step)).json());
     return saga;
   }
 

@@ -156,21 +156,20 @@ final class Planner {
             .map(piece -> partOf(saga, piece))
             .filter(agreement::isLeaving)
             .toList();
-    if (!leaving.isEmpty()
-        && !(leaving.stream().allMatch(agreement::changesResultOf)
-            && holdsLeavingResult(saga, agreement))) {
+    if (!leaving.isEmpty() && !holdsUpDeploy(saga, agreement)) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(leaving.getFirst()));
     }
   }
 
   /** The deploy waits for such a saga to end, so it must not wait for the deploy. */
-  private boolean holdsLeavingResult(SagaRow saga, Agreement agreement) {
+  private boolean holdsUpDeploy(SagaRow saga, Agreement agreement) {
     for (int i = 0; i < saga.branches.size(); i++) {
       int index = i;
       Branch branch = saga.branches.get(i);
       if (branch.hasDetail && branch.state == Branch.State.APPLIED) {
         SagaStore.Detail detail = context.user.useShard(() -> store.detail(saga, index));
-        if (detail.result().length > 0 && agreement.isLeaving(branch.part(detail.name()))) {
+        if (SagaNeeds.needs(saga, branch, detail)
+            && agreement.isLeaving(branch.part(detail.name()))) {
           return true;
         }
       }

@@ -95,9 +95,7 @@ public final class SagaEngine {
         throw Interventions.notOpen(address);
       }
       model = startable(model);
-      UserCode.Parsed<Object> input =
-          context.user.parse(address, model.input(), request.body(), Request.MAX_BODY);
-      body.wasReadAs(input.value());
+      UserCode.Parsed<Object> input = body.read(model.input());
       saga = draft(address, model.terms(), body, context.restores.epoch());
       saga.trace = request.trace();
       admission.check(saga, model, input.value());

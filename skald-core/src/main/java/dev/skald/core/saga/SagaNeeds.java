@@ -22,10 +22,7 @@ public final class SagaNeeds {
       Branch branch = saga.branches.get(i);
       if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
         SagaStore.Detail detail = SagaStore.detail(rows, saga, i);
-        boolean finished =
-            saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
-        // It may have to be sent again or undone, or the plan may read its result.
-        if (!finished || detail.result().length > 0) {
+        if (needs(saga, branch, detail)) {
           needed.accept(branch.part(detail.name()));
         }
       }
@@ -34,5 +31,12 @@ public final class SagaNeeds {
     if (callback != null) {
       needed.accept(Parts.handler(callback.object().type(), callback.handler()));
     }
+  }
+
+  /** Whether it may send the branch's work again or undo it, or its plan may read the result. */
+  static boolean needs(SagaRow saga, Branch branch, SagaStore.Detail detail) {
+    boolean finished =
+        saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
+    return !finished || detail.result().length > 0;
   }
 }

@@ -2,12 +2,9 @@ package dev.skald.core.saga;
 
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
-import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
-import dev.skald.core.json.Codec;
 import dev.skald.core.model.SagaModel;
-import dev.skald.core.request.ResultCode;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SagaRepeats(SagaStore store, Journal journal) {
   boolean ofStart(RequestBody body, SagaRow saga, List<SagaModel> plans) throws Failure {
-    return repeats(
-        body,
+    return body.repeats(
         saga.digest,
         plans.stream().map(SagaModel::input).toList(),
         () ->
@@ -36,8 +32,7 @@ record SagaRepeats(SagaStore store, Journal journal) {
       List<SagaModel> plans,
       boolean canAskAgain)
       throws Failure {
-    return repeats(
-        body,
+    return body.repeats(
         taken.digest(),
         plans.stream()
             .filter(plan -> plan.signalStep(taken.name()) >= 0)
@@ -59,23 +54,6 @@ record SagaRepeats(SagaStore store, Journal journal) {
         throw unfinished;
       }
       return null; // A handler is answered in order, so the first signal's hash must do.
-    }
-  }
-
-  /** The first of {@code codecs} that can read the body judges it. */
-  private static boolean repeats(
-      RequestBody body,
-      RequestDigest digest,
-      List<Codec<Object>> codecs,
-      RequestBody.FirstBody first)
-      throws Failure {
-    try {
-      return body.repeats(digest, codecs.isEmpty() ? null : codecs.getFirst(), first);
-    } catch (Failure unread) {
-      if (unread.code() != ResultCode.INVALID || codecs.size() < 2) {
-        throw unread;
-      }
-      return repeats(body, digest, codecs.subList(1, codecs.size()), first);
     }
   }
 

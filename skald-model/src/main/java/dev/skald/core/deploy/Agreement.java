@@ -54,21 +54,11 @@ public record Agreement(
     return everywhere == null || everywhere.contains(part);
   }
 
-  /** As {@link #everyNodeHas}, but false while that is not known. */
-  public boolean lists(String part) {
-    return everywhere != null && everywhere.contains(part);
-  }
-
   /**
    * Whether the build that is being deployed lacks the part, so that work for it would be stuck.
    */
   public boolean isLeaving(String part) {
     return staying != null && !staying.contains(part);
-  }
-
-  /** Whether the build that is being deployed has the command, but can't read its result. */
-  public boolean changesResultOf(String part) {
-    return isLeaving(part) && lists(part);
   }
 
   /** Throws IllegalStateException if this release of Skald is too old for the cluster. */

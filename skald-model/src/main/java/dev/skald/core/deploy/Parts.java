@@ -1,7 +1,6 @@
 package dev.skald.core.deploy;
 
 import java.util.HexFormat;
-import java.util.Set;
 
 /** Names the pieces of an application that stored work can refer to. Operators see these names. */
 public final class Parts {
@@ -26,18 +25,6 @@ public final class Parts {
   /** {@code shape} is the hash of the steps, so a plan changed in place is another part. */
   public static String plan(String sagaType, int version, int shape) {
     return "plan " + version + " of " + sagaType + " (" + HexFormat.of().toHexDigits(shape) + ")";
-  }
-
-  /**
-   * No manifest has this. The directory lists it in its agreement if a state of that shape has
-   * every field that any build has had.
-   */
-  public static String everyField(String objectType, Set<String> shape, Set<String> omissible) {
-    return "every field of "
-        + objectType
-        + " ("
-        + HexFormat.of().toHexDigits(shape.hashCode() + omissible.hashCode())
-        + ")";
   }
 
   static boolean isAction(String part) {

@@ -1,6 +1,9 @@
 package dev.skald.core.deploy;
 
-import dev.skald.core.json.Shape;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import dev.skald.core.json.Codec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,272 +13,208 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
- * The forms of data that a build writes, or that any of a cluster's builds may have written.
+ * The forms of data that a build reads and writes, or that any of a cluster's builds has written.
  *
- * <p>A directory of format 2 refuses a manifest with fields that it does not know, and passes over
- * entries of {@code states} that a build lacks. So shapes and stored names are filed there too,
- * under keys with a space, which no object type's name has.
- *
- * @param states by object type
- * @param records how many migrations each other stored record has, if any, by its name in Java
+ * @param shapes by id
+ * @param values by names that outlast their classes, such as {@code the state of wallet}
+ * @param migrated the records, other than states, that have migrations, by their names in Java
  */
-public record Schema(SortedMap<String, State> states, SortedMap<String, Integer> records) {
-  private static final String SHAPE = "shape ";
-  private static final String ALWAYS = "always ";
-  private static final String OMISSIBLE = "omissible ";
-  private static final String NAMES = "names ";
-  private static final String VALUE = "value ";
-  private static final String ANSWER = "answer ";
-  private static final String COMMANDS = "results of commands";
+public record Schema(
+    SortedMap<String, Shape> shapes,
+    SortedMap<String, Value> values,
+    SortedMap<String, Migrated> migrated) {
+  private static final String RESULT = "the result of ";
 
-  /** One object type's state: how many migrations it has, and its fields after the last. */
-  public record State(int migrations, SortedSet<String> fields) {
-    private State union(State other) {
-      if (migrations != other.migrations) {
-        return migrations > other.migrations ? this : other;
-      }
-      SortedSet<String> all = new TreeSet<>(fields);
-      all.addAll(other.fields);
-      return new State(migrations, all);
-    }
+  /** The most paths that one sentence names. */
+  private static final int MAX_PATHS = 10;
 
-    private State intersection(State other) {
-      SortedSet<String> both = new TreeSet<>(fields);
-      both.retainAll(other.fields);
-      return new State(migrations, both);
-    }
-  }
-
-  public static Schema empty() {
-    return new Schema(new TreeMap<>(), new TreeMap<>());
-  }
-
-  /** {@code shapes} are those of each migration's old type, and then of the state itself. */
-  public void addState(String type, SortedSet<String> fields, List<SortedSet<String>> shapes) {
-    states.put(type, new State(shapes.size() - 1, fields));
-    for (int version = 0; version < shapes.size(); version++) {
-      states.put(shapeKey(type, version), new State(0, shapes.get(version)));
-    }
-  }
-
-  /** Notes the nested fields that an earlier format may have omitted from a state's version. */
-  public void addOmissible(String type, int version, SortedSet<String> fields) {
-    if (!fields.isEmpty()) {
-      states.put(OMISSIBLE + shapeKey(type, version), new State(0, fields));
-    }
-  }
-
-  /** As {@link #addState}, for any other stored value. {@code what} is its name for operators. */
-  public void addValue(String what, List<SortedSet<String>> shapes) {
-    addState(VALUE + what, new TreeSet<>(), shapes);
-  }
-
-  /** As {@link #addValue}, for a command's result, which is stored only while a saga holds it. */
-  public void addAnswer(String command, List<SortedSet<String>> shapes) {
-    addState(ANSWER + command, new TreeSet<>(), shapes);
+  /** What a stored value is for. The names are stored. */
+  public enum Use {
+    STATE,
+    /** A collection's value. */
+    ENTRY,
+    /** Anything else that is stored, which is only ever read. */
+    MESSAGE,
+    /** It is stored only while a saga holds it, and most commands only answer clients. */
+    COMMAND_RESULT
   }
 
   /**
-   * The commands whose results, as this build writes them, {@code build} could not read. The
-   * cluster's {@code history} tells which constants and tags every build has had.
+   * One kind of stored value.
+   *
+   * @param versions the ids of its shapes after each number of migrations. A build has one for
+   *     each, and a cluster's history has all that were written.
    */
-  public List<String> commandsUnreadableBy(Schema build, Schema history) {
-    Schema written = empty().union(this);
-    written.states.replaceAll(
-        (key, own) ->
-            key.startsWith(ALWAYS) ? own.intersection(history.states.getOrDefault(key, own)) : own);
+  public record Value(Use use, List<SortedSet<String>> versions) {}
+
+  /** {@code storedNames} are those that stay the same when its class is renamed. */
+  public record Migrated(int migrations, SortedSet<String> storedNames) {
+    private Migrated union(Migrated other) {
+      SortedSet<String> names = new TreeSet<>(storedNames);
+      names.addAll(other.storedNames);
+      return new Migrated(Math.max(migrations, other.migrations), names);
+    }
+  }
+
+  /** The manifest of a release up to 0.3.0 has none of these. */
+  public Schema {
+    shapes = requireNonNullElseGet(shapes, TreeMap::new);
+    values = requireNonNullElseGet(values, TreeMap::new);
+    migrated = requireNonNullElseGet(migrated, TreeMap::new);
+  }
+
+  public static Schema empty() {
+    return new Schema(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+  }
+
+  public static String stateOf(String objectType) {
+    return "the state of " + objectType;
+  }
+
+  /** {@code part} is a handler or an action. */
+  public static String resultOf(String part) {
+    return RESULT + part;
+  }
+
+  /** Adds a value of this build's, with the old type of each of its migrations. */
+  public void add(String what, Use use, Codec<?> codec) {
+    List<SortedSet<String>> versions = new ArrayList<>();
+    for (int version = 0; version <= codec.version(); version++) {
+      versions.add(new TreeSet<>(Set.of(ShapeGraph.add(codec.earlier(version).model(), shapes))));
+    }
+    values.put(what, new Value(use, versions));
+  }
+
+  public void addRecord(String javaName, String storedName, int migrations) {
+    migrated.merge(
+        javaName, new Migrated(migrations, new TreeSet<>(Set.of(storedName))), Migrated::union);
+  }
+
+  /** Notes that a value has been written in that shape, after that many migrations. */
+  public void addWritten(String what, Use use, int version, Set<String> ids) {
+    List<SortedSet<String>> versions = new ArrayList<>();
+    if (values.containsKey(what)) {
+      values.get(what).versions.forEach(earlier -> versions.add(new TreeSet<>(earlier)));
+    }
+    while (versions.size() <= version) {
+      versions.add(new TreeSet<>());
+    }
+    versions.get(version).addAll(ids);
+    values.put(what, new Value(use, versions));
+  }
+
+  /** All that this cluster may have written, once it has also run {@code build}. */
+  public Schema union(Schema build) {
+    Schema all = new Schema(new TreeMap<>(shapes), new TreeMap<>(values), new TreeMap<>(migrated));
+    all.shapes.putAll(build.shapes);
+    // A migration's old type only reads, so only the last shape is written.
+    build.values.forEach(
+        (what, value) ->
+            all.addWritten(what, value.use, value.versions.size() - 1, value.versions.getLast()));
+    build.migrated.forEach((name, record) -> all.migrated.merge(name, record, Migrated::union));
+    return all;
+  }
+
+  /** This history, once sagas hold no command's result that {@code build} can't read. */
+  public Schema withResultsOf(Schema build) {
+    Schema rest = union(empty());
+    commandsUnreadableBy(build).forEach(command -> rest.values.remove(resultOf(command)));
+    return rest.union(build);
+  }
+
+  /** The commands whose results, in some form that they have had, {@code build} could not read. */
+  public List<String> commandsUnreadableBy(Schema build) {
     List<String> commands = new ArrayList<>();
-    states.forEach(
-        (key, stored) -> {
-          State next = build.states.get(key);
-          if (next != null
-              && key.startsWith(ANSWER)
-              && !written.unreadableShapes(key, key, key, stored, next, build).isEmpty()) {
-            commands.add(key.substring(ANSWER.length()));
+    build.values.forEach(
+        (what, next) -> {
+          if (next.use == Use.COMMAND_RESULT
+              && (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty())) {
+            commands.add(what.substring(RESULT.length()));
           }
         });
     return commands;
   }
 
-  /** {@code storedName} is one that stays the same when the class is renamed. */
-  public void addRecord(String javaName, String storedName, int migrations) {
-    records.merge(javaName, migrations, Math::max);
-    states.merge(NAMES + javaName, new State(0, new TreeSet<>(Set.of(storedName))), State::union);
-  }
-
-  /** Notes that a record which has migrations is some command's result. */
-  public void addCommandResult(String javaName) {
-    states.merge(COMMANDS, new State(0, new TreeSet<>(Set.of(javaName))), State::union);
-  }
-
-  private static String shapeKey(String type, int version) {
-    return SHAPE + version + " " + type;
-  }
-
-  private Set<String> lines(String key) {
-    State entry = states.get(key);
-    return entry == null ? Set.of() : entry.fields;
-  }
-
-  /** All that this cluster may have written, once it has also run {@code build}. */
-  public Schema union(Schema build) {
-    Schema all = new Schema(new TreeMap<>(states), new TreeMap<>(records));
-    build.states.forEach(
-        (key, state) -> {
-          if (!key.startsWith(SHAPE)) {
-            all.states.merge(key, state, State::union);
-          }
-          // A migration's old type only reads, so only the last shape is written.
-          String current = shapeKey(key, state.migrations);
-          State shape = build.states.get(current);
-          if (shape != null) {
-            all.states.merge(current, shape, State::union);
-            all.states.merge(ALWAYS + current, shape, State::intersection);
-          }
-        });
-    build.records.forEach((name, count) -> all.records.merge(name, count, Math::max));
-    return all;
-  }
-
-  /** Begins anew from {@code build}, but still knows which fields a state may have omitted. */
-  public Schema restartedFrom(Schema build) {
-    Schema kept = new Schema(new TreeMap<>(states), new TreeMap<>());
-    kept.states.keySet().removeIf(key -> !key.startsWith(OMISSIBLE));
-    return kept.union(build);
-  }
-
   /**
-   * The {@link Parts#everyField} of each of {@code build}'s states that lacks no field of these.
+   * Why {@code build} could not read and change all that has been written in these forms, a
+   * sentence each. Commands' results are left to {@link #commandsUnreadableBy}.
    */
-  public List<String> statesWithEveryField(Schema build) {
-    List<String> parts = new ArrayList<>();
-    build.states.forEach(
-        (type, state) -> {
-          State stored = states.get(type);
-          if (stored == null || type.contains(" ") || stored.migrations != state.migrations) {
-            return;
-          }
-          String key = shapeKey(type, state.migrations);
-          ShapeChange change = new ShapeChange(lines(key), build.lines(key));
-          Set<String> omissible = build.lines(OMISSIBLE + key);
-          if (state.fields.containsAll(stored.fields)
-              && omissible.containsAll(lines(OMISSIBLE + key))
-              && change.removed().stream().noneMatch(change::isField)) {
-            parts.add(Parts.everyField(type, build.lines(key), omissible));
-          }
-        });
-    return parts;
-  }
-
-  /** Why {@code build} could not read all that has been written in these forms, a sentence each. */
   public List<String> unreadableBy(Schema build) {
     List<String> reasons = new ArrayList<>();
-    states.forEach(
-        (type, stored) -> {
-          State next = build.states.get(type);
-          if (next != null && !type.contains(" ")) {
-            reasons.addAll(unreadableStates(type, stored, next, build));
-          } else if (next != null && type.startsWith(VALUE)) {
-            String what = type.substring(VALUE.length());
-            reasons.addAll(unreadableShapes(type, what, what, stored, next, build));
+    migrated.forEach(
+        (name, record) -> {
+          if (build.migrationsOf(name, record.storedNames) < record.migrations) {
+            reasons.add(lacksMigration(name, record.migrations));
           }
         });
-    records.forEach(
-        (name, count) -> {
-          if (build.migrationsOf(name, lines(NAMES + name)) < count) {
-            reasons.add(lacksMigration(name, count));
+    boolean namedRecords = !reasons.isEmpty();
+    build.values.forEach(
+        (what, next) -> {
+          if (next.use == Use.COMMAND_RESULT) {
+            return;
+          } else if (!lacksMigrations(what, next)) {
+            reasons.addAll(obstacles(what, next, build));
+          } else if (next.use == Use.STATE || !namedRecords) {
+            reasons.addFirst(lacksMigration(what, written(what).size() - 1));
           }
         });
     return reasons;
   }
 
-  private List<String> unreadableStates(String type, State stored, State next, Schema build) {
-    if (next.migrations < stored.migrations) {
-      return List.of(lacksMigration("the state of " + type, stored.migrations));
-    }
-    if (next.migrations == stored.migrations
-        && !stored.fields.containsAll(next.fields)
-        && !next.fields.containsAll(stored.fields)) {
-      return List.of(
-          "It changes the fields of %s from %s to %s without a migration."
-              .formatted(type, stored.fields, next.fields));
-    }
-    return unreadableShapes(type, type, "the state of " + type, stored, next, build);
+  private List<SortedSet<String>> written(String what) {
+    Value stored = values.get(what);
+    return stored == null ? List.of() : stored.versions;
   }
 
-  private List<String> unreadableShapes(
-      String entry, String owner, String what, State stored, State next, Schema build) {
+  private boolean lacksMigrations(String what, Value next) {
+    return next.versions.size() < written(what).size();
+  }
+
+  /** A value is migrated only when it is next used, so every version may still be stored. */
+  private List<String> obstacles(String what, Value next, Schema build) {
     List<String> reasons = new ArrayList<>();
-    // A value is migrated only when it is next used, so every version may still be stored.
-    for (int version = 0; version <= Math.min(stored.migrations, next.migrations); version++) {
-      String key = shapeKey(entry, version);
-      if (build.lines(key).isEmpty()) {
-        continue; // Its release of Skald tells no shapes.
-      }
-      Set<String> written = entry.contains(" ") ? lines(key) : written(key, version, stored);
-      ShapeChange change = new ShapeChange(written, build.lines(key));
-      Set<String> paths = new TreeSet<>(change.retyped());
-      if (version < next.migrations) {
-        paths.addAll(change.removed());
+    List<SortedSet<String>> written = written(what);
+    for (int version = 0; version < written.size(); version++) {
+      String reader = next.versions.get(version).first();
+      ShapeChange change = new ShapeChange(this, written.get(version), build, reader, next.use);
+      if (version < next.versions.size() - 1) {
+        change.unreadable.addAll(change.unknown);
+        String old = "migration " + (version + 1) + " of " + what;
+        add(reasons, "The old type of %s can't read what is stored at %s.", old, change.unreadable);
+      } else {
+        add(reasons, "It changes %s at %s without a migration.", what, change.unreadable);
         add(
             reasons,
-            "The old type of migration "
-                + (version + 1)
-                + " of %s can't read what is stored at %s.",
-            owner,
-            paths);
-      } else {
-        change.removed().stream()
-            .filter(path -> change.addsBeside(path) || losesChoice(key, change, path))
-            .forEach(paths::add);
-        add(reasons, "It changes %s at %s without a migration.", what, paths);
+            "It lacks a stored field of %s at %s, so turns that change such a value would wait. Keep the field, or add a migration.",
+            what,
+            change.erased);
       }
+      add(
+          reasons,
+          "It adds a field to %s at %s that stored values lack. Give it a value with @Added.",
+          what,
+          change.unfilled);
     }
     return reasons;
-  }
-
-  /** Builds on earlier releases told only the names of the state's own fields. */
-  private Set<String> written(String key, int version, State stored) {
-    Set<String> lines = new TreeSet<>(lines(key));
-    if (version == stored.migrations) {
-      lines.add(Shape.Kind.RECORD + " ");
-      stored.fields.stream()
-          .map(field -> " " + Shape.path("", field))
-          .filter(path -> lines(key).stream().noneMatch(line -> line.endsWith(path)))
-          .forEach(path -> lines.add(Shape.Kind.ANY + path));
-    }
-    return lines;
-  }
-
-  /** A constant or a tag that some build lacked may go again, so that a rollback is possible. */
-  private boolean losesChoice(String key, ShapeChange change, String path) {
-    return !change.isField(path)
-        && lines(ALWAYS + key).stream().anyMatch(line -> line.endsWith(" " + path));
   }
 
   private static void add(
-      List<String> reasons, String sentence, String type, Collection<String> paths) {
+      List<String> reasons, String sentence, String what, Collection<String> paths) {
     if (!paths.isEmpty()) {
-      reasons.add(
-          sentence.formatted(
-              type,
-              paths.stream()
-                  .map(path -> path.isEmpty() ? "/" : path)
-                  .collect(Collectors.joining(", "))));
+      String first = String.join(", ", paths.stream().limit(MAX_PATHS).toList());
+      reasons.add(sentence.formatted(what, paths.size() > MAX_PATHS ? first + " and more" : first));
     }
   }
 
   /** Those of the record with that name in Java or, if there is none, with one of those stored. */
   private int migrationsOf(String javaName, Set<String> storedNames) {
-    Integer own = records.get(javaName);
-    return own != null
-        ? own
-        : records.entrySet().stream()
-            .filter(other -> !Collections.disjoint(lines(NAMES + other.getKey()), storedNames))
-            .mapToInt(other -> other.getValue())
+    return migrated.containsKey(javaName)
+        ? requireNonNull(migrated.get(javaName)).migrations
+        : migrated.values().stream()
+            .filter(other -> !Collections.disjoint(other.storedNames, storedNames))
+            .mapToInt(Migrated::migrations)
             .max()
             .orElse(0);
   }

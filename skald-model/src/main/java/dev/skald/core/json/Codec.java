@@ -24,6 +24,9 @@ public final class Codec<T> {
   /** Why it has no stored form. */
   private final String refusal;
 
+  /** Made when it is first needed, as only clients' requests are hashed. */
+  private volatile @Nullable ValueHash hash;
+
   private Codec(JavaType type, @Nullable ValueCodec stored, String refusal) {
     this.type = type;
     this.client = ClientJson.of(type);
@@ -113,9 +116,14 @@ public final class Codec<T> {
     }
   }
 
-  /** Whether {@code bytes} are {@code value} to this build. Bytes that it can't read are not. */
-  public boolean holds(byte[] bytes, @Nullable T value) {
-    return stored().holds(bytes, value);
+  /** Its {@link ValueHash}, which is never 0. */
+  public long hash(@Nullable T value) {
+    ValueHash made = hash;
+    if (made == null) {
+      made = new ValueHash(stored().model());
+      hash = made;
+    }
+    return made.of(value);
   }
 
   /** A value that the application may change without changing {@code value}. */

@@ -15,7 +15,7 @@ final class Fingerprint {
   private Fingerprint() {}
 
   static long of(byte[] json) {
-    try (JsonParser parser = JsonMappers.PLAIN.createParser(json)) {
+    try (JsonParser parser = Json.parser(json)) {
       long hash = value(parser, parser.nextToken());
       if (parser.nextToken() != null) {
         throw Problems.field(parser, "has more after its JSON value");

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -186,13 +187,18 @@ public final class Json {
     return index < arguments.length ? arguments[index] : types.constructType(Object.class);
   }
 
+  /** A parser of any JSON. It throws as Jackson does. */
+  public static JsonParser parser(byte[] json) {
+    return JsonMappers.PLAIN.createParser(orEmptyObject(json));
+  }
+
   /**
-   * A hash that tells a repeat of a request from another request. White space, a byte order mark,
-   * escapes and the order of fields don't change it. It is stored, so it must never change.
+   * A quick hash that white space, a byte order mark, escapes and the order of fields don't change.
+   * It is stored, so it must never change.
    */
   public static long fingerprint(byte[] json) {
     try {
-      return Fingerprint.of(orEmptyObject(json));
+      return Fingerprint.of(json);
     } catch (JacksonException e) {
       throw Problems.reading(e);
     }

@@ -80,18 +80,11 @@ public final class Catalog {
     actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
     sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
     Schema schema = Schema.empty();
-    objects.values().forEach(model -> model.describeIn(schema));
     records.describeIn(schema, this::storedName);
-    handlers.values().stream()
-        .filter(handler -> handler.kind() == Handler.Kind.COMMAND)
-        .forEach(
-            command ->
-                records.describeCommandResult(command.resultCodec().type().getRawClass(), schema));
-    StoredTypes types = new StoredTypes();
-    objects.values().forEach(types::add);
+    StoredTypes types = new StoredTypes(schema);
+    objects.values().forEach(object -> types.add(object, this::entryCodec));
     actions.values().forEach(types::add);
     sagas.values().forEach(versions -> versions.values().forEach(types::add));
-    types.describeIn(schema, records);
     return new Manifest(Format.newest(), parts, schema);
   }
 

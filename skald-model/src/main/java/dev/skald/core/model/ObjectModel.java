@@ -4,23 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
-import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.Codec;
-import dev.skald.core.json.Json;
-import dev.skald.core.json.RecordField;
-import dev.skald.core.json.Shape;
 import dev.skald.core.value.Immutability;
 import dev.skald.core.value.Leftovers;
 import dev.skald.core.value.UnstorableException;
 import dev.skald.core.wire.Output;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One object type: its handlers, and how its state is stored. */
@@ -96,15 +88,8 @@ public final class ObjectModel {
     return codec.stored().readState(stored, version, read);
   }
 
-  void describeIn(Schema schema) {
-    SortedSet<String> fields = new TreeSet<>();
-    RecordField.of(codec.type()).forEach(field -> fields.add(field.name()));
-    List<SortedSet<String>> shapes = new ArrayList<>();
-    for (ObjectType.Migration<?> migration : type.migrations()) {
-      shapes.add(Shape.of(Json.mapper().constructType(migration.initial().getClass())));
-    }
-    shapes.add(Shape.of(codec.type()));
-    schema.addState(name(), fields, shapes);
+  Codec<Object> codec() {
+    return codec;
   }
 
   /** Gives the bytes to store, unless the turn has {@code read} something that it would erase. */

@@ -103,25 +103,9 @@ final class RecordVersions {
     }
   }
 
-  /** The old type of each of its migrations, and then the type itself. */
-  List<JavaType> versionsOf(JavaType type) {
-    List<JavaType> versions = new ArrayList<>();
-    for (RecordMigration<?> migration : declared.getOrDefault(type.getRawClass(), List.of())) {
-      versions.add(Json.mapper().constructType(migration.from()));
-    }
-    versions.add(type);
-    return versions;
-  }
-
   void describeIn(Schema schema, Function<Class<?>, String> storedName) {
     declared.forEach(
         (type, its) -> schema.addRecord(nameOf(type), storedName.apply(type), its.size()));
-  }
-
-  void describeCommandResult(Class<?> type, Schema schema) {
-    if (has(type)) {
-      schema.addCommandResult(nameOf(type));
-    }
   }
 
   /** Its name in Java, without the package. */

@@ -269,13 +269,4 @@ public final class ValueCodec {
       throw new UnreadableException("its migration " + (step + 1) + " failed: " + thrown);
     }
   }
-
-  /** Whether {@code stored} is {@code value} to this build. One that it can't read is not. */
-  public boolean holds(byte[] stored, @Nullable Object value) {
-    try {
-      return coder.same(value, read(stored));
-    } catch (UnreadableException another) {
-      return false;
-    }
-  }
 }

@@ -1,9 +1,13 @@
 package dev.skald.core.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.skald.api.Added;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
@@ -13,13 +17,31 @@ import dev.skald.api.ObjectType;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
+import dev.skald.api.Unknown;
+import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
+import dev.skald.core.value.ValueCodec;
+import dev.skald.core.value.ValueCodec.Role;
+import dev.skald.core.value.ValueTypes;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.type.TypeFactory;
 
 /** Which builds may follow which, by the data that those have written. */
 class SchemaTest {
@@ -34,6 +56,9 @@ class SchemaTest {
   }
 
   private static Schema of(Object state) {
+    if (state instanceof Schema schema) {
+      return schema;
+    }
     return of(
         state instanceof ObjectType<?> type
             ? App.named("shop").object(type)
@@ -50,19 +75,122 @@ class SchemaTest {
   }
 
   @Test
-  void aNestedRenameIsRefusedButAnAdditionAndItsRollbackAreNot() {
+  void aNestedRenameIsRefusedButAnAdditionIsNot() {
     record Postcode(String postcode) {}
     record Aliased(@JsonAlias("zip") String postcode) {}
+    record SameName(@JsonProperty("zip") String postcode) {}
     record Street(String zip, Optional<String> street) {}
-    record Renamed(long balance, List<Postcode> addresses) {}
-    record WithAlias(long balance, List<Aliased> addresses) {}
-    record Added(long balance, List<Street> addresses) {}
-    Added added = new Added(0, List.of());
 
-    assertThat(refusal(WALLET, new Renamed(0, List.of()))).contains("/addresses/*/zip");
-    assertThat(refusal(WALLET, new WithAlias(0, List.of()))).isEmpty();
-    assertThat(refusal(WALLET, added)).isEmpty();
-    assertThat(refusal(WALLET, added, WALLET)).isEmpty();
+    assertThat(refusal(WALLET, Listing.of(Postcode.class))).contains("/addresses/*/zip");
+    assertThat(refusal(WALLET, Listing.of(Aliased.class))).contains("/addresses/*/zip");
+    assertThat(refusal(WALLET, Listing.of(SameName.class))).isEmpty();
+    assertThat(refusal(WALLET, Listing.of(Street.class))).isEmpty();
+  }
+
+  /** A state like {@link Wallet}, with any type of item. */
+  private record Listing<T>(long balance, List<T> addresses) {
+    static Schema of(Class<?> item) {
+      return stateOf(Json.mapper().getTypeFactory().constructParametricType(Listing.class, item));
+    }
+  }
+
+  private record Holder<T>(T field) {
+    static Schema of(TypeReference<?> field) {
+      TypeFactory types = Json.mapper().getTypeFactory();
+      return stateOf(types.constructParametricType(Holder.class, types.constructType(field)));
+    }
+  }
+
+  private static Schema stateOf(JavaType type) {
+    Schema schema = Schema.empty();
+    ValueCodec codec = new ValueCodec(ValueTypes.PLAIN, type, Role.STATE, null, List.of());
+    schema.add(Schema.stateOf("wallet"), Schema.Use.STATE, Codec.of(codec));
+    return schema;
+  }
+
+  @Test
+  void aRollbackPastAFieldIsRefusedOnlyWhereItWouldWait() {
+    record Street(String zip, Optional<String> street) {}
+    record Open(String zip, Unknown rest) {}
+    record Longer(long balance, List<Zip> addresses, long points) {}
+
+    assertThat(refusal(WALLET, Listing.of(Street.class), WALLET))
+        .contains("/addresses/*/street", "would wait");
+    assertThat(refusal(WALLET, Listing.of(Street.class), Listing.of(Open.class))).isEmpty();
+    assertThat(refusal(WALLET, new Longer(0, List.of(), 0), WALLET)).isEmpty();
+  }
+
+  @Test
+  void aRenameIsRefusedEvenIfItTakesSeveralDeploys() {
+    record Both(long balance, List<Zip> addresses, long cents) {}
+    record Renamed(long cents, List<Zip> addresses) {}
+
+    assertThat(refusal(WALLET, new Both(0, List.of(), 0), new Renamed(0, List.of())))
+        .contains("at /balance without");
+  }
+
+  @Test
+  void anItemsAddedFieldNeedsAValue() {
+    record Floor(String zip, int floor) {}
+    record Ground(String zip, @Added("0") int floor) {}
+
+    assertThat(refusal(WALLET, Listing.of(Floor.class))).contains("/addresses/*/floor", "@Added");
+    assertThat(refusal(WALLET, Listing.of(Ground.class))).isEmpty();
+  }
+
+  @Test
+  void neitherAnAnnotationNorRecursionHidesARename() {
+    record Dated(@JsonFormat(pattern = "dd.MM.uuuu") LocalDate day, List<Dated> earlier) {}
+    record Renamed(@JsonFormat(pattern = "dd.MM.uuuu") LocalDate date, List<Dated> earlier) {}
+    record Deeper(LocalDate day, List<Renamed> earlier) {}
+
+    assertThat(refusal(Listing.of(Dated.class), Listing.of(Deeper.class)))
+        .contains("at /addresses/*/earlier/*/day without");
+  }
+
+  record Twice<T>(T left, T right) {}
+
+  @Test
+  void aTypeWithVeryManyPlacesIsSeenWholeInASmallManifest() {
+    TypeFactory types = Json.mapper().getTypeFactory();
+    JavaType longs = types.constructType(Long.class);
+    JavaType texts = types.constructType(String.class);
+    for (int depth = 0; depth < 12; depth++) {
+      longs = types.constructParametricType(Twice.class, longs);
+      texts = types.constructParametricType(Twice.class, texts);
+    }
+
+    assertThat(stateOf(longs).shapes()).hasSize(13);
+    assertThat(refusal(stateOf(longs), stateOf(texts))).contains("/left".repeat(12));
+  }
+
+  static Stream<Arguments> retypings() {
+    return Stream.of(
+        arguments(new TypeReference<Integer>() {}, new TypeReference<Long>() {}),
+        arguments(new TypeReference<Long>() {}, new TypeReference<BigDecimal>() {}),
+        arguments(new TypeReference<Float>() {}, new TypeReference<Double>() {}),
+        arguments(new TypeReference<Two>() {}, new TypeReference<String>() {}),
+        arguments(new TypeReference<UUID>() {}, new TypeReference<Optional<String>>() {}),
+        arguments(new TypeReference<Set<Zip>>() {}, new TypeReference<Zip[]>() {}),
+        arguments(new TypeReference<Map<One, Zip>>() {}, new TypeReference<Map<Two, Zip>>() {}),
+        arguments(new TypeReference<Zip>() {}, new TypeReference<JsonNode>() {}));
+  }
+
+  @ParameterizedTest
+  @MethodSource("retypings")
+  void aTypeMayWidenButNotNarrow(TypeReference<?> narrow, TypeReference<?> wide) {
+    assertThat(refusal(Holder.of(narrow), Holder.of(wide))).isEmpty();
+    assertThat(refusal(Holder.of(wide), Holder.of(narrow))).contains("at /field");
+  }
+
+  @Test
+  void norMayItLoseDigitsOrItsNull() {
+    record Rounded(double balance, List<Zip> addresses) {}
+    record Absent(@Nullable Long balance, List<Zip> addresses) {}
+
+    assertThat(refusal(WALLET, new Rounded(0, List.of()))).contains("at /balance");
+    assertThat(refusal(WALLET, new Absent(null, List.of()))).isEmpty();
+    assertThat(refusal(new Absent(null, List.of()), WALLET)).contains("at /balance");
   }
 
   record Book() {
@@ -105,49 +233,6 @@ class SchemaTest {
     assertThat(refusal(new Till(), new Drawer())).isEmpty();
   }
 
-  @Test
-  void aBuildOnTheLastReleaseMayFollowThoughItTellsNoShapes() {
-    Schema fromFormat2 = Schema.empty();
-    fromFormat2.states().put("wallet", of(WALLET).states().get("wallet"));
-
-    assertThat(fromFormat2.union(of(WALLET)).unreadableBy(fromFormat2)).isEmpty();
-  }
-
-  record Scales() {
-    record Weigh() implements Command<Scales, Pay> {
-      @Override
-      public Reply<Scales, Pay> apply(Scales scales, Turn<Scales> turn) {
-        return new Reply<>(scales, new Pay(1));
-      }
-    }
-  }
-
-  /** All that release 0.2.0 recorded of a build with that state. */
-  private static Schema inFormat2(Object state) {
-    Schema history = Schema.empty();
-    history.states().put("wallet", of(state).states().get("wallet"));
-    return history;
-  }
-
-  @Test
-  @ExpectedToFail("Release 0.2.0 recorded only the names of a state's own fields")
-  void aNestedRenameIsRefusedInTheFirstBuildAfterTheLastRelease() {
-    record Postcode(String postcode) {}
-    record Renamed(long balance, List<Postcode> addresses) {}
-
-    assertThat(inFormat2(WALLET).unreadableBy(of(new Renamed(0, List.of())))).isNotEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("Release 0.2.0 recorded only the names of a state's own fields")
-  void aStateLacksANestedFieldThatOnlyABuildOnTheLastReleaseHad() {
-    record Street(String zip, Optional<String> street) {}
-    record Added(long balance, List<Street> addresses) {}
-    Schema history = inFormat2(new Added(0, List.of())).union(of(WALLET));
-
-    assertThat(history.statesWithEveryField(of(WALLET))).isEmpty();
-  }
-
   record Balance() {
     record Grams(long grams) {}
 
@@ -171,11 +256,14 @@ class SchemaTest {
   }
 
   @Test
-  @ExpectedToFail("Release 0.2.0 recorded nothing of commands' results")
-  void aRenameInACommandsResultIsNoticedInTheFirstBuildAfterTheLastRelease() {
-    Schema running = inFormat2(new Balance());
+  void aChangedResultOfACommandIsRememberedUntilNoSagaCanHoldIt() {
+    Schema next = of(new NextBalance());
+    Schema history = Schema.empty().union(of(new Balance())).union(next);
 
-    assertThat(running.commandsUnreadableBy(of(new NextBalance()), running)).isNotEmpty();
+    assertThat(history.unreadableBy(next)).isEmpty();
+    assertThat(history.commandsUnreadableBy(next)).containsExactly("handler wallet.weigh");
+    assertThat(history.withResultsOf(next).commandsUnreadableBy(next)).isEmpty();
+    assertThat(history.withResultsOf(next).commandsUnreadableBy(of(new Balance()))).hasSize(1);
   }
 
   record Pay(long cents) {}
@@ -229,12 +317,13 @@ class SchemaTest {
   }
 
   @Test
-  void aConstantMayGoOnlyInARollback() {
+  void aConstantMayNotGoEvenInARollback() {
     record Before(One status) {}
     record After(Two status) {}
 
     assertThat(refusal(new After(Two.OPEN), new Before(One.OPEN))).contains("/status/PAID");
-    assertThat(refusal(new Before(One.OPEN), new After(Two.OPEN), new Before(One.OPEN))).isEmpty();
+    assertThat(refusal(new Before(One.OPEN), new After(Two.OPEN), new Before(One.OPEN)))
+        .contains("/status/PAID");
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -263,15 +352,11 @@ class SchemaTest {
     ObjectType<Zip> type = ObjectType.of("wallet", new Zip(""));
     ObjectType<Zip> wrong = type.withMigration(new Partial(0), old -> new Zip(""));
     ObjectType<Zip> right = type.withMigration(WALLET, old -> new Zip(""));
-    Schema fromFormat2 = Schema.empty();
-    fromFormat2.states().put("wallet", of(WALLET).states().get("wallet"));
 
-    assertThat(refusal(WALLET, wrong)).contains("migration 1 of wallet", "/addresses");
+    assertThat(refusal(WALLET, wrong)).contains("migration 1 of the state of wallet", "/addresses");
     assertThat(refusal(WALLET, right)).isEmpty();
     assertThat(refusal(WALLET, right, wrong)).contains("/addresses");
     assertThat(refusal(right, wrong)).as("the old form was never stored").isEmpty();
-    assertThat(fromFormat2.unreadableBy(of(wrong))).hasSize(1);
-    assertThat(fromFormat2.unreadableBy(of(right))).isEmpty();
   }
 
   record Till() {

@@ -8,8 +8,6 @@ import dev.skald.api.Reply;
 import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Codec;
-import dev.skald.core.json.Json;
-import dev.skald.core.json.Shape;
 import dev.skald.core.model.Catalog;
 import org.junit.jupiter.api.Test;
 
@@ -57,23 +55,6 @@ class StoredFormsTest {
 
     assertThat(step.fromStore(command.toStore(new Fee(25)))).isEqualTo(new Fee(25));
     assertThat(command.fromStore(step.toStore(new Fee(25)))).isEqualTo(new Fee(25));
-  }
-
-  enum Country {
-    DE,
-    FR,
-    IT,
-    NL,
-    NO,
-    SE
-  }
-
-  @Test
-  void anEnumThatDoesNotFitLeavesItsLinesToOtherFields() {
-    record Address(Country country, String zip) {}
-
-    assertThat(Shape.of(Json.mapper().constructType(Address.class), 5))
-        .containsExactlyInAnyOrder("RECORD ", "ANY /country", "TEXT /zip");
   }
 
   @Test

@@ -12,9 +12,9 @@ class ParsersTest {
     public static void main(String[] args) {
       byte[] empty = "{}".getBytes(UTF_8);
       for (int i = 0; i < 30_000; i++) {
-        BodyDigest.loose("h", empty);
+        Json.fingerprint(empty);
       }
-      System.out.print(BodyDigest.loose("h", "0".getBytes(UTF_8)));
+      System.out.print(Json.fingerprint("0".getBytes(UTF_8)));
     }
   }
 
@@ -31,6 +31,6 @@ class ParsersTest {
             .start();
 
     assertThat(new String(java.getInputStream().readAllBytes(), UTF_8))
-        .endsWith(Long.toString(BodyDigest.loose("h", "0".getBytes(UTF_8))));
+        .endsWith(Long.toString(Json.fingerprint("0".getBytes(UTF_8))));
   }
 }

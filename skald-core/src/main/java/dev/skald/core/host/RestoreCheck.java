@@ -1,0 +1,51 @@
+package dev.skald.core.host;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Schema;
+import dev.skald.core.directory.Builds;
+import dev.skald.core.leader.Needs;
+import dev.skald.core.port.Store;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Sweep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Compares a build with a backup, as an upgrade compares it with a running cluster. */
+public final class RestoreCheck {
+  private final Manifest build;
+  private final List<String> unreadable = new ArrayList<>();
+  private final Set<String> changedCommands = new TreeSet<>();
+  private final Set<String> needed = new TreeSet<>();
+
+  public RestoreCheck(Manifest build) {
+    this.build = build;
+  }
+
+  /** Reads one of the backup's shards. They may come in any order. */
+  public void add(ShardSpec shard, Store store) {
+    CommittedState state = new CommittedState(store);
+    Rows rows = new Rows(state);
+    Schema history = Builds.historyIn(rows);
+    unreadable.addAll(history.unreadableBy(build.schema()));
+    changedCommands.addAll(history.commandsUnreadableBy(build.schema()));
+    var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
+    Needs.forEach(rows, needed::add);
+  }
+
+  /** Why the build could not read the shards so far, or finish their work, a sentence each. */
+  public List<String> obstacles() {
+    List<String> obstacles = new ArrayList<>(unreadable);
+    for (String part : needed) {
+      if (!build.parts().contains(part)) {
+        obstacles.add("Stored work needs " + part + ".");
+      } else if (changedCommands.contains(part)) {
+        obstacles.add("Stored work needs a migration of " + Schema.resultOf(part) + ".");
+      }
+    }
+    return obstacles;
+  }
+}
