@@ -32,6 +32,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
+| [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
 
 ## Replication and membership
 

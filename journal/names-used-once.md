@@ -55,11 +55,18 @@ A restore writes one row, so `assume-lost` can use it on a running shard. The nu
 
 A call is dated from the backup whenever its row is read. So the old rule, that a call is not repeated once its key may have been forgotten, covers restores with no code of its own.
 
-Doubt must end somewhere, or an endless chain would be listed for ever. It ends where an operator finds that a call was not applied, since no lost cluster can have done what follows that call's success.
-The first plan cleared it for everything after the call. That is wrong: the lost cluster may have been refused, and have run the refusal's callback or the saga's undos. Those keep their doubt.
+## Where doubt ends
 
-Doubt does not pass through a schedule. If it did, an object that reschedules itself and calls with no callback would be listed at every firing, with no way out.
-A chain of sagas that makes calls only through such handlers still has that fault. It is visible, and loses nothing.
+Doubt must end somewhere, or an endless chain would be listed for ever. Our first version ended it by three inferences, and an independent tester made each of them charge twice on real nodes.
+
+| we assumed | the tester's case | now |
+| --- | --- | --- |
+| No lost cluster got past a call that was not applied, so what follows its success is new. | It had skipped that step, on state that the restore turned back. | A finding covers its own call alone. |
+| A schedule that fires after the recovery is new. | It was overdue and paused, or a repeated request had set it. | A schedule is in doubt if it fell due before the end, or work in doubt set it. |
+| A named call's successor has a known key, since that is a hash of the call's. | The look-up chose another successor, because the lost payment had used up the credit. | A hand-over in doubt is listed, and so is a request with a key of its own. |
+
+A bound by time would be sound only for chains of schedules, whose waits can't be short. Polling through callbacks has no such wait. So nothing ends doubt but the operator's word, `skald end-recovery --all`.
+It is a second step because a cluster with an old backup must take new purchases long before its books are reconciled.
 
 ## What no design can close
 
@@ -78,6 +85,6 @@ Now a raise is promised only once every node's own configuration has it, which n
 ## The test
 
 `RestoredLedgerTest` generates trees of calls, callbacks, events and sagas, whose order and bodies differ at each run. It deploys, splits, and restores three times or more, from backups that are up to twice as old as the provider's keys.
-A simulated operator resolves what is listed. Every effect must be in the ledger exactly once. 200 seeds passed.
+A simulated operator resolves what is listed. Every effect must be in the ledger exactly once. 200 seeds passed, on the first version too: its work did not depend on state, and had no schedules or hand-overs.
 
 Writing that operator showed a gap: the list told it to look a call up "by what it does", and did not show the call's body.

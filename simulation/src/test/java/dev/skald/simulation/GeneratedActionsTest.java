@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.simulation.load.Client;
@@ -14,12 +15,14 @@ import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Audits a provider's ledger over generated actions, while answers are lost, leaders fail and
@@ -65,8 +68,28 @@ class GeneratedActionsTest {
       hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
     }
     starts.reversed().forEach(client::askOk);
+    // A hand-over is listed, since it may have gone another way. These don't, so all may be sent.
+    ledger.mishapEvery = 0;
+    for (int round = 0; round < 3; round++) {
+      cluster.time().runFor(20_000);
+      cluster.topology().shards().forEach(shard -> repeatListedCalls(client, shard.id()));
+    }
 
     assertThat(purchasesEnded(cluster, ledger)).isEqualTo(PURCHASES);
+  }
+
+  private static void repeatListedCalls(Client client, int shard) {
+    byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
+    for (JsonNode row : client.askOk(new Request.ListStalled(shard, "", 1000)).path("stalled")) {
+      if (row.path("reason").asString().contains("under another key")) {
+        client.askOk(
+            Request.resolve(
+                row.path("type").asString(),
+                row.path("key").asString(),
+                row.path("call").asString(),
+                repeat));
+      }
+    }
   }
 
   private static Cluster start(App app, EffectLedger ledger, long seed, @Nullable Snapshot backup) {

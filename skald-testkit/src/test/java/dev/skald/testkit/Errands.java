@@ -1,5 +1,6 @@
 package dev.skald.testkit;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.Callback;
@@ -31,15 +32,19 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An application whose orders are generated trees of calls, callbacks, events and sagas. A node's
- * path decides what it does, and names its effect. Each time that a tree is run, its calls come in
- * another order and have other bodies.
+ * An application whose orders are generated trees of calls, hand-overs, callbacks, events,
+ * schedules and sagas. A node's path decides what it does, and names its effect. Each time that a
+ * tree is run, its calls come in another order and have other bodies.
  */
 final class Errands {
   static final String UNDO = "undo of ";
 
   private static final Duration KEY_LIFETIME = Duration.ofHours(2);
   private static final int DEPTH = 3;
+  private static final int DELAY_MINUTES = 10;
+
+  /** For how long a tree can do nothing but wait for its schedules. */
+  static final int LONGEST_WAIT_MINUTES = DEPTH * DELAY_MINUTES + 5;
 
   private Errands() {}
 
@@ -77,6 +82,19 @@ final class Errands {
       }
     }
 
+    /** It has a name, but may choose another successor each time that its tree is run. */
+    record Choose(String effect, long noise) implements Action<Provider, String> {
+      @Override
+      public String callName() {
+        return effect;
+      }
+
+      @Override
+      public CompletionStage<String> run(Provider provider, Attempt attempt) {
+        return attempt.then(new Pay(effect, noise % 2 == 0, noise));
+      }
+    }
+
     private CompletionStage<String> take(String key, String effect) {
       boolean fails = failEvery > 0 && random.nextInt(failEvery) == 0;
       if (!fails || random.nextBoolean()) {
@@ -97,7 +115,9 @@ final class Errands {
   private enum Kind {
     NAMED_CALL,
     UNNAMED_CALL,
+    HAND_OVER,
     EVENT,
+    SCHEDULE,
     SAGA
   }
 
@@ -118,6 +138,9 @@ final class Errands {
           switch (kindOf(child)) {
             case NAMED_CALL -> turn.call(new Provider.Pay(child, true, noise), new Next(child));
             case UNNAMED_CALL -> turn.call(new Provider.Pay(child, false, noise), new Next(child));
+            case HAND_OVER -> turn.call(new Provider.Choose(child, noise), new Next(child));
+            case SCHEDULE ->
+                turn.schedule(child, turn.now().plusSeconds(60L * DELAY_MINUTES), new Run(child));
             case EVENT -> turn.send(new Run(child), child);
             case SAGA -> turn.start(ERRAND, child, new Job(child, noise), new Next(child));
           }
@@ -198,9 +221,9 @@ final class Errands {
   private static void addEffectsOfRun(String path, List<String> effects) {
     for (String child : children(path)) {
       switch (kindOf(child)) {
-        case NAMED_CALL, UNNAMED_CALL -> effects.add(child);
+        case NAMED_CALL, UNNAMED_CALL, HAND_OVER -> effects.add(child);
         case SAGA -> addEffectsOfSaga(child, effects);
-        case EVENT -> {}
+        case EVENT, SCHEDULE -> {}
       }
       addEffectsOfRun(child, effects);
     }

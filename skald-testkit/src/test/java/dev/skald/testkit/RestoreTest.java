@@ -180,6 +180,14 @@ class RestoreTest {
       }
     }
 
+    record Frank(String callName) implements Action<Till, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Till till, Attempt attempt) {
+        Http.Request request = Http.post(URI.create("http://post.test/"), this);
+        return attempt.http(request.header("Idempotency-Key", "drawn"), Http.Response::status);
+      }
+    }
+
     /** It has no name. */
     record Buzz() implements Action<Till, String> {
       @Override
@@ -310,6 +318,24 @@ class RestoreTest {
       public Door apply(Door door, Outcome<String> outcome, Turn<Door> turn) {
         turn.call(new Till.Buzz());
         turn.send(new Echo(), "next door");
+        return door;
+      }
+    }
+
+    @Exposed
+    record EchoIn(int seconds) implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.schedule("echo", turn.now().plusSeconds(seconds), new Echo());
+        return door;
+      }
+    }
+
+    @Exposed
+    record Stamp() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Frank("first class"));
         return door;
       }
     }
@@ -537,7 +563,10 @@ class RestoreTest {
   }
 
   private void endRecovery() {
-    cluster.topology().shards().forEach(shard -> ask(new Request.EndRecovery(shard.id(), 0)));
+    cluster
+        .topology()
+        .shards()
+        .forEach(shard -> ask(new Request.EndRecovery(shard.id(), 0, false)));
   }
 
   private void repeat(String type, String key, String call) {
@@ -814,7 +843,8 @@ class RestoreTest {
   void theRecoveryCannotEndWhileCallsAreHeld() throws IOException {
     restore(backUp(), Duration.ZERO);
 
-    assertThat(cluster.ask(cluster.node(0), new Request.EndRecovery(0, 0)).status()).isEqualTo(409);
+    assertThat(cluster.ask(cluster.node(0), new Request.EndRecovery(0, 0, false)).status())
+        .isEqualTo(409);
     assertThat(ask(new Request.ReleaseCalls(0)).path("recovering").asInt()).isOne();
   }
 
@@ -970,24 +1000,64 @@ class RestoreTest {
     assertThat(keys).isEmpty();
   }
 
+  /** The lost cluster may have skipped that call, and gone on. */
   @Test
-  void butWhatFollowsACallThatWasNotAppliedIsNew() throws IOException {
+  void soIsWhatFollowsACallThatWasNotApplied() throws IOException {
     restoreAndRelease(backUp(), Duration.ZERO);
     tell("mumble", "k");
-    repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
-
-    assertThat(keys).hasSize(3).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void unlessItIsRefusedAsItMayHaveBeenBefore() throws IOException {
-    restoreAndRelease(backUp(), Duration.ZERO);
-    tell("mumble", "k");
-    troubles.add(new Refusal("declined"));
     repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
 
     assertThat(keys).hasSize(1);
     assertThat(applyCalls("under another key")).isEqualTo(2);
+  }
+
+  @Test
+  void aScheduleOfTheBackupIsInDoubtIfItWasDueBeforeTheRecoveryEnded() throws IOException {
+    echoIn("early", 60);
+    echoIn("late", 6000);
+    ask(new Request.Pause(0, Request.Pause.Verb.PAUSE, "door", "echo"));
+    restoreAndRelease(backUp(), Duration.ofMinutes(10));
+    endRecovery();
+    ask(new Request.Pause(0, Request.Pause.Verb.RESUME, "door", "echo"));
+    pass(Duration.ofHours(2));
+
+    assertThat(keys).hasSize(1);
+    assertThat(stalled()).contains("early", "under another key").doesNotContain("late");
+  }
+
+  @Test
+  void soIsOneThatWorkInDoubtHasSetButNotOneThatNewWorkSetsForThePast() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    echoIn("repeat", 600);
+    endRecovery();
+    echoIn("fresh", -600);
+    pass(Duration.ofHours(1));
+
+    assertThat(keys).hasSize(1);
+    assertThat(stalled()).contains("repeat", "under another key").doesNotContain("fresh");
+  }
+
+  private void echoIn(String door, int seconds) {
+    ask(Request.call("door", door, "echoIn", Json.write(new Door.EchoIn(seconds)), ""));
+  }
+
+  @Test
+  void aRequestWithAKeyOfItsOwnIsListedWithItsActionsBody() throws IOException {
+    restoreAndRelease(backUp(), Duration.ZERO);
+    cluster
+        .outside()
+        .serve(
+            "post.test",
+            request -> {
+              keys.add("posted");
+              return CompletableFuture.completedStage(FakeResponse.status(200));
+            });
+    tell("stamp", "k");
+    assertThat(keys).isEmpty();
+    assertThat(stalled()).contains("a key of its own", "first class");
+
+    repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
+    assertThat(keys).containsExactly("posted");
   }
 
   @Test
@@ -1153,14 +1223,15 @@ class RestoreTest {
   }
 
   @Test
-  void anEndlessChainOfCallbacksStallsOnce() throws IOException {
+  void anEndlessChainOfCallbacksStallsUntilAllDoubtIsEnded() throws IOException {
     tell("poll", "k");
     restoreAndRelease(backUp(), Duration.ofHours(1));
     endRecovery();
     pass(RETENTION);
     assertThat(keys).hasSizeGreaterThan(40);
-    assertThat(stalled()).contains("forget its key");
+    assertThat(stalled()).contains("forget its key", "by what it does");
 
+    ask(new Request.EndRecovery(0, 0, true));
     repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
     keys.clear();
     pass(RETENTION);

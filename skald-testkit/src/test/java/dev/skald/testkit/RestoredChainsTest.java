@@ -311,7 +311,7 @@ class RestoredChainsTest {
   }
 
   @Test
-  void aSagaIsNewOnceItHasPassedACallThatWasNotApplied() throws IOException {
+  void aSagaStaysInDoubtAfterACallThatWasNotApplied() throws IOException {
     courierKeyLifetime = Duration.ofHours(1);
     restoreAndRelease(backUp(), Duration.ofDays(2));
     tell("checkOut", "k");
@@ -320,7 +320,10 @@ class RestoredChainsTest {
         Request.resolve(
             "delivery", "cart", call, Json.write(Map.of("applied", false, "repeat", true))));
 
-    assertThat(keys).as("its next call, and its callback's").hasSize(2);
+    assertThat(keys)
+        .as("its next call, which the lost cluster may have reached another way")
+        .isEmpty();
+    assertThat(stalled()).contains("till may soon forget its key");
   }
 
   @Test

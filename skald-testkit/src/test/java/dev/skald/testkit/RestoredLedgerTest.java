@@ -60,7 +60,7 @@ class RestoredLedgerTest {
     }
     provider.failEvery = 0;
     do {
-      pass(5);
+      pass(Errands.LONGEST_WAIT_MINUTES);
     } while (resolve(1) > 0);
 
     assertThat(provider.ledger).containsExactlyInAnyOrderElementsOf(expected);
@@ -113,7 +113,10 @@ class RestoredLedgerTest {
     pass(random.nextInt(60));
     resolve(2);
     repeats.subList(early, repeats.size()).forEach(this::send);
-    cluster.topology().shards().forEach(shard -> send(new Request.EndRecovery(shard.id(), 0)));
+    cluster
+        .topology()
+        .shards()
+        .forEach(shard -> send(new Request.EndRecovery(shard.id(), 0, false)));
     resolve(2);
   }
 

@@ -73,7 +73,11 @@ class BackupTest {
         assertThat(old.providerSummary().path("netAmount").asInt()).isEqualTo(4 * 7);
         assertThat(Cli.run("status", "--dir", dir).out()).contains("RECOVERING", "in force: 30h");
         Cli.succeed("end-recovery", "--dir", dir);
-        assertThat(Cli.run("status", "--dir", dir).out()).doesNotContain("RECOVERING");
+        assertThat(Cli.run("status", "--dir", dir).out())
+            .doesNotContain("RECOVERING")
+            .contains("end-recovery --all");
+        Cli.succeed("end-recovery", "--all", "--dir", dir);
+        assertThat(Cli.run("status", "--dir", dir).out()).doesNotContain("doubt");
         assertThat(Cli.run("backup", "--dir", dir, "--to", backups).err())
             .contains("another cluster");
       }

@@ -16,6 +16,13 @@ import tools.jackson.databind.node.JsonNodeFactory;
           + " be charged again."
     })
 final class EndRecoveryCommand extends ClusterCommand {
+  @CommandLine.Option(
+      names = "--all",
+      description =
+          "Also take the work that is still in doubt as new. First resolve every listed call that"
+              + " was applied, and reconcile: whatever the old cluster did for that work may be done again.")
+  private boolean all;
+
   @Override
   JsonNode ask(Transport cluster) {
     int ended = 0;
@@ -25,7 +32,8 @@ final class EndRecoveryCommand extends ClusterCommand {
       told = epoch;
       for (int hash = 0; hash < Topology.HASHES; ) {
         HttpCall call = HttpCall.of("POST", "v1", "admin", "end-recovery", Integer.toString(hash));
-        JsonNode shard = cluster.send(call.query("epoch", Integer.toString(epoch))).join();
+        call = call.query("epoch", Integer.toString(epoch)).query("all", all ? "true" : "");
+        JsonNode shard = cluster.send(call).join();
         ended += shard.path("ended").asInt();
         epoch = Math.max(epoch, shard.path("epoch").asInt());
         hash = shard.path("end").asInt();
@@ -36,9 +44,13 @@ final class EndRecoveryCommand extends ClusterCommand {
 
   @Override
   void show(JsonNode answer, Screen screen) {
-    screen.line(
-        answer.path("ended").asInt() == 0
-            ? "The cluster is not recovering."
-            : "The recovery has ended. Earlier work stays in doubt, so watch: skald stalled");
+    if (all) {
+      screen.line("No work is in doubt. Calls that were listed still wait in: skald stalled");
+    } else if (answer.path("ended").asInt() == 0) {
+      screen.line("The cluster is not recovering.");
+    } else {
+      screen.line("The recovery has ended.");
+      screen.line(Recovery.IN_DOUBT);
+    }
   }
 }

@@ -7,17 +7,23 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * How far some shards have recovered from a restore.
  *
+ * @param inDoubt whether work may be in doubt, as it is after the recovery too
  * @param namesLost whether even named calls may have had other keys
  * @param deadline when the first service may have forgotten keys from the time of the backup
  */
-record Recovery(boolean recovering, boolean callsHeld, boolean namesLost, long deadline) {
-  static final Recovery NONE = new Recovery(false, false, false, Long.MAX_VALUE);
+record Recovery(
+    boolean recovering, boolean inDoubt, boolean callsHeld, boolean namesLost, long deadline) {
+  static final Recovery NONE = new Recovery(false, false, false, false, Long.MAX_VALUE);
+
+  static final String IN_DOUBT =
+      "Earlier work stays in doubt, so its calls may wait in skald stalled. Once you have reconciled: skald end-recovery --all";
 
   /** From a leader's gauges, or from an answer with the same fields. */
   static Recovery of(JsonNode shard) {
     long deadline = shard.path("recoveryDeadlineMillis").asLong(0);
     return new Recovery(
         shard.path("recovering").asInt(0) > 0,
+        shard.path("workInDoubt").asInt(0) > 0,
         shard.path("callsHeld").asInt(0) > 0,
         shard.path("recoveryNamesLost").asInt(0) > 0,
         deadline == 0 ? Long.MAX_VALUE : deadline);
@@ -26,6 +32,7 @@ record Recovery(boolean recovering, boolean callsHeld, boolean namesLost, long d
   Recovery and(Recovery other) {
     return new Recovery(
         recovering || other.recovering,
+        inDoubt || other.inDoubt,
         callsHeld || other.callsHeld,
         namesLost || other.namesLost,
         Math.min(deadline, other.deadline));
@@ -38,6 +45,9 @@ record Recovery(boolean recovering, boolean callsHeld, boolean namesLost, long d
 
   void show(Screen screen) {
     if (!recovering) {
+      if (inDoubt) {
+        screen.line("Restored. " + IN_DOUBT);
+      }
       return;
     }
     screen.line("RECOVERING from a restore: any request may repeat one that was lost.");

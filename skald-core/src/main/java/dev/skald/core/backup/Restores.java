@@ -18,7 +18,7 @@ import java.util.List;
  * <p>Losses are numbered. Every saga, message and call carries an <b>epoch</b>: the number of the
  * last loss whose recovery had ended when a client or a schedule began its chain of work. Each
  * later loss puts it in doubt. So a restore rewrites no work, and doubt follows a chain to any
- * shard, however long that takes.
+ * shard, however long that takes, until an operator has the losses {@linkplain #forget forgotten}.
  */
 public final class Restores {
   /** Why a held call is listed as stalled. */
@@ -38,15 +38,20 @@ public final class Restores {
   /**
    * @param since a time up to which nothing was lost
    * @param namesKept whether names still give the keys that they gave in what was lost
+   * @param endedAt when its recovery was ended
    */
-  private record Loss(int number, long since, boolean namesKept) {}
+  private record Loss(int number, long since, boolean namesKept, long endedAt) {
+    Loss endedBy(long time) {
+      return new Loss(number, since, namesKept, Math.min(endedAt, time));
+    }
+  }
 
   private record State(List<Loss> losses, int epoch, long releasedAt, long history) implements Row {
     static final State NEVER_RESTORED = new State(List.of(), 0, 0, 0);
 
     static State read(Input in) {
       return new State(
-          in.list(loss -> new Loss(loss.varint(), loss.varlong(), loss.bool())),
+          in.list(loss -> new Loss(loss.varint(), loss.varlong(), loss.bool(), loss.varlong())),
           in.varint(),
           in.varlong(),
           in.i64());
@@ -55,7 +60,9 @@ public final class Restores {
     @Override
     public void writeTo(Output out) {
       out.varint(losses.size());
-      losses.forEach(loss -> out.varint(loss.number).varint(loss.since).bool(loss.namesKept));
+      losses.forEach(
+          loss ->
+              out.varint(loss.number).varint(loss.since).bool(loss.namesKept).varint(loss.endedAt));
       out.varint(epoch).varint(releasedAt).i64(history);
     }
   }
@@ -75,7 +82,7 @@ public final class Restores {
    * need not have lost anything.
    */
   public void begin(long since) {
-    add(new Loss(latest() + 1, Math.max(1, since), Names.haveSecret(rows)), NOT_YET);
+    add(new Loss(latest() + 1, Math.max(1, since), Names.haveSecret(rows), NOT_YET), NOT_YET);
   }
 
   /**
@@ -85,7 +92,7 @@ public final class Restores {
    * @param releasedAt {@link Long#MAX_VALUE} if calls are still held
    */
   public void inherit(long since, long releasedAt, boolean over) {
-    add(new Loss(over ? 0 : 1, since, false), releasedAt);
+    add(new Loss(over ? 0 : 1, since, false, over ? releasedAt : NOT_YET), releasedAt);
   }
 
   private void add(Loss loss, long releasedAt) {
@@ -103,6 +110,7 @@ public final class Restores {
     save(new State(state.losses, state.epoch, state.releasedAt, history));
   }
 
+  /** Whether any work may be in doubt. */
   public boolean any() {
     return !state.losses.isEmpty();
   }
@@ -132,15 +140,33 @@ public final class Restores {
    *
    * @param elsewhere the {@link #latest} of any other shard, to which that work may go
    */
-  public void end(int elsewhere) {
+  public void end(int elsewhere, long now) {
     int epoch = Math.max(latest(), elsewhere);
     if (epoch != state.epoch) {
-      save(new State(state.losses, epoch, state.releasedAt, state.history));
+      List<Loss> losses = state.losses.stream().map(loss -> loss.endedBy(now)).toList();
+      save(new State(losses, epoch, state.releasedAt, state.history));
+    }
+  }
+
+  /** Takes all work as new, since only an operator can say so of an endless chain. */
+  public void forget() {
+    if (any()) {
+      save(new State(List.of(), latest(), state.releasedAt, state.history));
     }
   }
 
   /** The epoch of work that begins now. */
   public int epoch() {
+    return state.epoch;
+  }
+
+  /** The epoch of work that would have begun at that time, which has come. */
+  public int epochAt(long time) {
+    for (Loss loss : state.losses) {
+      if (time <= loss.endedAt) {
+        return Math.min(state.epoch, loss.number - 1);
+      }
+    }
     return state.epoch;
   }
 

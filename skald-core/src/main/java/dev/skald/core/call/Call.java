@@ -127,8 +127,11 @@ public record Call(
    * operator can look it up by what it does. Otherwise, or if that is long, no bytes.
    */
   public static byte[] bodyToShow(BatchContext context, Key row) {
-    Call call = context.restores.any() ? context.rows.require(row, Call::read) : null;
-    return call != null && context.restores.doubts(call.epoch) && call.body.length <= MOST_SHOWN
+    Call call = context.restores.latest() > 0 ? context.rows.require(row, Call::read) : null;
+    return call != null
+            && (context.restores.doubts(call.epoch)
+                || call.id.status() == CallKey.Status.MAY_HAVE_ANOTHER)
+            && call.body.length <= MOST_SHOWN
         ? Stored.json(call.body)
         : Bytes.EMPTY;
   }
@@ -185,8 +188,9 @@ public record Call(
   }
 
   /**
-   * This call once an operator has found that no cluster has made it. No lost one can then have
-   * done what follows its success, but one may have had the same new key.
+   * This call once an operator has found that no cluster has made it. What follows it stays in
+   * doubt, since a lost cluster may have gone on without it. One may also have had the same new
+   * key.
    */
   Call foundNotApplied(Restores restores, long now) {
     Call sure =
@@ -204,6 +208,25 @@ public record Call(
             Math.max(epoch, restores.latest()),
             null);
     return sure.doubtedSince(restores.doubts(epoch) && history.newKeys() > 0 ? now : 0);
+  }
+
+  /**
+   * A lost cluster may have handed a call in doubt to another successor, and so used another key.
+   */
+  Call handedTo(Successor next, Restores restores) {
+    return new Call(
+        owner,
+        key,
+        purpose,
+        action,
+        body,
+        result,
+        replyTo,
+        trace,
+        history.handedTo(next),
+        restores.judge(id, false, epoch),
+        epoch,
+        null);
   }
 
   boolean mayBeRefused() {

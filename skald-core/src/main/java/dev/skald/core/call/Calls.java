@@ -304,7 +304,11 @@ public final class Calls implements CallIntake {
             ? Restores.KEY_UNKNOWN
             : "it is no longer repeated, since "
                 + calls.name
-                + " may soon forget its key: look it up there, and resolve it"
+                + " may soon forget its key: look it up there"
+                + (context.restores.doubts(call.epoch())
+                    ? " by what it does, since it may have gone on under other keys after the backup"
+                    : "")
+                + ", and resolve it"
                 + (last.isEmpty() ? "" : ". At its last attempt, " + last);
     long due = context.time.after(ages.recheckMillis(calls.name, call));
     outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);

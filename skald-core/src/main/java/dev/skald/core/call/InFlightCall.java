@@ -135,7 +135,13 @@ final class InFlightCall {
     ServiceModel model = env.catalog().service(throttle.service());
     policy = model == null ? Retry.DEFAULT : model.service().retry();
     KeyPolicy keys = model == null ? KeyPolicy.DEFAULT : model.service().keys();
-    requests = new Requests(code.key(), keys, marked.history().trail().requests(), earlierInDoubt);
+    requests =
+        new Requests(
+            code.key(),
+            keys,
+            marked.history().trail().requests(),
+            earlierInDoubt,
+            home.context().restores.doubts(marked.epoch()));
     attempt = new AttemptHandle(this, requests, marked);
   }
 

@@ -87,8 +87,7 @@ final class Outcomes {
     if (listed) {
       listener.stalled(call, "");
     }
-    Call successor = call.with(call.history().handedTo(next));
-    intake.add(calls.name, successor, context.now());
+    intake.add(calls.name, call.handedTo(next, context.restores), context.now());
   }
 
   /** Format 1 kept the calls that were listed among the other retries. */

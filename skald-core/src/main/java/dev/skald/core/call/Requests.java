@@ -3,6 +3,7 @@ package dev.skald.core.call;
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.RetryLater;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Failure;
 import dev.skald.core.request.ResultCode;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class Requests {
   private final String actionKey;
   private final KeyPolicy keys;
   private final boolean earlierInDoubt;
+  private final boolean restored;
   private final Map<String, Fate> fates = new LinkedHashMap<>(2);
   private final List<Fate> work = new ArrayList<>(0);
   private List<SavedRequest> saved;
@@ -56,8 +58,15 @@ final class Requests {
 
   /**
    * @param earlierInDoubt whether an earlier attempt at the action may have been applied
+   * @param restored whether a lost cluster may have run the action, and saved other requests
    */
-  Requests(String actionKey, KeyPolicy keys, List<SavedRequest> saved, boolean earlierInDoubt) {
+  Requests(
+      String actionKey,
+      KeyPolicy keys,
+      List<SavedRequest> saved,
+      boolean earlierInDoubt,
+      boolean restored) {
+    this.restored = restored;
     this.actionKey = actionKey;
     this.keys = keys;
     this.saved = saved;
@@ -93,6 +102,9 @@ final class Requests {
       sent = match(request, fresh);
       if (find(sent.key()) == null) {
         requireRoomForNewKey();
+        if (restored && !fresh.key().contains(actionKey)) {
+          throw mistake("A request has a key of its own, so " + Restores.KEY_UNKNOWN);
+        }
         save(fresh);
       }
       fate = fates.computeIfAbsent(sent.key(), unused -> new Fate(earlierInDoubt));

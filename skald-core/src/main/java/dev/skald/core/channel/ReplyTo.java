@@ -40,10 +40,6 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
     out.varint(replyTo.epoch);
   }
 
-  public ReplyTo inEpoch(int later) {
-    return new ReplyTo(object, handler, body, later);
-  }
-
   public Envelope.Event done(Address from, byte[] result) {
     return new Envelope.Event(from, object, handler, body, false, result, epoch);
   }

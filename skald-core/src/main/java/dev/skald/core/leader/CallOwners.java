@@ -2,7 +2,6 @@ package dev.skald.core.leader;
 
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
-import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.saga.SagaEngine;
@@ -24,9 +23,7 @@ final class CallOwners implements Calls.Listener {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callApplied(call, result);
     } else if (call.replyTo() != null) {
-      // An operator may have found that no lost cluster got this far.
-      ReplyTo callback = call.replyTo().inEpoch(call.epoch());
-      objects.deliver(callback.done(new Address("service", service), result));
+      objects.deliver(call.replyTo().done(new Address("service", service), result));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -37,13 +38,17 @@ final class CallRelease {
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
 
-  Response endRecovery(int epochElsewhere) throws Failure {
+  Response endRecovery(Request.EndRecovery request) throws Failure {
     Restores restores = context.restores;
     if (restores.holdsCalls()) {
       throw new Failure(ResultCode.CONFLICT, "calls are still held: run skald release-calls first");
     }
-    JsonObject answer = new JsonObject().number("ended", restores.recovering() ? 1 : 0);
-    restores.end(epochElsewhere);
+    boolean ends = request.all() ? restores.any() : restores.recovering();
+    JsonObject answer = new JsonObject().number("ended", ends ? 1 : 0);
+    restores.end(request.epoch(), context.now());
+    if (request.all()) {
+      restores.forget();
+    }
     return Response.ok(
         answer.number("epoch", restores.epoch()).number("end", context.shard.end()).toBytes());
   }
@@ -54,6 +59,7 @@ final class CallRelease {
   void describe(BiConsumer<String, Long> number) {
     Restores restores = context.restores;
     number.accept("recovering", restores.recovering() ? 1L : 0L);
+    number.accept("workInDoubt", restores.any() ? 1L : 0L);
     number.accept("callsHeld", restores.holdsCalls() ? 1L : 0L);
     number.accept("recoveryNamesLost", restores.keepsNames(restores.epoch()) ? 0L : 1L);
     number.accept("recoveryDeadlineMillis", restores.recovering() ? deadline() : 0);

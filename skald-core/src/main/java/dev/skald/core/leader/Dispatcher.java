@@ -143,7 +143,7 @@ final class Dispatcher {
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls unused -> answer.accept(callRelease.release());
-      case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end.epoch()));
+      case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
       case Request.ListNeeds page -> answer.accept(new Needs(context, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->

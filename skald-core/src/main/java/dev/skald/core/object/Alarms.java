@@ -1,6 +1,7 @@
 package dev.skald.core.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
@@ -90,12 +91,13 @@ final class Alarms {
         }
       }
       long dueAt = occurrence;
+      int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
       Turns.Done done =
           turns.runEvent(
               object,
               turns.handler(timer.object(), schedule.handler()),
               schedule.body(),
-              turn -> turn.dueAt(dueAt));
+              turn -> turn.dueAt(dueAt).inEpoch(epoch));
       consume(timer, schedule, recurrence, occurrence);
       turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
     } catch (Refusal refusal) {

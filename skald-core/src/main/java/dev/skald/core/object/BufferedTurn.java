@@ -74,6 +74,9 @@ final class BufferedTurn implements Turn<Object> {
   /** That of the message which it handles, or else of new work. */
   private int epoch;
 
+  /** Work of an earlier epoch may be in doubt. */
+  private final int latestEpoch;
+
   private @Nullable Instant dueAt;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
@@ -85,6 +88,7 @@ final class BufferedTurn implements Turn<Object> {
     catalog = context.catalog;
     now = context.now();
     epoch = context.restores.epoch();
+    latestEpoch = context.restores.latest();
     nowIsCertain = context.time.certain();
     offsetOfNow = context.time.offset();
   }
@@ -206,10 +210,10 @@ final class BufferedTurn implements Turn<Object> {
       String name, @Nullable Recurrence recurrence, long at, Event<Object> event) {
     Address.checkKey("A schedule's name", name);
     Handler handler = ownHandler(event);
-    add(
-        new Effect.SetSchedule(
-            name, Schedule.of(handler.name(), encode(handler.codec(), event), recurrence, at)),
-        name);
+    Schedule schedule = Schedule.of(handler.name(), encode(handler.codec(), event), recurrence, at);
+    // Its due time must tell nothing if a lost cluster may have set it sooner, or if it is past.
+    boolean inherits = epoch < latestEpoch || (at < now && epoch != 0);
+    add(new Effect.SetSchedule(name, inherits ? schedule.inEpoch(epoch) : schedule), name);
   }
 
   @Override

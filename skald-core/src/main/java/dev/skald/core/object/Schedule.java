@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param due when to try it, which is later after a failure or behind another occurrence
  * @param offset a cron's offset from UTC at that occurrence, from format 3 on
  * @param outage one whose occurrences have yet to fire, from format 3 on
+ * @param epoch that of its firings, or null if each goes by the time at which it was due
  */
 record Schedule(
     String handler,
@@ -31,7 +32,8 @@ record Schedule(
     long due,
     int failures,
     @Nullable ZoneOffset offset,
-    @Nullable Outage outage)
+    @Nullable Outage outage,
+    @Nullable Integer epoch)
     implements Row {
   private static final int ONCE = 0;
   private static final int EVERY = 1;
@@ -39,6 +41,9 @@ record Schedule(
 
   /** As format 1 stored it, whose day fields had other rules. */
   private static final int EITHER_DAY_CRON = 2;
+
+  /** It comes before an epoch. No handler's name is empty, so no other row starts with it. */
+  private static final int HAS_EPOCH = 0;
 
   static Schedule of(String handler, byte[] body, @Nullable Recurrence recurrence, long first) {
     Output rule = new Output(16);
@@ -56,10 +61,16 @@ record Schedule(
         first,
         0,
         Occurrences.offsetAt(recurrence, first),
+        null,
         null);
   }
 
   static Schedule read(Input in) {
+    Integer epoch = null;
+    if (in.duplicate().u8() == HAS_EPOCH) {
+      in.skip(1);
+      epoch = (int) in.varlong();
+    }
     return new Schedule(
         in.string(),
         in.bytes(),
@@ -68,7 +79,8 @@ record Schedule(
         in.varlong(),
         in.varint(),
         in.remaining() > 0 && in.bool() ? readOffset(in) : null,
-        in.remaining() > 0 ? new Outage(in.varlong(), in.varlong()) : null);
+        in.remaining() > 0 ? new Outage(in.varlong(), in.varlong()) : null,
+        epoch);
   }
 
   private static ZoneOffset readOffset(Input in) {
@@ -118,6 +130,9 @@ record Schedule(
 
   @Override
   public void writeTo(Output out) {
+    if (epoch != null) {
+      out.u8(HAS_EPOCH).varint(epoch);
+    }
     out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
     if (offset != null || outage != null) {
       out.bool(offset != null);
@@ -130,16 +145,21 @@ record Schedule(
     }
   }
 
+  Schedule inEpoch(int ofItsSetter) {
+    return new Schedule(
+        handler, body, rule, occurrence, due, failures, offset, outage, ofItsSetter);
+  }
+
   /** The same occurrence, to be tried at another time. */
   Schedule dueAt(long time, int failures) {
-    return new Schedule(handler, body, rule, occurrence, time, failures, offset, outage);
+    return new Schedule(handler, body, rule, occurrence, time, failures, offset, outage, epoch);
   }
 
   /** Notes that its shard was down while it was due. Of two outages, the longer is kept. */
   Schedule after(Outage down) {
     return outage != null && outage.millis() >= down.millis()
         ? this
-        : new Schedule(handler, body, rule, occurrence, due, failures, offset, down);
+        : new Schedule(handler, body, rule, occurrence, due, failures, offset, down, epoch);
   }
 
   /** Another occurrence. One that has passed queues behind the schedules that are due already. */
@@ -152,6 +172,7 @@ record Schedule(
         Math.max(next, passed),
         0,
         Occurrences.offsetAt(recurrence, next),
-        outage != null && next <= outage.until() ? outage : null);
+        outage != null && next <= outage.until() ? outage : null,
+        epoch);
   }
 }

@@ -442,8 +442,9 @@ public sealed interface Request {
    * Has a shard take new work as new, and gives {@code {"ended": 0 or 1, "epoch", "end"}}.
    *
    * @param epoch the latest that another shard has answered with
+   * @param all whether earlier work counts as new too
    */
-  record EndRecovery(int hash, int epoch) implements Request {
+  record EndRecovery(int hash, int epoch, boolean all) implements Request {
     @Override
     public void check() {}
   }

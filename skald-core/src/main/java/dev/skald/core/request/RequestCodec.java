@@ -87,7 +87,7 @@ public final class RequestCodec {
       case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
       case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
       case Request.EndRecovery r ->
-          out.u8(Tag.END_RECOVERY.ordinal()).i32(r.hash()).varint(r.epoch());
+          out.u8(Tag.END_RECOVERY.ordinal()).i32(r.hash()).varint(r.epoch()).bool(r.all());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
       case Request.Cluster r ->
@@ -130,7 +130,7 @@ public final class RequestCodec {
       case CUT -> new Request.Cut(in.i32(), in.varlong());
       case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
-      case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint());
+      case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint(), in.bool());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {
         int hash = in.i32();

@@ -350,7 +350,7 @@ public final class SagaEngine {
     if (call.purpose() == Call.Purpose.UNDO) {
       machine.undone(saga, call.key().branch());
     } else {
-      saga.epoch = Math.max(saga.epoch, call.epoch());
+
       machine.applied(
           saga,
           call.key().branch(),
@@ -392,7 +392,7 @@ public final class SagaEngine {
   public static void setEpochIfStartedBy(Rows rows, Address address, long time, int epoch) {
     SagaRow saga = requireNonNull(SagaStore.stored(rows, address));
     if (saga.startedAt <= time) {
-      saga.firstEpoch = saga.epoch = epoch;
+      saga.epoch = epoch;
       rows.put(saga.key, saga);
     }
   }

@@ -191,7 +191,7 @@ final class SagaMachine {
 
     long earliest =
         context.restores.earliestDeadline(
-            saga.firstEpoch, saga.startedAt, saga.waitsForListedCall(), context.now());
+            saga.epoch, saga.startedAt, saga.waitsForListedCall(), context.now());
     if (earliest != 0) {
       saga.postponeTo(earliest);
     }
@@ -481,7 +481,7 @@ final class SagaMachine {
                   detail.result(),
                   null,
                   requireNonNull(detail.callKey()),
-                  saga.firstEpoch)
+                  saga.epoch)
               .traced(saga.trace),
           saga.phaseAt);
       branch.state = Branch.State.UNDOING;
@@ -496,7 +496,7 @@ final class SagaMachine {
   private void sendUndo(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.state = Branch.State.UNDOING;
-    outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.firstEpoch));
+    outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.epoch));
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
@@ -518,9 +518,7 @@ final class SagaMachine {
     if (replyTo != null) {
       outbox.post(
           completed
-              ? replyTo
-                  .inEpoch(saga.epoch)
-                  .done(saga.address, saga.result.length > 0 ? saga.result : Stored.ofNull())
+              ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Stored.ofNull())
               : replyTo.refused(saga.address, saga.reason));
     }
     deferred.sendAgain(saga);

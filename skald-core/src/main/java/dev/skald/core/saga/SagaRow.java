@@ -44,7 +44,7 @@ final class SagaRow implements Row {
   private static final int HAS_MEANINGS = 2;
   private static final int HAS_TIME_OUTS = 4;
   private static final int MARKED_BY_FORMAT_3 = 8;
-  private static final int HAS_EPOCHS = 64;
+  private static final int HAS_EPOCH = 64;
   private static final int DEADLINE_RESTARTED = 16;
 
   private static final Status[] STATUSES = Status.values();
@@ -80,10 +80,7 @@ final class SagaRow implements Row {
   /** Makes its steps' keys differ from those of any other saga. */
   long nonce;
 
-  /** The epoch in which it began, and so that of its undos. {@code Restores} explains these. */
-  int firstEpoch;
-
-  /** That of its way forward. It is later once it has passed a call that no lost cluster made. */
+  /** That of the work that started it, which {@code Restores} explains. */
   int epoch;
 
   SagaModel.Terms terms = NO_TERMS;
@@ -296,9 +293,9 @@ final class SagaRow implements Row {
     in.skip((flags & HAS_TIME_OUTS) != 0 ? Long.BYTES : 0); // Only format 3 wrote it.
     restartedAt = (flags & DEADLINE_RESTARTED) != 0 ? in.varlong() : 0;
     if ((flags & MARKED_BY_FORMAT_3) != 0) {
-      firstEpoch = epoch = OldKeys.readMark(in);
-    } else if ((flags & HAS_EPOCHS) != 0) {
-      firstEpoch = (int) in.varlong();
+      epoch = OldKeys.readMark(in);
+    } else if ((flags & HAS_EPOCH) != 0) {
+
       epoch = (int) in.varlong();
     }
     deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
@@ -352,16 +349,16 @@ final class SagaRow implements Row {
       branches.get(i).writeTo(out);
     }
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-    boolean epochs = firstEpoch != 0 || epoch != 0;
-    int flags = (restartedAt != 0 ? DEADLINE_RESTARTED : 0) | (epochs ? HAS_EPOCHS : 0);
+
+    int flags = (restartedAt != 0 ? DEADLINE_RESTARTED : 0) | (epoch != 0 ? HAS_EPOCH : 0);
     if (flags != 0 || deferred != null) {
       out.u8(flags);
     }
     if (restartedAt != 0) {
       out.varint(restartedAt);
     }
-    if (epochs) {
-      out.varint(firstEpoch).varint(epoch);
+    if (epoch != 0) {
+      out.varint(epoch);
     }
     if (deferred != null) {
       deferred.writeTo(out);

@@ -104,7 +104,7 @@ final class SagaStore {
     SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
     saga.nonce = context.loop.random().nextLong();
     saga.terms = terms;
-    saga.firstEpoch = saga.epoch = epoch;
+    saga.epoch = epoch;
     saga.startedAt = saga.phaseAt = context.now();
     return saga;
   }

@@ -46,7 +46,7 @@ class OldRestorationTest {
     assertThat(restores.holdsCalls()).isFalse();
     assertThat(restores.recovering()).isTrue();
     assertThat(restores.keepsNames(restores.epoch())).isFalse();
-    restores.end(0);
+    restores.end(0, RELEASED_AT);
     assertThat(restores.keepsNames(restores.epoch())).isTrue();
   }
 

@@ -40,7 +40,8 @@ final class BackupRoutes {
     String epoch = in.parameter("epoch");
     return new Request.EndRecovery(
         (int) number(in.segment(3), Topology.HASHES - 1),
-        epoch.isEmpty() ? 0 : (int) number(epoch, MOST_RESTORES));
+        epoch.isEmpty() ? 0 : (int) number(epoch, MOST_RESTORES),
+        in.parameter("all").equals("true"));
   }
 
   Supplier<CompletableFuture<Answer>> describe(Incoming in) throws Rejection {
