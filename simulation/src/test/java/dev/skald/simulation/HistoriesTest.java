@@ -2,6 +2,13 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.json.Json;
+import dev.skald.tidewell.Wallet;
+import dev.skald.tidewell.Stock;
+import dev.skald.simulation.load.Operator;
+import dev.skald.simulation.load.Client;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.core.cluster.History;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -157,8 +164,14 @@ class HistoriesTest {
           lost.start();
           stage.world.awaitHealth();
           if (splitFirst) {
-            new Reshaper(stage.cluster).split(stage.cluster.topology().shards().get(2));
-            stage.await(() -> stage.cluster.topology().shards().size() == 5);
+            // An order lapses if its shard changes leader, as one does when that node is back.
+            Reshaper operator = new Reshaper(stage.cluster);
+            ShardSpec receiver = stage.cluster.topology().shards().get(2);
+            stage.await(
+                () -> {
+                  operator.split(receiver);
+                  return stage.cluster.topology().shards().size() == 5;
+                });
           }
 
           exchange(stage, nextHere, nextThere, 3);
@@ -230,6 +243,36 @@ class HistoriesTest {
   }
 
   @Test
+  void aRestoredClusterNoticesItsOwnFirstLossThoughItsOriginalHadOne() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.start(Checkout.SAGA, "first", stage.cart("ink", "bob", 500));
+          stage.awaitEnd(Checkout.SAGA, "first");
+          giveUpTheOnlyCopy(stage).start();
+          stage.world.awaitHealth();
+          Cluster old = stage.cluster;
+          Cluster again = new Cluster(old.app(), old.layout(), 1, null, StoppedCopyTest.copyOf(stage));
+          Client client = new Client(again);
+          Checkout cart = stage.cart("pen", "ann", 0);
+          client.askOk(new Request.ReleaseCalls(0));
+          assertThat(again.time().runUntil(again::healthy, 60_000)).isTrue();
+
+          again.nodes().forEach(Node::losePower);
+          List<Node> survivors = again.nodes().subList(1, 3);
+          survivors.forEach(Node::start);
+          again.assumeLost(again.node(0), survivors);
+          client.askOk(client.call("stock", "pen", new Stock.Restock(1)));
+          client.askOk(client.call("wallet", "ann", new Wallet.Deposit(100)));
+          client.askOk(Request.start(Checkout.SAGA.name(), "order", Json.write(cart), 0));
+          again.time().runFor(10_000);
+
+          assertThat(client.askOk(Operator.listStalled(again.topology().shardOf(0))).toString())
+              .contains("release-calls");
+        });
+  }
+
+  @Test
   void aJournalsCursorThatHasSeenLostEntriesIsRefusedAndAnEarlierOneGoesOn() {
     Stage.play(
         1,
@@ -266,7 +309,7 @@ class HistoriesTest {
   }
 
   /** Loses whatever {@code doomed} writes, and gives the node that still has it. */
-  private static Node lose(Stage stage, Runnable doomed) {
+  static Node lose(Stage stage, Runnable doomed) {
     List<Node> nodes = stage.cluster.nodes();
     Node lost = nodes.getFirst();
     stage.time.runFor(500);

@@ -50,6 +50,9 @@ final class AssumeLostCommand extends ClusterCommand {
   @Override
   void show(JsonNode answer, Screen screen) {
     screen.line("These nodes now take " + node + " to be lost: " + names(answer, "told"));
+    screen.line(
+        "Shards that had waited for it hold their outside calls. Run: skald release-calls. Once"
+            + " clients have stopped repeating lost requests, run: skald end-recovery");
     if (exitCode(answer) != OK) {
       screen.line("Repeat this once these can be reached: " + names(answer, "unreachable"));
     }

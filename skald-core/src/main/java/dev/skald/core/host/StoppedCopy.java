@@ -1,7 +1,5 @@
 package dev.skald.core.host;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
@@ -158,18 +156,12 @@ public final class StoppedCopy {
         winner = disk;
       }
     }
-    if (winner != null && inherited != null) {
+    if (winner == null && inherited != null) {
+      return inherited; // It has done nothing of its own, and its parent had enough replicas.
+    } else if (inherited != null) {
       inherited.files().close();
     }
-    Saved saved;
-    try {
-      saved = winner == null ? inherited : replay(id, winner);
-    } catch (DamagedException damage) {
-      throw new IOException(
-          "Shard %d is damaged on n%d (%s). Take that data folder out of the copy"
-              .formatted(id, requireNonNull(winner).node() + 1, damage.getMessage()),
-          damage);
-    }
+    Saved saved = winner == null ? null : saveFrom(winner, id);
     if (saved == null
         || 2 * saved.members().stream().filter(sound::contains).count() <= saved.members().size()) {
       throw new IOException(
@@ -177,6 +169,17 @@ public final class StoppedCopy {
               .formatted(id, describeFaults()));
     }
     return saved;
+  }
+
+  private Saved saveFrom(Disk disk, int id) throws IOException {
+    try {
+      return replay(id, disk);
+    } catch (DamagedException damage) {
+      throw new IOException(
+          "Shard %d is damaged on n%d (%s). Take that data folder out of the copy"
+              .formatted(id, disk.node() + 1, damage.getMessage()),
+          damage);
+    }
   }
 
   private String describeFaults() {
