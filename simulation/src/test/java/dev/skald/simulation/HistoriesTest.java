@@ -187,6 +187,26 @@ class HistoriesTest {
         });
   }
 
+  @Test
+  void anUpperHalfThatFindsItsChannelLeadingToItselfStillHandlesItsOwnEvents() {
+    Stage.play(
+        1,
+        stage -> {
+          exchange(stage, "a", "b", 1);
+          new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
+          stage.await(() -> stage.cluster.topology().shards().size() == 2);
+          stage.finish();
+          lose(stage, () -> {}).start();
+          String one = stage.keyOn(1, "relay");
+          String other = stage.keyOn(1, "relay");
+
+          exchange(stage, one, other, 2);
+
+          stage.finish();
+          assertThat(stage.client.state("relay", other, Relay.class).heard()).containsValue(2);
+        });
+  }
+
   private static void exchange(Stage stage, String one, String other, int times) {
     for (int i = 0; i < times; i++) {
       stage.call("relay", one, new Relay.Emit(other, 1, Flaw.NONE, 0));

@@ -1,5 +1,6 @@
 package dev.skald.core.channel;
 
+import java.util.function.Supplier;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
@@ -60,24 +61,18 @@ final class Channel {
 
   /** All of {@code backlog} must be committed. */
   Channel(BatchContext context, Leaders leaders, Backlog backlog) {
-    this(context, leaders, backlog, backlog.next(), restartsOf(context, backlog));
-  }
-
-  private static Restarts restartsOf(BatchContext context, Backlog backlog) {
-    return backlog.destination == context.shard.id()
-        ? Restarts.NONE
-        : Restarts.of(context, backlog);
+    this(context, leaders, backlog, backlog.next(), () -> Restarts.of(context, backlog));
   }
 
   private Channel(
-      BatchContext context, Leaders leaders, Backlog backlog, long committed, Restarts restarts) {
-    this.restarts = restarts;
+      BatchContext context, Leaders leaders, Backlog backlog, long committed, Supplier<Restarts> restarts) {
     this.leaders = leaders;
     this.context = context;
     this.backlog = backlog;
     this.committed = committed;
     leader = new LeaderClient(leaders);
     circular = backlog.destination == context.shard.id();
+    this.restarts = circular ? Restarts.NONE : restarts.get();
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
   }
@@ -88,7 +83,7 @@ final class Channel {
    */
   Channel divide(int middle) {
     Backlog half = backlog.divide(middle);
-    Channel upper = new Channel(context, leaders, half, committed, restarts.save(context, half));
+    Channel upper = new Channel(context, leaders, half, committed, () -> restarts.save(context, half));
     filling = null;
     long shared = backlog.next();
     context.afterCommit(
