@@ -2,23 +2,23 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.json.Json;
-import dev.skald.tidewell.Wallet;
-import dev.skald.tidewell.Stock;
-import dev.skald.simulation.load.Operator;
-import dev.skald.simulation.load.Client;
-import dev.skald.testkit.cluster.Cluster;
-import dev.skald.core.cluster.History;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Operator;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
 import dev.skald.tidewell.Checkout;
+import dev.skald.tidewell.Stock;
+import dev.skald.tidewell.Wallet;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -272,7 +272,8 @@ class HistoriesTest {
           giveUpTheOnlyCopy(stage).start();
           stage.world.awaitHealth();
           Cluster old = stage.cluster;
-          Cluster again = new Cluster(old.app(), old.layout(), 1, null, StoppedCopyTest.copyOf(stage));
+          Cluster again =
+              new Cluster(old.app(), old.layout(), 1, null, StoppedCopyTest.copyOf(stage));
           Client client = new Client(again);
           Checkout cart = stage.cart("pen", "ann", 0);
           client.askOk(new Request.ReleaseCalls(0));

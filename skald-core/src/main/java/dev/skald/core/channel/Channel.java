@@ -1,6 +1,5 @@
 package dev.skald.core.channel;
 
-import java.util.function.Supplier;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
@@ -10,6 +9,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one channel. All but its {@link Backlog} starts afresh with each leader. */
@@ -65,7 +65,11 @@ final class Channel {
   }
 
   private Channel(
-      BatchContext context, Leaders leaders, Backlog backlog, long committed, Supplier<Restarts> restarts) {
+      BatchContext context,
+      Leaders leaders,
+      Backlog backlog,
+      long committed,
+      Supplier<Restarts> restarts) {
     this.leaders = leaders;
     this.context = context;
     this.backlog = backlog;
@@ -83,7 +87,8 @@ final class Channel {
    */
   Channel divide(int middle) {
     Backlog half = backlog.divide(middle);
-    Channel upper = new Channel(context, leaders, half, committed, () -> restarts.save(context, half));
+    Channel upper =
+        new Channel(context, leaders, half, committed, () -> restarts.save(context, half));
     filling = null;
     long shared = backlog.next();
     context.afterCommit(
