@@ -40,6 +40,19 @@ abstract class Coder {
     return json;
   }
 
+  /** Settles a writer's doubt, by reading back the JSON that {@code json} has from {@code from}. */
+  final void requireSurvives(@Nullable Object value, Output json, int from) {
+    Object back;
+    try {
+      back = read(new ValueReader(json.array(), from, json.size(), new Tolerance(false, -1, null)));
+    } catch (RuntimeException thrown) {
+      throw new Fault("could not be read back once stored. " + Fault.of(thrown).sentence());
+    }
+    if (!same(value, back)) {
+      throw change(value, back);
+    }
+  }
+
   /** Whether storing one would do for the other. */
   @SuppressWarnings("ReferenceEquality") // It spares the walk, which is the usual case.
   boolean same(@Nullable Object a, @Nullable Object b) {

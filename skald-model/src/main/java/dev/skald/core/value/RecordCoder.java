@@ -66,7 +66,8 @@ final class RecordCoder extends Coder {
     } catch (Throwable thrown) {
       throw Fault.of(thrown);
     }
-    String unknown = struct.unknown == null ? kept : unknownIn(record);
+    String own = unknownIn(record);
+    String unknown = own.isEmpty() ? kept : kept.isEmpty() ? own : own + "," + kept;
     if (!unknown.isEmpty()) {
       if (afterTag || !coders.isEmpty()) {
         out.u8(',');

@@ -1,5 +1,6 @@
 package dev.skald.core.value;
 
+import dev.skald.core.wire.Output;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +34,7 @@ final class Undeclared {
       case JsonNode tree -> types.coderOfUndeclared(JsonNode.class).writePresent(out, tree);
       case ZoneId zone -> types.coderOfUndeclared(ZoneId.class).writePresent(out, zone);
       case Collection<?> items -> {
-        if (items instanceof SortedSet<?>) {
+        if (items instanceof SortedSet<?> && !Ordering.isCustom(items)) {
           out.u8(Marker.SORTED);
         }
         RawCoder.ANY.writePresent(out, new ArrayList<>(items));
@@ -45,7 +46,25 @@ final class Undeclared {
         new MapCoder(Map.class, keys, types.coderOfUndeclared(keys), RawCoder.ANY)
             .writePresent(out, map);
       }
-      default -> types.coderOfUndeclared(type).writePresent(out, value);
+      default -> {
+        Coder coder = types.coderOfUndeclared(type);
+        if (type.getTypeParameters().length > 0) {
+          coder.writePresent(out, value); // Its arguments are undeclared in turn.
+        } else {
+          out.raw(checked(coder, value));
+        }
+      }
     }
+  }
+
+  private static byte[] checked(Coder coder, Object value) {
+    Output json = new Output(64);
+    ValueWriter out = new ValueWriter(json, null);
+    coder.writePresent(out, value);
+    out.finish();
+    if (out.doubtful) {
+      coder.requireSurvives(value, json, 0);
+    }
+    return json.toBytes();
   }
 }

@@ -117,7 +117,7 @@ public final class ValueCodec {
       }
       writer.finish();
       if (writer.doubtful) {
-        requireSame(requireNonNull(value), out, start);
+        coder.requireSurvives(value, out, start + Stored.HEADER);
       }
       written = true;
     } catch (RuntimeException thrown) {
@@ -126,18 +126,6 @@ public final class ValueCodec {
       if (!written) {
         out.resize(start);
       }
-    }
-  }
-
-  private void requireSame(Object value, Output out, int start) {
-    Object back;
-    try {
-      back = decode(out.array(), start, out.size() - start, null);
-    } catch (UnreadableException unreadable) {
-      throw new Fault("could not be read back once stored. " + unreadable.getMessage());
-    }
-    if (!coder.same(value, back)) {
-      throw coder.change(value, back);
     }
   }
 

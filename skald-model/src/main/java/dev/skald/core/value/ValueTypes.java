@@ -31,6 +31,9 @@ public final class ValueTypes {
   private final Map<JavaType, Compiled> compiled = new ConcurrentHashMap<>();
   private final Map<Class<?>, Coder> undeclared = new ConcurrentHashMap<>();
 
+  /** Those that are first met at run time may be met often. */
+  private final Map<JavaType, String> refusals = new ConcurrentHashMap<>();
+
   private ValueTypes(Map<Class<?>, Conversion<?, ?>> conversions) {
     this.conversions = conversions;
   }
@@ -55,19 +58,32 @@ public final class ValueTypes {
   /** Throws IllegalArgumentException, naming the field and the remedy, if it can't be stored. */
   Compiled compile(JavaType type) {
     Compiled known = compiled.get(type);
-    if (known == null) {
-      // Not under the map's lock, since @Added runs the application's constructors.
-      StoredType model = TypeResolver.resolve(type, conversions);
-      Map<StoredType, Coder> begun = new LinkedHashMap<>();
-      known = new Compiled(model, coderOf(model, begun));
-      for (StoredType each : List.copyOf(begun.keySet())) {
-        if (each instanceof Struct struct) {
-          struct.fields().forEach(field -> checkAdded(struct, field, begun));
-        }
-      }
-      compiled.put(type, known);
+    if (known != null) {
+      return known;
     }
-    return known;
+    if (!refusals.containsKey(type)) {
+      try {
+        // Not under the map's lock, since @Added runs the application's constructors.
+        Compiled built = build(type);
+        compiled.put(type, built);
+        return built;
+      } catch (IllegalArgumentException refused) {
+        refusals.put(type, String.valueOf(refused.getMessage()));
+      }
+    }
+    throw new IllegalArgumentException(refusals.get(type));
+  }
+
+  private Compiled build(JavaType type) {
+    StoredType model = TypeResolver.resolve(type, conversions);
+    Map<StoredType, Coder> begun = new LinkedHashMap<>();
+    Coder coder = coderOf(model, begun);
+    for (StoredType each : List.copyOf(begun.keySet())) {
+      if (each instanceof Struct struct) {
+        struct.fields().forEach(field -> checkAdded(struct, field, begun));
+      }
+    }
+    return new Compiled(model, coder);
   }
 
   /** As for its own class, but with its tag if it has a sealed interface. */

@@ -132,6 +132,15 @@ class OldValuesTest {
         () -> turn(codec, json("{'items':[],'past':[],'more':2 \t} "), same -> same), "\"more\"");
   }
 
+  @Test
+  void aStateThatHasAnUnknownComponentKeepsItsOwnFieldsToo() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record State(int count, Unknown rest) {}
+
+    assertThat(shown(turn(state(new State(0, Unknown.NONE)), json("{'count':1,'more':2} "), same -> same)))
+        .isEqualTo("{'count':1,'more':2}");
+  }
+
   enum Tier {
     BASIC;
 

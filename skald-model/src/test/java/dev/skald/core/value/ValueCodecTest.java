@@ -7,6 +7,7 @@ import static dev.skald.core.value.Codecs.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.FutureTask;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -387,6 +388,40 @@ class ValueCodecTest {
   }
 
   @Test
+  void theDeepestValueFitsInASmallStack() throws Exception {
+    record Chain(@Nullable Chain next, Set<Line> lines) {}
+    FutureTask<Object> task =
+        new FutureTask<>(
+            () -> {
+              Chain chain = null;
+              for (int depth = 2; depth < ValueWriter.MAX_DEPTH; depth++) {
+                chain = new Chain(chain, Set.of(new Line("a", depth)));
+              }
+              assertRefused(new Chain(chain, Set.of()), "nested too deeply");
+              return roundTrip(chain).lines;
+            });
+    new Thread(null, task, "deep", 1 << 20).start();
+
+    assertThat(task.get()).isEqualTo(Set.of(new Line("a", ValueWriter.MAX_DEPTH - 1)));
+  }
+
+  @Test
+  void aSetWhoseMembersLackEqualsMayBeCopiedInAnotherOrder() {
+    record Scan(byte[] pixels) {}
+    record Album(Set<Scan> scans) {
+      Album {
+        scans = Set.copyOf(scans);
+      }
+    }
+    Set<Scan> scans = new LinkedHashSet<>();
+    for (int i = 0; i < 50; i++) {
+      scans.add(new Scan(new byte[] {(byte) (i / 2)}));
+    }
+
+    assertThat(roundTrip(new Album(scans)).scans).hasSize(50);
+  }
+
+  @Test
   void halfOfASurrogatePairIsKeptButNeverShown() {
     Line line = new Line("é😀\n\1\ud83d", 1);
 
@@ -431,6 +466,9 @@ class ValueCodecTest {
     byte[] paid = ValueCodec.writeUndeclared(ValueTypes.PLAIN, new Paid("a"), 0);
     assertThat(message(Paid.class).read(paid)).isEqualTo(new Paid("a"));
     assertThatThrownBy(() -> message(Free.class).read(paid)).hasMessageContaining("is paid");
+    Index anyCase = new Index(new TreeMap<>(String.CASE_INSENSITIVE_ORDER));
+    assertThatThrownBy(() -> ValueCodec.writeUndeclared(ValueTypes.PLAIN, List.of(anyCase), 0))
+        .hasMessageContaining("comparator");
   }
 
   @Test
