@@ -1,6 +1,7 @@
 package dev.skald.core.directory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
@@ -105,7 +106,7 @@ public final class Builds {
       int kind = key.from(1).u8();
       if (kind == AGREEMENT) {
         Agreement old = Agreement.read(new Input(rows.require(key, Row.Raw::read).bytes()));
-        Agreement open = new Agreement(old.revision() + 1, old.format(), null, null, 0);
+        Agreement open = new Agreement(old.revision() + 1, old.format(), null, null, 0, Set.of());
         rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
       } else if (kind == NODE || kind == BUILD || kind == NEXT || kind == RETENTION) {
         rows.delete(key);
@@ -224,10 +225,28 @@ public final class Builds {
     builds.forEach(build -> everywhere.retainAll(build.parts()));
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
     long retention = longestRetention(nodes);
+    Set<Integer> outdated = outdated(nodes);
     if (!agreement.equals(
-        new Agreement(agreement.revision(), format, everywhere, staying, retention))) {
-      agree(new Agreement(agreement.revision() + 1, format, everywhere, staying, retention));
+        new Agreement(agreement.revision(), format, everywhere, staying, retention, outdated))) {
+      agree(new Agreement(agreement.revision() + 1, format, everywhere, staying, retention, outdated));
     }
+  }
+
+  private Set<Integer> outdated(Set<Integer> nodes) {
+    Set<Long> running = new HashSet<>(digestsOf(nodes));
+    Set<Long> behind = new HashSet<>();
+    for (long reader : running) {
+      for (long writer : running) {
+        if (reader != writer && !schemaOf(writer).unreadableBy(schemaOf(reader)).isEmpty()) {
+          behind.add(reader);
+        }
+      }
+    }
+    return nodes.stream().filter(node -> behind.contains(digestByNode.get(node))).collect(toSet());
+  }
+
+  private Schema schemaOf(long digest) {
+    return requireNonNull(manifests.get(digest)).schema();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import java.util.Comparator;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.frame.Frames;
@@ -11,6 +12,9 @@ import java.util.List;
 /**
  * Moves a shard's leadership away from a node that does not want it, and back to the preferred one.
  * That replica asks for it, since only its own node knows whether it is ready for more work.
+ *
+ * <p>While two builds run, a shard stays away from the one that could not change what the other has
+ * stored, unless its leader has nobody else to turn to.
  */
 final class LeaderPlacement {
   /** How long a leader is left alone, after its election and after each claim. */
@@ -72,8 +76,8 @@ final class LeaderPlacement {
     return own == Willingness.WILLING ? claimant(spec, replica) : relief(spec, replica, own);
   }
 
-  private static int relief(ShardSpec spec, Replica replica, Willingness own) {
-    List<Integer> able = spec.nodes().stream().filter(replica::canTransferTo).toList();
+  private int relief(ShardSpec spec, Replica replica, Willingness own) {
+    List<Integer> able = spec.nodes().stream().filter(replica::canTransferTo).sorted(Comparator.comparing(this::isStepBack)).toList();
     int lastResort =
         own == Willingness.LEAVING && !able.isEmpty() ? able.getFirst() : Replica.NOBODY;
     return able.stream().filter(node -> !replica.reluctant(node)).findFirst().orElse(lastResort);
@@ -83,7 +87,12 @@ final class LeaderPlacement {
     return claimant == spec.nodes().getFirst()
             && loop.millis() < claimedUntil
             && replica.canTransferTo(claimant)
+            && !isStepBack(claimant)
         ? claimant
         : Replica.NOBODY;
+  }
+
+  private boolean isStepBack(int node) {
+    return env.clusterMap().agreement().isStepBack(env.node(), node);
   }
 }

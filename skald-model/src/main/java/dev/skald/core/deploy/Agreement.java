@@ -17,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  * @param everywhere the parts that every node and the announced next build have; null if unknown
  * @param staying the parts that the next build has, once others may not be used; otherwise null
  * @param retentionMillis the longest retention of any node, or 0 if unknown
+ * @param outdated the nodes whose build can't change all that another running build stores
  */
 public record Agreement(
     long revision,
     int format,
     @Nullable Set<String> everywhere,
     @Nullable Set<String> staying,
-    long retentionMillis) {
+    long retentionMillis,
+    Set<Integer> outdated) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
-  public static final Agreement INITIAL = new Agreement(0, Format.oldestWritten(), null, null, 0);
+  public static final Agreement INITIAL = new Agreement(0, Format.oldestWritten(), null, null, 0, Set.of());
 
   public static Agreement read(Input in) {
     long revision = in.varlong();
@@ -36,18 +38,25 @@ public record Agreement(
     long retentionMillis = in.remaining() > 0 ? in.varlong() : 0;
     // Builds of an older format can't run beside this one, so what they lacked no longer counts.
     return format < Format.oldestWritten()
-        ? new Agreement(revision, Format.oldestWritten(), null, null, retentionMillis)
-        : new Agreement(revision, format, everywhere, staying, retentionMillis);
+        ? new Agreement(revision, Format.oldestWritten(), null, null, retentionMillis, Set.of())
+        : new Agreement(revision, format, everywhere, staying, retentionMillis, Set.copyOf(in.list(Input::varint)));
   }
 
   public Output writeTo(Output out) {
     writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
-    return out.varint(retentionMillis);
+    out.varint(retentionMillis).varint(outdated.size());
+    outdated.stream().sorted().forEach(out::varint);
+    return out;
   }
 
   /** For how long a node whose own retention is that must remember keys and ended sagas. */
   public long retentionOr(Duration own) {
     return Math.max(retentionMillis, own.toMillis());
+  }
+
+  /** Whether work could have to wait if a shard's leadership moved between those nodes. */
+  public boolean isStepBack(int from, int to) {
+    return outdated.contains(to) && !outdated.contains(from);
   }
 
   public boolean everyNodeHas(String part) {

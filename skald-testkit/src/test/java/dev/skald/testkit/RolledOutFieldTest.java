@@ -1,0 +1,136 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Added;
+import dev.skald.api.App;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.json.Json;
+import dev.skald.core.request.Request;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A build that adds a field to a list's items is rolled out under load, and no saga is undone. */
+class RolledOutFieldTest {
+  private static final Duration DEADLINE = Duration.ofSeconds(10);
+  private static final int SHELVES = 12;
+
+  record OldShelf(List<Hold> holds) {
+    record Hold(long units) {}
+
+    record Take() implements Step<OldShelf> {
+      @Override
+      public OldShelf apply(OldShelf shelf, Turn<OldShelf> turn) {
+        return new OldShelf(List.of(new Hold(1)));
+      }
+
+      @Override
+      public OldShelf undo(OldShelf shelf, Turn<OldShelf> turn) {
+        return shelf;
+      }
+    }
+  }
+
+  record NewShelf(List<PricedHold> holds) {
+    record PricedHold(long units, @Added("0") long cents) {}
+
+    record Take() implements Step<NewShelf> {
+      @Override
+      public NewShelf apply(NewShelf shelf, Turn<NewShelf> turn) {
+        return new NewShelf(List.of(new PricedHold(1, 250)));
+      }
+
+      @Override
+      public NewShelf undo(NewShelf shelf, Turn<NewShelf> turn) {
+        return shelf;
+      }
+    }
+  }
+
+  private static final App OLD =
+      App.named("shop")
+          .object("shelf", new OldShelf(List.of()))
+          .saga(
+              Saga.of(
+                  "buy",
+                  String.class,
+                  plan -> plan.deadline(DEADLINE).step("take", (key, done) -> new OldShelf.Take().to(key))));
+
+  private static final App NEW =
+      App.named("shop")
+          .object("shelf", new NewShelf(List.of()))
+          .saga(
+              Saga.of(
+                  "buy",
+                  String.class,
+                  plan -> plan.deadline(DEADLINE).step("take", (key, done) -> new NewShelf.Take().to(key))));
+
+  private final Cluster cluster = new Cluster(OLD, new Layout(3, 1, 6, Settings.DEFAULT), 1, null);
+  private int started;
+
+  /** Buys from every shelf once a second, for longer than a saga may take. */
+  private void load(Node through) {
+    for (int second = 0; second < DEADLINE.toSeconds() + 8; second++) {
+      for (int shelf = 0; shelf < SHELVES; shelf++) {
+        through.submit(List.of(start(started++, 0)), answers -> {});
+      }
+      cluster.time().runFor(1000);
+    }
+  }
+
+  private static Request start(int number, int waitMillis) {
+    return Request.start("buy", "o" + number, Json.write("s" + number % SHELVES), waitMillis);
+  }
+
+  private void restart(int index, App build) {
+    Node through = cluster.node((index + 1) % 3);
+    cluster.node(index).crash();
+    load(through);
+    cluster.node(index).install(build);
+    cluster.node(index).start();
+    load(through);
+  }
+
+  private void assertAllCompleted() {
+    for (int number = 0; number < started; number++) {
+      assertThat(new String(cluster.ask(cluster.node(0), start(number, 20_000)).body(), UTF_8))
+          .contains("completed");
+    }
+  }
+
+  private long shardsLedBy(int node) {
+    return cluster.leaders().values().stream().filter(shard -> shard.leader() == node).count();
+  }
+
+  @Test
+  void whenEachNodeRestartsInTurn() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    for (int node = 0; node < 3; node++) {
+      restart(node, NEW);
+    }
+
+    assertAllCompleted();
+  }
+
+  @Test
+  void orWhenAnOldNodeComesBackForShardsThatNewOnesHaveLed() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    restart(0, NEW);
+    restart(1, NEW);
+
+    restart(2, OLD);
+    assertThat(shardsLedBy(2)).isZero();
+    restart(2, NEW);
+
+    assertAllCompleted();
+    assertThat(shardsLedBy(2)).as("it has its share again").isEqualTo(2);
+  }
+}
