@@ -8,8 +8,8 @@ import dev.skald.api.App;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
-import dev.skald.core.port.Settings;
 import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -62,7 +62,9 @@ class RolledOutFieldTest {
               Saga.of(
                   "buy",
                   String.class,
-                  plan -> plan.deadline(DEADLINE).step("take", (key, done) -> new OldShelf.Take().to(key))));
+                  plan ->
+                      plan.deadline(DEADLINE)
+                          .step("take", (key, done) -> new OldShelf.Take().to(key))));
 
   private static final App NEW =
       App.named("shop")
@@ -71,7 +73,9 @@ class RolledOutFieldTest {
               Saga.of(
                   "buy",
                   String.class,
-                  plan -> plan.deadline(DEADLINE).step("take", (key, done) -> new NewShelf.Take().to(key))));
+                  plan ->
+                      plan.deadline(DEADLINE)
+                          .step("take", (key, done) -> new NewShelf.Take().to(key))));
 
   private final Cluster cluster = new Cluster(OLD, new Layout(3, 1, 6, Settings.DEFAULT), 1, null);
   private int started;

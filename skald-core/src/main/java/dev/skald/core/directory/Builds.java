@@ -228,7 +228,9 @@ public final class Builds {
     Set<Integer> outdated = outdated(nodes);
     if (!agreement.equals(
         new Agreement(agreement.revision(), format, everywhere, staying, retention, outdated))) {
-      agree(new Agreement(agreement.revision() + 1, format, everywhere, staying, retention, outdated));
+      agree(
+          new Agreement(
+              agreement.revision() + 1, format, everywhere, staying, retention, outdated));
     }
   }
 

@@ -8,11 +8,11 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.MalformedException;
 import java.util.List;
@@ -24,7 +24,7 @@ final class Interventions {
   static final String ALREADY_RAN =
       "a saga with that id already ran, and its outcome is no longer kept";
 
-  private static final byte[] NO_RESULT = Json.write(null);
+  private static final byte[] NO_RESULT = Stored.ofNull();
 
   /** Gives a signal's value as it is to be stored, for the step that waits for it. */
   private interface Value {

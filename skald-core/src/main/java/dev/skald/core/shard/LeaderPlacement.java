@@ -1,12 +1,12 @@
 package dev.skald.core.shard;
 
-import java.util.Comparator;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CheckpointPolicy;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -77,7 +77,11 @@ final class LeaderPlacement {
   }
 
   private int relief(ShardSpec spec, Replica replica, Willingness own) {
-    List<Integer> able = spec.nodes().stream().filter(replica::canTransferTo).sorted(Comparator.comparing(this::isStepBack)).toList();
+    List<Integer> able =
+        spec.nodes().stream()
+            .filter(replica::canTransferTo)
+            .sorted(Comparator.comparing(this::isStepBack))
+            .toList();
     int lastResort =
         own == Willingness.LEAVING && !able.isEmpty() ? able.getFirst() : Replica.NOBODY;
     return able.stream().filter(node -> !replica.reluctant(node)).findFirst().orElse(lastResort);

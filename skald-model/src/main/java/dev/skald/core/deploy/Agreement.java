@@ -28,7 +28,8 @@ public record Agreement(
     Set<Integer> outdated) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
-  public static final Agreement INITIAL = new Agreement(0, Format.oldestWritten(), null, null, 0, Set.of());
+  public static final Agreement INITIAL =
+      new Agreement(0, Format.oldestWritten(), null, null, 0, Set.of());
 
   public static Agreement read(Input in) {
     long revision = in.varlong();
@@ -39,7 +40,13 @@ public record Agreement(
     // Builds of an older format can't run beside this one, so what they lacked no longer counts.
     return format < Format.oldestWritten()
         ? new Agreement(revision, Format.oldestWritten(), null, null, retentionMillis, Set.of())
-        : new Agreement(revision, format, everywhere, staying, retentionMillis, Set.copyOf(in.list(Input::varint)));
+        : new Agreement(
+            revision,
+            format,
+            everywhere,
+            staying,
+            retentionMillis,
+            Set.copyOf(in.list(Input::varint)));
   }
 
   public Output writeTo(Output out) {

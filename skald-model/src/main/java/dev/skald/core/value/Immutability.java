@@ -3,6 +3,7 @@ package dev.skald.core.value;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,6 +91,7 @@ public final class Immutability {
 
   private static boolean isScalar(Class<?> type) {
     return !type.isArray()
+        && type != Date.class
         && (Enum.class.isAssignableFrom(type)
             || Scalars.kindOf(type) != null
             || type.getPackageName().equals("java.time"));

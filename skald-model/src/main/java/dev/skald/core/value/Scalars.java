@@ -22,6 +22,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.Currency;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -67,6 +68,7 @@ final class Scalars {
     // Its toString leaves out the sign that its parser needs after the year 9999.
     DateTimeFormatter month = DateTimeFormatter.ofPattern("uuuu-MM", Locale.ROOT);
     add(YearMonth.class, Kind.TEXT, month::format, YearMonth::parse);
+    add(Date.class, Kind.TEXT, Scalars::printDate, text -> Date.from(Instant.parse(text)));
     add(Locale.class, Kind.TEXT, Scalars::printLocale, Locale::forLanguageTag);
     add(byte[].class, Kind.TEXT, Base64.getEncoder()::encodeToString, Base64.getDecoder()::decode);
   }
@@ -111,10 +113,19 @@ final class Scalars {
     return text.charAt(0);
   }
 
+  @SuppressWarnings("JavaUtilDate") // Applications have them.
+  private static String printDate(Date date) {
+    if (date.getClass() != Date.class) {
+      throw new Fault(
+          "can't be stored: a " + date.getClass().getName() + " would come back as a Date");
+    }
+    return date.toInstant().toString();
+  }
+
   private static String printLocale(Locale locale) {
     String tag = locale.toLanguageTag();
     if (!Locale.forLanguageTag(tag).equals(locale)) {
-      throw new IllegalArgumentException("it has no language tag");
+      throw new Fault("can't be stored: it has no language tag");
     }
     return tag;
   }

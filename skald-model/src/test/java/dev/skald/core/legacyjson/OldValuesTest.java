@@ -137,7 +137,12 @@ class OldValuesTest {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record State(int count, Unknown rest) {}
 
-    assertThat(shown(turn(state(new State(0, Unknown.NONE)), json("{'count':1,'more':2} "), same -> same)))
+    assertThat(
+            shown(
+                turn(
+                    state(new State(0, Unknown.NONE)),
+                    json("{'count':1,'more':2} "),
+                    same -> same)))
         .isEqualTo("{'count':1,'more':2}");
   }
 

@@ -3,6 +3,7 @@ package dev.skald.core.value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -12,6 +13,7 @@ import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +21,7 @@ import java.util.UUID;
 import java.util.function.Function;
 
 /** A scalar type for {@link EvolutionPropertyTest}, with values from the whole of its range. */
+@SuppressWarnings("JavaUtilDate")
 record RandomScalar(String source, Function<Random, Object> next) {
   private static final String CHARS = "ab \"\\/\n\t\0\u0010\u001f\u007fé€\ud83d\ude00{}[]:,";
   private static final List<String> ZONES = List.of("Z", "+05:30", "UTC", "Europe/Lisbon");
@@ -49,6 +52,7 @@ record RandomScalar(String source, Function<Random, Object> next) {
           new RandomScalar("OffsetDateTime", random -> time(random).atOffset(ZoneOffset.MAX)),
           new RandomScalar("ZonedDateTime", random -> time(random).atZone(zone(random))),
           new RandomScalar("ZoneId", RandomScalar::zone),
+          new RandomScalar("Date", random -> Date.from(Instant.ofEpochMilli(whole(random)))),
           new RandomScalar("Year", random -> Year.from(time(random))),
           new RandomScalar("YearMonth", random -> YearMonth.from(time(random))),
           new RandomScalar("MonthDay", random -> MonthDay.from(time(random))),
