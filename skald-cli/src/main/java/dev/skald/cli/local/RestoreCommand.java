@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.core.host.RestoreCheck;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.cluster.ShardSpec;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -179,10 +179,11 @@ public final class RestoreCommand extends FolderCommand {
               + " each node's folder afterwards");
     }
     Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
+    RestoreCheck check = build == null ? null : new RestoreCheck(build);
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
-      fill(config, backup.shards(), folder, build);
+      fill(config, backup.shards(), folder, check);
     }
     cluster = new AotCache(this::say).addTo(cluster);
     cluster.write();
@@ -214,12 +215,12 @@ public final class RestoreCommand extends FolderCommand {
     return force ? null : build;
   }
 
-  /** Fails if {@code build} is given and can't read the data, or lacks code that its work needs. */
+  /** Fails if {@code check} is given and finds an obstacle. */
   private static void fill(
       NodeConfig config,
       List<BackupFolder.Shard> saved,
       BackupFolder folder,
-      @Nullable Manifest build)
+      @Nullable RestoreCheck check)
       throws IOException, InterruptedException {
     Restore restore =
         new Restore(
@@ -228,7 +229,6 @@ public final class RestoreCommand extends FolderCommand {
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
     List<ShardSpec> shards = restore.shards();
-    List<String> obstacles = new CopyOnWriteArrayList<>();
     try (RestoredFolder data =
         new RestoredFolder(
             config.data(), config.clusterIdentity(), config.node(), config.storageLimits())) {
@@ -241,13 +241,12 @@ public final class RestoreCommand extends FolderCommand {
               saved.get(i).cut().parts(),
               files,
               (store, done) -> {
-                if (build != null && shard.nodes().getFirst() == config.node()) {
-                  obstacles.addAll(Restore.unreadableBy(build.schema(), store));
-                  Restore.lackedBy(build, shard, store)
-                      .forEach(part -> obstacles.add("Stored work needs " + part + "."));
+                if (check != null && shard.nodes().getFirst() == config.node()) {
+                  check.add(shard, store);
                 }
                 restore.adapt(shard, store, done);
               });
+          List<String> obstacles = check == null ? List.of() : check.obstacles();
           if (!obstacles.isEmpty()) {
             throw new IOException(
                 "Nothing was restored, since that code can't read the backup, or finish its work. "

@@ -66,22 +66,6 @@ public final class Restore {
     return SavedMap.encode(new MapUpdate(List.of(), shards), Agreement.INITIAL);
   }
 
-  /** Why {@code build} could not read the old cluster's data, as far as this store tells. */
-  public static List<String> unreadableBy(Schema build, Store store) {
-    return Builds.historyIn(new Rows(new CommittedState(store))).unreadableBy(build);
-  }
-
-  /** The handlers, actions and plans that the shard's stored work needs and {@code build} lacks. */
-  public static Set<String> lackedBy(Manifest build, ShardSpec shard, Store store) {
-    CommittedState state = new CommittedState(store);
-    Rows rows = new Rows(state);
-    var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
-    Set<String> parts = new TreeSet<>();
-    Needs.forEach(rows, parts::add);
-    parts.removeAll(build.parts());
-    return parts;
-  }
-
   /**
    * Takes the old cluster's nodes out of a store that holds the shard's files, and holds its
    * outside calls. Every replica is changed in the same way, so they start out equal.

@@ -77,13 +77,9 @@ final class Annotations {
     };
   }
 
+  /** Whether there are any on it, on its members or on its supertypes. */
   static boolean any(Class<?> type) {
-    return all(type).findAny().isPresent();
-  }
-
-  /** Those on it, on its members and on its supertypes. */
-  static Stream<Annotation> all(Class<?> type) {
-    return elements(type).flatMap(Annotations::on);
+    return elements(type).flatMap(Annotations::on).findAny().isPresent();
   }
 
   static Stream<Annotation> on(AnnotatedElement element) {
@@ -94,11 +90,6 @@ final class Annotations {
                     || found.annotationType().isAnnotationPresent(JacksonAnnotationsInside.class));
   }
 
-  static boolean ignoresUnknown(Class<?> type) {
-    JsonIgnoreProperties ignored = ofClass(type, JsonIgnoreProperties.class);
-    return ignored != null && ignored.ignoreUnknown();
-  }
-
   /** A class's annotation as Jackson sees it, so perhaps from a supertype or a bundle. */
   static <A extends Annotation> @Nullable A ofClass(Class<?> type, Class<A> annotation) {
     return classes()
@@ -107,10 +98,6 @@ final class Annotations {
   }
 
   /** What Jackson would write of it. */
-  static BeanDescription describe(Class<?> of) {
-    return describe(Json.type(of));
-  }
-
   static BeanDescription describe(JavaType type) {
     return classes().introspectForSerialization(type, classes().introspectClassAnnotations(type));
   }
@@ -119,7 +106,7 @@ final class Annotations {
     return JsonMappers.LENIENT.serializationConfig().classIntrospectorInstance();
   }
 
-  static boolean renames(Annotation annotation, AnnotatedElement element, Class<?> type) {
+  private static boolean renames(Annotation annotation, AnnotatedElement element, Class<?> type) {
     return annotation instanceof JsonProperty property
         && property.access() == JsonProperty.Access.AUTO
         && type.isRecord()

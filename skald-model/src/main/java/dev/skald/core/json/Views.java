@@ -32,7 +32,7 @@ final class Views {
     if (type.isFinal() || (tag != null && tag.use() != JsonTypeInfo.Id.NONE)) {
       return false;
     }
-    BeanDescription bean = Annotations.describe(raw);
+    BeanDescription bean = Annotations.describe(Json.type(raw));
     return bean.findProperties().stream().anyMatch(BeanPropertyDefinition::couldSerialize)
         || bean.findJsonValueAccessor() != null
         || bean.findAnyGetter() != null

@@ -1,2 +1,2 @@
-/** Applications' values as JSON: strict towards clients, and tolerant of fields added later. */
+/** Applications' values as clients and services send and see them, which is Jackson's job. */
 package dev.skald.core.json;

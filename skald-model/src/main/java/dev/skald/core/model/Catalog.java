@@ -65,8 +65,17 @@ public final class Catalog {
       Declarations.putOnce(services, service.name(), model, "service");
       model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
     }
+    objects.values().forEach(this::hashAnswers);
     manifest = describe();
     digest = manifest.digest();
+  }
+
+  /** Now, since a type that Jackson can't describe must not fail a turn that has been applied. */
+  private void hashAnswers(ObjectModel object) {
+    answerTypes.hashOf(object.stateType());
+    object.handlers().stream()
+        .filter(Handler::exposed)
+        .forEach(handler -> answerTypes.hashOf(handler.resultCodec().type()));
   }
 
   private Manifest describe() {
