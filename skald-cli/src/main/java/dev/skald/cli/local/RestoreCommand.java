@@ -1,11 +1,11 @@
 package dev.skald.cli.local;
 
-import dev.skald.core.host.RestoreCheck;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.host.Restore;
+import dev.skald.core.host.RestoreCheck;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.DamagedException;
 import dev.skald.node.config.ConfigException;

@@ -7,24 +7,18 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Lineage;
 import dev.skald.core.deploy.Agreement;
-import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
-import dev.skald.core.leader.Needs;
 import dev.skald.core.legacy.OldRestoration;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
-import dev.skald.core.state.Sweep;
 import dev.skald.core.state.Table;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
 public final class Restore {
