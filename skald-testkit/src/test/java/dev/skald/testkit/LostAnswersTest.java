@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
@@ -22,7 +23,12 @@ class LostAnswersTest {
 
   record Mail() {
     /** Gives the number of the attempt that was answered. */
-    record Send(boolean fixedKey) implements Action<Mail, Integer> {
+    record Send(boolean fixedKey) implements ExternalStep<Mail, Integer> {
+      @Override
+      public CompletionStage<?> undo(Mail mail, Integer result, Attempt attempt) {
+        throw new AssertionError("No later step can fail");
+      }
+
       @Override
       public CompletionStage<Integer> run(Mail mail, Attempt attempt) {
         Http.Request request = Http.post(MAIL, this);
@@ -49,8 +55,7 @@ class LostAnswersTest {
       Saga.of(
           "send",
           Boolean.class,
-          plan ->
-              plan.pointOfNoReturn().finish("send", (fixedKey, done) -> new Mail.Send(fixedKey)));
+          plan -> plan.step("send", (fixedKey, done) -> new Mail.Send(fixedKey)));
   private static final Saga<Boolean, Integer> SEARCH =
       Saga.of(
           "search",
@@ -99,9 +104,10 @@ class LostAnswersTest {
   @Test
   void norDoesARefusal() {
     status = 400;
-    sim.start(SEND, "s", true);
-    sim.advance(Duration.ofMillis(50));
+    SagaRun<Integer> run = sim.start(SEND, "s", true);
+    run.await();
 
-    assertThat(sim.stalled()).singleElement().asString().contains("must be applied");
+    assertThat(run.reason()).contains("no such address");
+    assertThat(seen).hasSize(1);
   }
 }
