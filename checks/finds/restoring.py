@@ -1,9 +1,10 @@
 """A provider that keeps a ledger, and an operator's steps around a restore."""
 import json
+import os
 import tempfile
 import threading
 import time
-from harness import BASE, TMP, need, serve, skald
+from harness import until, HERE, JDK, extract, out, BASE, TMP, need, serve, skald
 
 
 class Provider:
@@ -45,12 +46,12 @@ def back_up(c, **options):
     return folder
 
 
-def lose_and_restore(c, backup, *options):
+def lose_and_restore(c, backup, *options, **where):
     """Kills the cluster, and has `c` stand for the restored one, whose calls are still held."""
     for i in c.alive():
         c.kill(i)
     c.dir, c.procs = tempfile.mkdtemp(dir=TMP), {}
-    operate(c, "restore", "--from", backup, "--port", BASE, *options)
+    operate(c, "restore", "--from", backup, "--port", BASE, *options, **where)
     c.file = json.load(open(c.dir + "/cluster.json"))
     c.n = len(c.file["nodes"])
     c.host = {i: "127.0.0.1" for i in range(c.n)}
@@ -69,3 +70,32 @@ def resolve(c, row, *finding):
             break
         time.sleep(1)
     return rc, said
+
+
+def earlier_release(commit):
+    return os.environ.get("OLD") or extract(commit)
+
+
+def compiled_for(checkout, source, number):
+    """As the harness's build, but against the libraries of any checkout."""
+    folder, classes = tempfile.mkdtemp(dir=TMP), tempfile.mkdtemp(dir=TMP)
+    path = os.path.join(folder, os.path.basename(source))
+    with open(path, "w") as f:
+        for line in open(os.path.join(HERE, source)):
+            _, marked, numbers = line.rstrip().partition("// build ")
+            if not marked or str(number) in numbers.split(","):
+                f.write(line)
+    out(JDK + "/bin/javac", "-nowarn", "-proc:none", "-cp", out(checkout + "/bin/build") + "/*", "-d", classes, path)
+    return classes
+
+
+def shards(c):
+    return c.ask("GET", "/v1/routes")[1]["shards"]
+
+
+def split(c, shard):
+    def done():
+        c.ask("POST", f"/v1/admin/shards/{shard['start']}-{shard['end']}/split")
+        return any(each["start"] == shard["start"] and each["end"] < shard["end"] for each in shards(c))
+
+    need(until(done, 40, 1), "a shard did not split")
