@@ -10,11 +10,11 @@ from harness import until, HERE, JDK, extract, out, BASE, TMP, need, serve, skal
 class Provider:
     """Applies each key once, until it forgets it. A request's body has a `ref`, which says what it is for."""
 
-    def __init__(self, lifetime=float("inf")):
+    def __init__(self, lifetime=float("inf"), port=None):
         self.lifetime, self.lock = lifetime, threading.Lock()
         self.answers, self.ledger = {}, []
         self.before = self.after = lambda path, key, body: None  # Each may give an answer in place of the usual one.
-        serve(self.answer)
+        serve(self.answer, port=port)
 
     def answer(self, path, key, body):
         return self.before(path, key, body) or self.apply(path, key, body)
@@ -51,11 +51,12 @@ def lose_and_restore(c, backup, *options, **where):
     for i in c.alive():
         c.kill(i)
     c.dir, c.procs = tempfile.mkdtemp(dir=TMP), {}
-    operate(c, "restore", "--from", backup, "--port", BASE, *options, **where)
+    said = operate(c, "restore", "--from", backup, "--port", BASE, *options, **where)
     c.file = json.load(open(c.dir + "/cluster.json"))
     c.n = len(c.file["nodes"])
     c.host = {i: "127.0.0.1" for i in range(c.n)}
     c.start_all()
+    return said
 
 
 def stalled_calls(c, key=None):
