@@ -64,7 +64,7 @@ class LateMessagesTest {
           stage.append(stage.keyOn(1, "tape"), 1, 10);
           FinalState.awaitCheckpoints(stage.cluster);
           stage.blackout();
-          assertThat(stage.client.ask(Request.inspect("trip", id)).status()).isEqualTo(404);
+          assertThat(stage.client.ask(Request.inspect("trip", id)).status()).isEqualTo(410);
           assertThat(stage.storedRows(1, Table.STEP_KEY)).as("fences").isEqualTo(1);
 
           steps.open();

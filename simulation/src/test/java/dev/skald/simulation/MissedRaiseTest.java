@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node comes to lead a shard before the directory has told it of a raised retention. */
+/**
+ * The last node to get a raised retention comes to lead a shard, with no word from the directory.
+ */
 class MissedRaiseTest {
   private static final int WALLETS = 20;
 
@@ -42,7 +44,7 @@ class MissedRaiseTest {
     start(3);
     depositInEach();
     FinalState.awaitCheckpoints(cluster);
-    cluster.node(2).pause();
+    cluster.node(2).crash();
     cluster
         .network()
         .trap(
@@ -53,7 +55,7 @@ class MissedRaiseTest {
     cluster.time().runFor(5000);
     raiseOn(0, 1);
     cluster.time().runFor(60_000);
-    cluster.node(2).resume();
+    raiseOn(2);
     cluster.time().runFor(30_000);
     assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() == 2);
 
@@ -66,7 +68,7 @@ class MissedRaiseTest {
     depositInEach();
     FinalState.awaitCheckpoints(cluster);
     List<Node> absent = List.of(cluster.node(3), cluster.node(4));
-    absent.forEach(Node::pause);
+    absent.forEach(Node::crash);
     cluster.time().runFor(5000);
     raiseOn(0, 1, 2);
     cluster.time().runFor(60_000);
@@ -78,7 +80,7 @@ class MissedRaiseTest {
                 frame.to() >= 3
                     && frame.kind() == Frames.Kind.HEARTBEAT_REPLY
                     && cluster.time().micros() < heardAt);
-    absent.forEach(Node::resume);
+    raiseOn(3, 4);
     cluster.time().runFor(30_000);
     assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() >= 3);
 
@@ -88,7 +90,9 @@ class MissedRaiseTest {
   private void raiseOn(int... nodes) {
     for (int index : nodes) {
       Node node = cluster.node(index);
-      node.crash();
+      if (node.up()) {
+        node.crash();
+      }
       node.configure(retention(3600));
       node.start();
       cluster.time().runFor(5000);
