@@ -116,8 +116,8 @@ final class NodeLoop implements Loop {
   }
 
   @Override
-  public long waitedForCoreNanos(long now) {
-    return coreWaits.recentNanos(now);
+  public long waitedForCoreNanos(long since) {
+    return coreWaits.nanosAsOf(since);
   }
 
   @Override

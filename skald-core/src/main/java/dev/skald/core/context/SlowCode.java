@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * runs outweigh its fast ones.
  */
 public final class SlowCode {
-  private static final long SLOW_NANOS = 10_000_000;
+  static final long SLOW_NANOS = 10_000_000;
 
   /** A slow run outweighs this many fast ones. */
   private static final int STRIKE = 20;

@@ -44,6 +44,9 @@ public final class UserCode {
   private static final int MOST_WAIVED = 1024;
   private static final long SECOND_NANOS = 1_000_000_000;
 
+  /** A slow run may also be forgiven the waits for a core in this long before it began. */
+  private static final long FORGIVEN_NANOS = 20_000_000;
+
   /** Some of the application's code, with the encoding and decoding around it. */
   public interface Code<T extends @Nullable Object> {
     T run() throws Refusal, Failure;
@@ -222,7 +225,7 @@ public final class UserCode {
       afterCommit.accept(() -> fatalWork.acquit(work));
     }
     long began = loop.nanos();
-    long waited = timed ? loop.waitedForCoreNanos(began) : 0;
+    long waited = timed ? loop.waitedForCoreNanos(began - FORGIVEN_NANOS) : 0;
     shardNanos = 0;
     runningCode = name;
     running = owner;
@@ -257,9 +260,10 @@ public final class UserCode {
       long ended = loop.nanos();
       slice.note(ended);
       if (timed) {
+        long took = ended - began - shardNanos;
         // Crowded cores make any code look slow, and moving it aside would only crowd them more.
-        long starved = loop.waitedForCoreNanos(ended) - waited;
-        slowCode.ran(name, owner, ended - began - shardNanos - starved);
+        long starved = took > SlowCode.SLOW_NANOS ? loop.waitedForCoreNanos(ended) - waited : 0;
+        slowCode.ran(name, owner, took - starved);
       }
     }
     // Only now is it certain that this thread still has the loop.

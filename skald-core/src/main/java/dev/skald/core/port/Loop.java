@@ -64,10 +64,10 @@ public interface Loop extends Executor {
   }
 
   /**
-   * How long this loop's thread has waited for a core, in all, as of shortly before {@code now}.
-   * That is a reading of {@link #nanos}.
+   * How long this loop's thread has waited for a core, in all, as of {@code since} or later. That
+   * is by {@link #nanos}. A fresh reading takes longer than most turns.
    */
-  default long waitedForCoreNanos(long now) {
+  default long waitedForCoreNanos(long since) {
     return 0;
   }
 

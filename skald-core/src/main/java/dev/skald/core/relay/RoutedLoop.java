@@ -68,8 +68,8 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
-  public long waitedForCoreNanos(long now) {
-    return loop.waitedForCoreNanos(now);
+  public long waitedForCoreNanos(long since) {
+    return loop.waitedForCoreNanos(since);
   }
 
   @Override

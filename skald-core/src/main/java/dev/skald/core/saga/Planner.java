@@ -121,6 +121,14 @@ final class Planner {
     return input;
   }
 
+  /** Entering the shard from the application's code costs microseconds, which this mostly saves. */
+  private SagaStore.Detail detailOf(SagaRow saga, int index) {
+    SagaStore.Detail last = saga.lastDetail;
+    return last != null && saga.lastDetailBranch == index
+        ? last
+        : context.user.useShard(() -> store.detail(saga, index));
+  }
+
   /** A look ahead runs the next stage's functions too, so it counts as the same work. */
   private static byte[] stageOf(SagaRow saga) {
     return UserCode.inputOf("stage " + saga.stages);
@@ -167,7 +175,7 @@ final class Planner {
       int index = i;
       Branch branch = saga.branches.get(i);
       if (branch.hasDetail && branch.state == Branch.State.APPLIED) {
-        SagaStore.Detail detail = context.user.useShard(() -> store.detail(saga, index));
+        SagaStore.Detail detail = detailOf(saga, index);
         if (SagaNeeds.needs(saga, branch, detail)
             && agreement.isLeaving(branch.part(detail.name()))) {
           return true;
@@ -523,8 +531,7 @@ final class Planner {
         byte[] signal = context.user.useShard(() -> store.signal(saga, branch.step));
         return () -> model.signalCodec(branch.step).fromStore(signal);
       }
-      SagaStore.Detail detail =
-          branch.hasDetail ? context.user.useShard(() -> store.detail(saga, index)) : null;
+      SagaStore.Detail detail = branch.hasDetail ? detailOf(saga, index) : null;
       if (detail == null || detail.result().length == 0) {
         return () -> ifVoid;
       }

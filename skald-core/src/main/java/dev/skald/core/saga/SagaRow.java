@@ -132,6 +132,11 @@ final class SagaRow implements Row {
 
   int inputBytes;
 
+  /** The latest detail that was put, which the next stage is likeliest to read, and its branch. */
+  SagaStore.@Nullable Detail lastDetail;
+
+  int lastDetailBranch;
+
   SagaRow(Address address, Key key) {
     this.address = address;
     this.key = key;
@@ -367,7 +372,9 @@ final class SagaRow implements Row {
 
   @Override
   public int keptBytes() {
-    return ended() ? 0 : 4 * (sizeBound() + inputBytes);
+    int detailBytes =
+        lastDetail == null ? 0 : lastDetail.body().length + lastDetail.result().length;
+    return ended() ? 0 : 4 * (sizeBound() + inputBytes) + detailBytes;
   }
 
   /**

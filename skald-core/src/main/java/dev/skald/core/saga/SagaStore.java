@@ -180,6 +180,8 @@ final class SagaStore {
       rows.insert(detailKey(saga, false, index), detail);
     }
     branch.hasDetail = true;
+    saga.lastDetail = detail;
+    saga.lastDetailBranch = index;
   }
 
   Detail detail(SagaRow saga, int branch) {

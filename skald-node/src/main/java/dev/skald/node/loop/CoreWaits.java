@@ -10,16 +10,15 @@ import java.io.InputStream;
 public final class CoreWaits {
   private static final String SCHEDULER_STATISTICS = "/proc/thread-self/schedstat";
 
-  /** A reading takes some microseconds, which is longer than most turns. */
-  private static final long FRESH_NANOS = 5_000_000;
-
-  private long readAt = System.nanoTime() - FRESH_NANOS;
+  private boolean read;
+  private long readAt;
   private long waitedNanos;
 
-  /** As of at most 5 ms before {@code now}, which is by {@link System#nanoTime}. */
-  public long recentNanos(long now) {
-    if (now - readAt >= FRESH_NANOS) {
-      readAt = now;
+  /** As of {@code since}, which is by {@link System#nanoTime}, or later. */
+  public long nanosAsOf(long since) {
+    if (!read || since - readAt > 0) {
+      read = true;
+      readAt = System.nanoTime();
       return nanos();
     }
     return waitedNanos;
