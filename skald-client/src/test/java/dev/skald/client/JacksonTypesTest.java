@@ -339,6 +339,11 @@ class JacksonTypesTest {
 
   record Flattened(@JsonUnwrapped(prefix = "z_") Zeros zeros) {}
 
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Page<T>(T items) {}
+
+  record Pages(Page<List<String>> none, Page<List<String>> empty) {}
+
   static Stream<Object> omissible() {
     Zeros zeros = new Zeros(0L, false, Date.from(Instant.EPOCH), "", 0);
     return Stream.of(
@@ -354,6 +359,7 @@ class JacksonTypesTest {
             List.of()),
         new Empties(null, null, null, Optional.empty(), null, null),
         new Cart(null, null, null, ""),
+        new Pages(new Page<>(null), new Page<>(List.of())),
         new Retries(),
         new Capped(null));
   }

@@ -3,7 +3,6 @@ package dev.skald.core.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.core.json.Inclusion.Omitted;
 import java.util.Set;
 import tools.jackson.core.JsonParser;
@@ -63,7 +62,7 @@ final class AbsentFields extends ValueDeserializerModifier {
     }
     Class<?> raw = record.getRawClass();
     boolean same = context.getAttribute(COVERED) instanceof Set<?> covered && covered.contains(raw);
-    Omitted omitted = Inclusion.omitted(raw, field, property.getAnnotation(JsonInclude.class));
+    Omitted omitted = Inclusion.omitted(raw, field.name());
     String added = field.added();
     if (omitted == Omitted.EMPTY) {
       given.assignParameter(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.lang.reflect.Array;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -12,6 +13,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
@@ -31,6 +33,26 @@ final class Inclusion extends JacksonAnnotationIntrospector {
     EMPTY
   }
 
+  /** By the class alone, since a writer does not know a generic record's type arguments. */
+  private static final ClassValue<Map<String, Omitted>> OMITTED =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Omitted> computeValue(Class<?> record) {
+          Map<String, JsonInclude> own = new HashMap<>();
+          for (BeanPropertyDefinition property :
+              Annotations.describe(Json.type(record)).findProperties()) {
+            if (property.couldSerialize()) {
+              own.put(property.getName(), property.getAccessor().getAnnotation(JsonInclude.class));
+            }
+          }
+          Map<String, Omitted> omitted = new HashMap<>();
+          for (RecordField field : RecordField.of(Json.type(record))) {
+            omitted.put(field.name(), omitted(record, field, own.get(field.name())));
+          }
+          return omitted;
+        }
+      };
+
   /** A node requires its clients to send an empty value. */
   private final boolean omitsEmpty;
 
@@ -46,8 +68,12 @@ final class Inclusion extends JacksonAnnotationIntrospector {
     return new Inclusion(false);
   }
 
-  /** What an answer leaves out of a record's field that has the annotation {@code own}. */
-  static Omitted omitted(Class<?> record, RecordField field, @Nullable JsonInclude own) {
+  /** What an answer leaves out of the record's field that has that name in JSON. */
+  static Omitted omitted(Class<?> record, String name) {
+    return OMITTED.get(record).getOrDefault(name, Omitted.NOTHING);
+  }
+
+  private static Omitted omitted(Class<?> record, RecordField field, @Nullable JsonInclude own) {
     Include asked = asked(record, own);
     JavaType type = field.type();
     if (asked == Include.ALWAYS || field.added() != null) {
@@ -93,7 +119,7 @@ final class Inclusion extends JacksonAnnotationIntrospector {
     String name = RecordField.jsonNames(owner).get(member.getName());
     for (RecordField field : RecordField.of(config.constructType(owner))) {
       if (field.name().equals(name)) {
-        return switch (omitted(owner, field, own)) {
+        return switch (omitted(owner, field.name())) {
           case NOTHING -> declared.withValueInclusion(Include.ALWAYS);
           case NULL ->
               declared.withValueInclusion(
