@@ -12,6 +12,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A second application](second-example.md) | Writing an application from the manual alone shows what the API had assumed. |
 | [A third application](third-example.md) | Following the manual through a restore and a rollback found recipes that nobody had run. |
 | [Reading JSON](json.md) | Clients' input, stored state and services' answers each need a different strictness. |
+| [Stored values](stored-values.md) | A closed set of types needs no guesses, and JSON costs too little more than binary to give up its names. |
 | [One digest for a request](request-digest.md) | A hash can't be migrated, so the honest answer is sometimes "used, but not comparable". |
 | [What the Java client may believe](type-hashes.md) | Hash only what JSON does not show, and check the rest by name. |
 | [Comparing builds by their shapes](upgrade-shapes.md) | A union of shapes forgets which fields were stored together. |
