@@ -197,6 +197,7 @@ class HistoriesTest {
           stage.await(() -> stage.cluster.topology().shards().size() == 2);
           stage.finish();
           lose(stage, () -> {}).start();
+          stage.time.runFor(30_000); // A later leader would make the channel afresh.
           String one = stage.keyOn(1, "relay");
           String other = stage.keyOn(1, "relay");
 
