@@ -55,9 +55,13 @@ final class LossDrill {
     tapes = Stream.generate(() -> client.newName("drill")).limit(TAPES).toList();
   }
 
-  /** Damage that nobody has met yet would be one bad disk more than the drill means to have. */
-  static boolean suits(Cluster cluster) {
+  /**
+   * Damage that nobody has met yet would be one bad disk more than the drill means to have. And a
+   * replica that saw a hang would quarantine its object once it leads, with no operator about.
+   */
+  static boolean suits(Recipe recipe, Cluster cluster) {
     return cluster.nodes().size() > 1
+        && recipe.hangChance() == 0
         && cluster.nodes().stream().noneMatch(node -> node.disk().holdsDamage());
   }
 

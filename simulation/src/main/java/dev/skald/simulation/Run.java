@@ -77,7 +77,7 @@ final class Run {
     try {
       Run run = new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), reader));
       run.play(seed % RESTORE_EVERY == 0, reader);
-      if (seed % RESTORE_EVERY == LOSES && LossDrill.suits(run.world.cluster())) {
+      if (seed % RESTORE_EVERY == LOSES && LossDrill.suits(recipe, run.world.cluster())) {
         new LossDrill(run.world).run();
       }
       return new Verdict(seed, null, run.world.cluster().trace().hash(), run.nemesis.injected());

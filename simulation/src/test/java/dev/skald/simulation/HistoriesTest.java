@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.directory.Order;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.json.Json;
@@ -208,6 +209,32 @@ class HistoriesTest {
         });
   }
 
+  @Test
+  void aLowerHalfThatHadSentNothingSinceItsSplitIsHeardAfterALoss() {
+    Stage.play(
+        new Layout(4, 1, 1, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        stage -> {
+          exchange(stage, "a", "b", 1);
+          stage.finish();
+          new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
+          stage.await(() -> stage.cluster.topology().shards().size() == 2);
+          ShardSpec upper = stage.cluster.topology().shards().getLast();
+          stage.await(
+              () -> {
+                stage.leader(1).host().carryOut(new Order(upper.id(), upper.epoch(), List.of(3, 0, 1)));
+                return stage.cluster.topology().shardOf(upper.id()).isOn(3);
+              });
+          String there = stage.keyOn(1, "relay");
+          String next = stage.keyOn(0, "relay");
+
+          lose(stage, () -> exchange(stage, stage.keyOn(0, "relay"), there, 5)).start();
+          exchange(stage, next, there, 2);
+
+          stage.finish();
+          assertThat(stage.client.state("relay", there, Relay.class).heard()).containsEntry(next, 2);
+        });
+  }
+
   private static void exchange(Stage stage, String one, String other, int times) {
     for (int i = 0; i < times; i++) {
       stage.call("relay", one, new Relay.Emit(other, 1, Flaw.NONE, 0));
@@ -342,7 +369,7 @@ class HistoriesTest {
     nodes.get(2).crash();
     nodes.get(2).disk().wipe();
     List.of(nodes.get(1), nodes.get(2)).forEach(Node::start);
-    stage.cluster.assumeLost(lost, nodes.subList(1, nodes.size()));
+    stage.cluster.assumeLost(lost, stage.others(lost));
     return lost;
   }
 

@@ -9,7 +9,6 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one channel. All but its {@link Backlog} starts afresh with each leader. */
@@ -32,7 +31,7 @@ final class Channel {
    */
   private final boolean circular;
 
-  /** None if it is circular, since both its ends lose the same commits. */
+  /** A circular channel has them too, since a split may lead it to another shard. */
   private final Restarts restarts;
 
   /** The parcels before this one may be sent. */
@@ -61,7 +60,7 @@ final class Channel {
 
   /** All of {@code backlog} must be committed. */
   Channel(BatchContext context, Leaders leaders, Backlog backlog) {
-    this(context, leaders, backlog, backlog.next(), () -> Restarts.of(context, backlog));
+    this(context, leaders, backlog, backlog.next(), Restarts.of(context, backlog));
   }
 
   private Channel(
@@ -69,14 +68,14 @@ final class Channel {
       Leaders leaders,
       Backlog backlog,
       long committed,
-      Supplier<Restarts> restarts) {
+      Restarts restarts) {
     this.leaders = leaders;
     this.context = context;
     this.backlog = backlog;
     this.committed = committed;
     leader = new LeaderClient(leaders);
     circular = backlog.destination == context.shard.id();
-    this.restarts = circular ? Restarts.NONE : restarts.get();
+    this.restarts = restarts;
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
   }
@@ -88,7 +87,7 @@ final class Channel {
   Channel divide(int middle) {
     Backlog half = backlog.divide(middle);
     Channel upper =
-        new Channel(context, leaders, half, committed, () -> restarts.save(context, half));
+        new Channel(context, leaders, half, committed, restarts.save(context, half));
     filling = null;
     long shared = backlog.next();
     context.afterCommit(
@@ -160,6 +159,7 @@ final class Channel {
     inbox.receiveOwn(
         backlog.lane,
         number,
+        restarts,
         number == 0 ? backlog.predecessor() : Predecessor.NONE,
         new Input(bytes.array(), 0, bytes.size()));
   }

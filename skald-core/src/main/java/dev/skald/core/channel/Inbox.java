@@ -148,16 +148,10 @@ public final class Inbox {
     Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
     Source source = source(shard, lane);
     source.node = node;
-    Runnable take =
-        () -> {
-          if (align(source, confirmed, restarts)) {
-            queue(source, number, first, frame);
-          }
-        };
     if (context.cuts.admits(stamp)) {
-      take.run();
+      queue(source, number, confirmed, restarts, first, frame);
     } else {
-      context.cuts.hold(stamp, take);
+      context.cuts.hold(stamp, () -> queue(source, number, confirmed, restarts, first, frame));
     }
   }
 
@@ -190,6 +184,10 @@ public final class Inbox {
     source.handled = handled;
     forgetQueued(source, keepsPart ? source.handledBytes : 0);
     int era = source.era;
+    if (source.isOwn()) {
+      source.committedEra = era; // The sender's rows commit with the mark.
+      return;
+    }
     context.afterEventualCommit(
         () -> {
           source.committedEra = era;
@@ -201,11 +199,14 @@ public final class Inbox {
     return OVERTAKING_OVERHEAD + parcel.remaining();
   }
 
-  void receiveOwn(Lane lane, long number, Predecessor first, Input messages) {
-    queue(source(context.shard.id(), lane), number, first, messages);
+  void receiveOwn(Lane lane, long number, Restarts restarts, Predecessor first, Input messages) {
+    queue(source(context.shard.id(), lane), number, 0, restarts, first, messages);
   }
 
-  private void queue(Source source, long number, Predecessor first, Input frame) {
+  private void queue(Source source, long number, long confirmed, Restarts restarts, Predecessor first, Input frame) {
+    if (!align(source, confirmed, restarts)) {
+      return;
+    }
     Queue queue = queues[source.lane.ordinal()];
     if (number > source.expected
         && queue.overtakingBytes < OVERTAKING_BYTES
