@@ -2,9 +2,9 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.directory.Order;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.Order;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -221,7 +221,10 @@ class HistoriesTest {
           ShardSpec upper = stage.cluster.topology().shards().getLast();
           stage.await(
               () -> {
-                stage.leader(1).host().carryOut(new Order(upper.id(), upper.epoch(), List.of(3, 0, 1)));
+                stage
+                    .leader(1)
+                    .host()
+                    .carryOut(new Order(upper.id(), upper.epoch(), List.of(3, 0, 1)));
                 return stage.cluster.topology().shardOf(upper.id()).isOn(3);
               });
           String there = stage.keyOn(1, "relay");
@@ -231,7 +234,8 @@ class HistoriesTest {
           exchange(stage, next, there, 2);
 
           stage.finish();
-          assertThat(stage.client.state("relay", there, Relay.class).heard()).containsEntry(next, 2);
+          assertThat(stage.client.state("relay", there, Relay.class).heard())
+              .containsEntry(next, 2);
         });
   }
 

@@ -64,11 +64,7 @@ final class Channel {
   }
 
   private Channel(
-      BatchContext context,
-      Leaders leaders,
-      Backlog backlog,
-      long committed,
-      Restarts restarts) {
+      BatchContext context, Leaders leaders, Backlog backlog, long committed, Restarts restarts) {
     this.leaders = leaders;
     this.context = context;
     this.backlog = backlog;
@@ -86,8 +82,7 @@ final class Channel {
    */
   Channel divide(int middle) {
     Backlog half = backlog.divide(middle);
-    Channel upper =
-        new Channel(context, leaders, half, committed, restarts.save(context, half));
+    Channel upper = new Channel(context, leaders, half, committed, restarts.save(context, half));
     filling = null;
     long shared = backlog.next();
     context.afterCommit(

@@ -203,7 +203,13 @@ public final class Inbox {
     queue(source(context.shard.id(), lane), number, 0, restarts, first, messages);
   }
 
-  private void queue(Source source, long number, long confirmed, Restarts restarts, Predecessor first, Input frame) {
+  private void queue(
+      Source source,
+      long number,
+      long confirmed,
+      Restarts restarts,
+      Predecessor first,
+      Input frame) {
     if (!align(source, confirmed, restarts)) {
       return;
     }
