@@ -38,16 +38,16 @@ public final class Catalog {
   private final Map<String, ServiceModel> services = new LinkedHashMap<>();
   private final Map<Class<?>, ActionModel> actions = new HashMap<>();
   private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
-  private final RecordVersions records;
+  private final Codecs codecs;
   private final AnswerTypes answerTypes = new AnswerTypes(this::migrationsOf);
   private final Manifest manifest;
   private final long digest;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
-    records = new RecordVersions(app);
+    codecs = new Codecs(app);
     for (ObjectType<?> type : app.objects()) {
-      ObjectModel model = new ObjectModel(type, records);
+      ObjectModel model = new ObjectModel(type, codecs);
       Declarations.putOnce(objects, type.name(), model, "object type");
       Declarations.entryTypes(model.stateType()).forEach(this::entryCodec);
       model.handlers().forEach(h -> Declarations.putOnce(handlers, h.type(), h, "message"));
@@ -58,10 +58,10 @@ public final class Catalog {
       }
       var versions = sagas.computeIfAbsent(saga.name(), name -> new TreeMap<>());
       Declarations.putOnce(
-          versions, saga.version(), new SagaModel(saga, records), saga.name() + " version");
+          versions, saga.version(), new SagaModel(saga, codecs), saga.name() + " version");
     }
     for (Service<?> service : app.services()) {
-      ServiceModel model = new ServiceModel(service, records);
+      ServiceModel model = new ServiceModel(service, codecs);
       Declarations.putOnce(services, service.name(), model, "service");
       model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
     }
@@ -89,7 +89,7 @@ public final class Catalog {
     actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
     sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
     Schema schema = Schema.empty();
-    records.describeIn(schema, this::storedName);
+    codecs.describeIn(schema, this::storedName);
     StoredTypes types = new StoredTypes(schema);
     objects.values().forEach(object -> types.add(object, this::entryCodec));
     actions.values().forEach(types::add);
@@ -112,7 +112,7 @@ public final class Catalog {
         .filter(object -> object.stateType() == record)
         .mapToInt(ObjectModel::version)
         .max()
-        .orElseGet(() -> records.versionOf(record));
+        .orElseGet(() -> codecs.versionOf(record));
   }
 
   public AnswerTypes answerTypes() {
@@ -145,7 +145,7 @@ public final class Catalog {
 
   /** Stores a saga's result for a callback that is not known yet. No bytes if it can't be. */
   public byte[] storeUndeclared(Object result) {
-    return records.storeUndeclared(result);
+    return codecs.storeUndeclared(result);
   }
 
   /**
@@ -230,7 +230,7 @@ public final class Catalog {
 
   private Codec<Object> entryCodec(Class<?> valueType) {
     return valueCodecs.computeIfAbsent(
-        valueType, type -> records.codec(Json.type(type), Role.ENTRY));
+        valueType, type -> codecs.codec(Json.type(type), Role.ENTRY));
   }
 
   private static <T> T declared(Map<Class<?>, T> known, Object value, String where) {

@@ -50,7 +50,7 @@ public record Handler(
     }
   }
 
-  static Handler of(String owner, Class<?> state, Class<?> type, RecordVersions versions) {
+  static Handler of(String owner, Class<?> state, Class<?> type, Codecs codecs) {
     List<Kind> kinds =
         Stream.of(Kind.values()).filter(kind -> kind.api.isAssignableFrom(type)).toList();
     if (kinds.size() != 1) {
@@ -78,17 +78,17 @@ public record Handler(
         kind,
         type,
         exposed,
-        versions.codec(type),
+        codecs.codec(type),
         result,
-        result == null ? versions.codec(Void.class) : resultCodec(kind, result, versions),
+        result == null ? codecs.codec(Void.class) : resultCodec(kind, result, codecs),
         Parts.handler(owner, Declarations.storedName(type)));
   }
 
-  private static Codec<Object> resultCodec(Kind kind, JavaType result, RecordVersions versions) {
+  private static Codec<Object> resultCodec(Kind kind, JavaType result, Codecs codecs) {
     return switch (kind) {
-      case COMMAND, QUERY -> versions.codecIfStorable(result, Role.COMMAND_RESULT);
-      case STEP_WITH_RESULT -> versions.codec(result, Role.STEP_RESULT);
-      default -> versions.codec(result, Role.MESSAGE);
+      case COMMAND, QUERY -> codecs.codecIfStorable(result, Role.COMMAND_RESULT);
+      case STEP_WITH_RESULT -> codecs.codec(result, Role.STEP_RESULT);
+      default -> codecs.codec(result, Role.MESSAGE);
     };
   }
 }

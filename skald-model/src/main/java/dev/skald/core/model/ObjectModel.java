@@ -26,17 +26,17 @@ public final class ObjectModel {
 
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
 
-  ObjectModel(ObjectType<?> type, RecordVersions versions) {
+  ObjectModel(ObjectType<?> type, Codecs codecs) {
     this.type = type;
     if (!stateType().isRecord()) {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
     }
-    if (versions.has(stateType())) {
+    if (codecs.has(stateType())) {
       throw new IllegalArgumentException(
           "Migrate the state of " + type.name() + " with ObjectType.withMigration");
     }
     try {
-      codec = versions.state(type);
+      codec = codecs.state(type);
       initial = codec.toStore(type.initial());
       Object copy = codec.fromStore(initial);
       sharedInitial = Immutability.holds(copy) ? copy : null;
@@ -45,7 +45,7 @@ public final class ObjectModel {
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
     }
     for (Class<?> message : Declarations.nested(stateType(), Message.class)) {
-      Handler handler = Handler.of(type.name(), stateType(), message, versions);
+      Handler handler = Handler.of(type.name(), stateType(), message, codecs);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
     }
   }

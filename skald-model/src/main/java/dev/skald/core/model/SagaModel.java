@@ -37,13 +37,13 @@ public final class SagaModel {
   private final String part;
 
   @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
-  SagaModel(Saga<?, ?> declared, RecordVersions versions) {
+  SagaModel(Saga<?, ?> declared, Codecs codecs) {
     saga = (Saga<Object, Object>) declared;
-    input = versions.codec(saga.inputType());
+    input = codecs.codec(saga.inputType());
     Output shape = new Output(128).i32(saga.firstFinalStage());
     for (Plan.Entry<Object> step : saga.steps()) {
       shape.string(step.name()).string(step.kind().name()).varint(step.stage());
-      signals.add(versions.codec(step.signalType()));
+      signals.add(codecs.codec(step.signalType()));
     }
     terms =
         new Terms(

@@ -16,7 +16,7 @@ public final class ServiceModel {
   private final Service<?> service;
   private final Map<String, ActionModel> actions = new LinkedHashMap<>();
 
-  ServiceModel(Service<?> service, RecordVersions versions) {
+  ServiceModel(Service<?> service, Codecs codecs) {
     this.service = service;
     for (Class<?> type : Declarations.nested(service.type(), Action.class)) {
       if (!Json.typeArgument(type, Action.class, 0).getRawClass().isInstance(service.instance())) {
@@ -32,8 +32,8 @@ public final class ServiceModel {
               service.name(),
               Declarations.storedName(type),
               type,
-              versions.codec(type),
-              versions.codec(Json.typeArgument(type, Action.class, 1), Role.MESSAGE));
+              codecs.codec(type),
+              codecs.codec(Json.typeArgument(type, Action.class, 1), Role.MESSAGE));
       Declarations.putOnce(actions, action.name(), action, service.name() + " action");
     }
   }

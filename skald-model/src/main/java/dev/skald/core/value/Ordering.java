@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -53,34 +54,41 @@ final class Ordering {
                 .formatted(container.getClass().getSimpleName(), declared.getSimpleName()));
   }
 
-  /**
-   * Pairs off two collections of one size whose orders differ. Members may lack {@code equals}, so
-   * candidates are found by what is stored for their {@code key}.
-   */
+  /** Pairs off the members of two collections of one size, whose orders differ. */
   static <T> boolean sameMembers(
       Collection<? extends T> a,
       Collection<? extends T> b,
       Coder keys,
       Function<T, @Nullable Object> key,
       BiPredicate<T, T> same) {
-    Map<Long, List<T>> unpaired = new HashMap<>();
-    for (T member : b) {
-      unpaired
-          .computeIfAbsent(hash(keys, key.apply(member)), none -> new ArrayList<>())
-          .add(member);
+    List<T> left = new ArrayList<>(a);
+    List<T> right = new ArrayList<>(b);
+    pairOff(left, right, key, same);
+    // Members that lack equals are found by what is stored for them.
+    pairOff(left, right, member -> hash(keys, key.apply(member)), same);
+    return left.isEmpty();
+  }
+
+  /** Takes each pair that is the same out of both lists. Only those with equal hints are tried. */
+  private static <T> void pairOff(
+      List<T> left, List<T> right, Function<T, @Nullable Object> hint, BiPredicate<T, T> same) {
+    Map<Object, List<T>> unpaired = new HashMap<>();
+    for (T member : right) {
+      unpaired.computeIfAbsent(hint.apply(member), none -> new ArrayList<>(1)).add(member);
     }
-    for (T member : a) {
-      List<T> candidates = unpaired.getOrDefault(hash(keys, key.apply(member)), List.of());
-      int at = candidates.size() - 1;
-      while (at >= 0 && !same.test(member, candidates.get(at))) {
-        at--;
-      }
-      if (at < 0) {
-        return false;
-      }
-      candidates.remove(at);
-    }
-    return true;
+    left.removeIf(
+        member -> {
+          Iterator<T> candidates = unpaired.getOrDefault(hint.apply(member), List.of()).iterator();
+          while (candidates.hasNext()) {
+            if (same.test(member, candidates.next())) {
+              candidates.remove();
+              return true;
+            }
+          }
+          return false;
+        });
+    right.clear();
+    unpaired.values().forEach(right::addAll);
   }
 
   /** A sum over the pieces between JSON's punctuation, so the order of an inner set is lost. */

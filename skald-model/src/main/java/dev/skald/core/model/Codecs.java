@@ -21,11 +21,11 @@ import java.util.function.Function;
 import tools.jackson.databind.JavaType;
 
 /** Makes an application's codecs, with its conversions and its records' migrations. */
-final class RecordVersions {
+final class Codecs {
   private final ValueTypes types;
   private final Map<Class<?>, List<RecordMigration<?>>> declared = new HashMap<>();
 
-  RecordVersions(App app) {
+  Codecs(App app) {
     types = ValueTypes.with(app.conversions());
     for (RecordMigration<?> migration : app.migrations()) {
       declared.computeIfAbsent(migration.type(), type -> new ArrayList<>()).add(migration);
