@@ -68,8 +68,8 @@ class Market:
         need(c.wait_healthy(), "the cluster did not recover from: " + fault)
 
     def look_up(self, row):
-        """Resolves a call that may have had another key by what the ledger says of its purpose."""
-        undo, ref = row["reason"].startswith("undo"), row["body"]["ref"]
+        """Resolves a call that a restore or a deploy has stalled, by what the ledger says of its purpose."""
+        undo, ref = row["reason"].startswith("undo"), row.get("body", {}).get("ref", row["key"] + "/relay")
         keys = self.provider.keys(ref, "/refund" if undo else "/charge")
         if not keys and not undo and self.provider.keys(ref, "/note"):
             self.provider.apply("/charge", "by-hand-" + ref, {"ref": ref})
@@ -96,7 +96,7 @@ class Market:
         def done():
             listed = stalled_calls(self.cluster)
             for row in listed:
-                if "resolve it" in row["reason"]:
+                if "resolve it" in row["reason"] or "can't hand over" in row["reason"]:
                     self.look_up(row)
             return not (listed or self.missing() or self.cluster.listing("running"))
 
