@@ -122,6 +122,7 @@ final class NodeViews implements Views {
           view.put("history", clusterMap.history().toString());
           view.putPOJO("unrelated", node.host.unrelatedPeers().stream().map(this::name).toList());
           view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());
+          view.put("outdated", clusterMap.agreement().outdated().contains(self));
           Runtime runtime = Runtime.getRuntime();
           Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
           view.putObject("stats")

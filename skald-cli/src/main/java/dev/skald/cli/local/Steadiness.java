@@ -73,7 +73,7 @@ final class Steadiness {
     }
   }
 
-  private static Optional<String> unsteady(List<JsonNode> nodes) {
+  static Optional<String> unsteady(List<JsonNode> nodes) {
     for (JsonNode node : nodes) {
       if (!node.path("steady").asBoolean(false)) {
         boolean serves = node.path("healthy").asBoolean(false);
@@ -83,6 +83,9 @@ final class Steadiness {
       }
     }
     for (JsonNode node : nodes) {
+      if (node.path("outdated").asBoolean(false)) {
+        continue; // Leaders with the newer build keep its shards from it.
+      }
       int number = node.path("node").asInt();
       for (JsonNode shard : node.path("shards")) {
         if (shard.at("/nodes/0").asInt() == number && shard.path("leader").asInt() != number) {
