@@ -73,6 +73,12 @@ final class Containers {
     return declared == EnumSet.class || COLLECTIONS.containsKey(declared);
   }
 
+  static boolean sorts(Class<?> declared) {
+    return declared == PriorityQueue.class
+        || SortedSet.class.isAssignableFrom(declared)
+        || SortedMap.class.isAssignableFrom(declared);
+  }
+
   static boolean isMap(Class<?> declared) {
     return declared == EnumMap.class || MAPS.containsKey(declared);
   }

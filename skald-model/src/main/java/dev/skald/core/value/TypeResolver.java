@@ -100,11 +100,11 @@ public final class TypeResolver {
     } else if (raw.isArray()) {
       return new Sequence(raw, of(type.getContentType(), place));
     } else if (Containers.isCollection(raw)) {
-      return new Sequence(raw, of(type.containedTypeOrUnknown(0), place));
+      return new Sequence(raw, member(raw, type.containedTypeOrUnknown(0), place));
     } else if (Containers.isMap(raw)) {
       JavaType key = type.getKeyType();
       JavaType keys = key.isJavaLangObject() ? TYPES.constructType(String.class) : key;
-      return new Mapping(raw, of(keys, place), of(type.getContentType(), place));
+      return new Mapping(raw, member(raw, keys, place), of(type.getContentType(), place));
     } else if (raw.isEnum()) {
       return constants(raw, place);
     } else if (raw == Unknown.class) {
@@ -118,6 +118,20 @@ public final class TypeResolver {
         place,
         "%s is not a record, an enum, a sealed interface or one of the JDK's usual types. Make it one, or declare how to store it, as in app.storeAs(%2$s.class, String.class, %2$s::toString, %2$s::parse)"
             .formatted(raw.getName(), raw.getSimpleName()));
+  }
+
+  /** A container that sorts is read back in the natural order, so its members must have one. */
+  private StoredType member(Class<?> container, JavaType declared, String place) {
+    StoredType member = of(declared, place);
+    if (Containers.sorts(container)
+        && !(member instanceof Raw)
+        && !Comparable.class.isAssignableFrom(Scalars.boxed(member.type()))) {
+      throw refusal(
+          place,
+          "a comparator can't be stored, so %s must be Comparable to be in a %s"
+              .formatted(member.type().getSimpleName(), container.getSimpleName()));
+    }
+    return member;
   }
 
   @SuppressWarnings("unchecked") // Each is given only values of its declared class.

@@ -223,11 +223,13 @@ class ValueCodecTest {
         return more;
       }
     }
+    record Unordered(SortedSet<Line> lines) {}
     record Twice(int a, @JsonProperty("a") int b) {}
 
     assertTypeRefused(Wallet.class, "Wallet.balance", "app.storeAs(Money.class, String.class,");
     assertTypeRefused(Rules.class, "Rules.patterns", "java.util.regex.Pattern");
     assertTypeRefused(Extras.class, "Extras.more", "@JsonIgnore");
+    assertTypeRefused(Unordered.class, "Unordered.lines", "Line must be Comparable");
     assertTypeRefused(Twice.class, "Twice.b");
     assertTypeRefused(Endless.class, "Endless.next", "no end");
   }
