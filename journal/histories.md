@@ -14,7 +14,7 @@ said which past a disk belonged to, so Raft's terms and the map's epochs decided
 
 **A restore is another cluster.** It already had its own certificates, so `restore --from-copy` only has to turn a copy into a backup. Putting folders back by hand is withdrawn.
 
-**`assume-lost` begins a history, which is the list of nodes given up so far.** It is a fact about a data folder. Every frame names its sender's, and one check in `Worker`
+**`assume-lost` begins a history, which lists the nodes given up so far, and the witnesses of each.** It is a fact about a data folder. Every frame names its sender's, and one check in `Worker`
 drops the others, so Raft knows nothing of it. A node that the list has named since its own history sets its whole folder aside.
 
 **A shard that elects its first leader of a history may have lost commits.** It enters recovery, as a restored one does. A leader that was already serving has lost nothing, and just notes the change.
@@ -43,10 +43,16 @@ None of these was built.
 **Setting data aside made a mistaken command dangerous.** Before, a lone cut-off node could be told that both its peers were lost, to no effect. Now they would obey when the link healed.
 So most of the other nodes with replicas must answer.
 
+**The lost node's disk is not the only one with lost writes.** We first set aside only that node. An independent tester gave another node back the volume that it had lacked during the command,
+and its replicas halted. Setting aside every node that was asked would condemn a sound disk whose node died before it saved the history, just when the third is empty.
+So the command takes two steps, and the second lists the nodes that have saved the first. Their disks from before it are certainly the wrong ones.
+
 **Shards mix histories too.** A shard that has lost commits gives its new parcels the numbers of the lost ones. Their receivers dropped them as repeats, and then confirmed them, so steps and
 events that were sent *after* the command vanished. In the other direction it waited for ever for parcels that their senders had deleted. We found this by reading, and the new drill then failed in 2 of 29 seeds.
 Each parcel now says where each of its sender's losses began, and what has been confirmed. That is two bytes a parcel and one a receipt. Numbering afresh would have been simpler, but delivers twice the parcels that
 survived unconfirmed. A handshake of its own needs a new frame and a state at both ends.
+We first exempted a shard's channel to itself, since both its ends lose the same commits. But a split turns such channels into ordinary ones, and ordinary ones into such. A sweep of 2,000 drills
+lost events in three, and the exemption went.
 
 **"All but one folder" is the wrong rule for a copy.** Drained nodes have no data, and a stale replica can outlive its whole group. The rule is a majority of each shard's members, by its own log.
 

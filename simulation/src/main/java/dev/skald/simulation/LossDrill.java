@@ -73,7 +73,8 @@ final class LossDrill {
             shards.get(random.nextInt(shards.size())).nodes().stream().map(cluster::node).toList());
     Collections.shuffle(members, random);
     Node lost = members.get(0);
-    lose(lost, members.get(1), members.get(2));
+    Node spoilt = members.get(2);
+    SimStorage.Image lacked = lose(lost, members.get(1), spoilt);
     List<Tape> survived = client.states("tape", tapes, Tape.class);
 
     Nemesis nemesis = new Nemesis(cluster, FAULTS, 700);
@@ -87,6 +88,12 @@ final class LossDrill {
     cluster.time().runFor(3000);
     nemesis.heal();
     finishWork();
+    if (random.nextBoolean()) {
+      spoilt.losePower();
+      spoilt.disk().restore(lacked);
+      spoilt.start();
+      finishWork();
+    }
 
     FinalState.check(cluster);
     later.audit();
@@ -101,8 +108,8 @@ final class LossDrill {
     }
   }
 
-  /** {@code stale} misses some writes, and {@code spoilt} forgets them. */
-  private void lose(Node lost, Node stale, Node spoilt) {
+  /** {@code stale} misses some writes, and {@code spoilt} forgets them. Gives its true disk. */
+  private SimStorage.Image lose(Node lost, Node stale, Node spoilt) {
     appendToAll(KEPT);
     emit();
     finishWork();
@@ -113,6 +120,7 @@ final class LossDrill {
     cluster.time().runFor(random.nextInt(1500));
     lost.losePower();
     spoilt.losePower();
+    SimStorage.Image lacked = spoilt.disk().copy();
     if (random.nextBoolean()) {
       spoilt.disk().wipe();
     } else {
@@ -125,6 +133,7 @@ final class LossDrill {
     Invariant.EVERYTHING_ENDS.require(
         cluster.time().runUntil(() -> stale.saysWhole() && spoilt.saysWhole(), PATIENCE_MILLIS),
         () -> "Shards still wait for a node that was given up: " + cluster.describe());
+    return lacked;
   }
 
   /** Starts sending events between new objects, and so across shards. */

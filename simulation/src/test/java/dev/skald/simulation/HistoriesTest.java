@@ -88,6 +88,48 @@ class HistoriesTest {
   }
 
   @Test
+  void soIsTheDiskThatAnotherNodeLackedAtTheTime() {
+    Stage.play(
+        1,
+        stage -> {
+          Node witness = stage.cluster.node(2);
+          List<SimStorage.Image> unmounted = new ArrayList<>();
+          stage.append("t", 1, 3);
+          lose(
+                  stage,
+                  () -> {
+                    stage.append("t", 4, 6);
+                    unmounted.add(witness.disk().copy());
+                  })
+              .start();
+          stage.world.awaitHealth();
+          stage.append("t", 7, 8);
+
+          witness.crash();
+          witness.disk().restore(unmounted.getFirst());
+          witness.start();
+
+          stage.finish();
+          assertThat(stage.marks("t")).containsExactly(1, 2, 3, 7, 8);
+        });
+  }
+
+  @Test
+  void anEmptyDiskHasNothingToSetAside() {
+    Stage.play(
+        1,
+        stage -> {
+          Node lost = giveUpTheOnlyCopy(stage);
+          lost.disk().wipe();
+
+          lost.start();
+
+          stage.finish();
+          assertThat(lost.starts()).isEqualTo(2);
+        });
+  }
+
+  @Test
   void aNodeThatOnlyMissedTheNewsKeepsItsData() {
     Stage.play(
         new Layout(5, 1, 5, new Settings(Stage.RETENTION, 4 << 10, 8)),
@@ -101,7 +143,7 @@ class HistoriesTest {
           stage.time.runFor(1000);
 
           away.start();
-          stage.await(() -> historyOf(away).depth() == 1);
+          stage.await(() -> historyOf(away).depth() > 0);
           lost.start();
           stage.finish();
 

@@ -90,7 +90,8 @@ class StoppedCopyTest {
           assertRestores(stage, copyOf(stage), 1, 3);
           stage.cluster.node(1).crash();
           stage.cluster.node(1).disk().wipe();
-          assertThatThrownBy(() -> copyOf(stage)).hasMessageContaining("n1: it was assumed lost");
+          assertThatThrownBy(() -> copyOf(stage))
+              .hasMessageContaining("n1: its data is from before assume-lost");
         });
   }
 

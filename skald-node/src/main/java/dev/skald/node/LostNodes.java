@@ -75,9 +75,6 @@ final class LostNodes {
           .thenApply(heard -> new Testimony(heard, node.host.clusterMap().history()).toBytes());
     }
     History next = History.read(new Input(HexFormat.of().parseHex(subject)));
-    LOG.warn(
-        "An operator has declared that {} will never return",
-        names.apply(next.givenUp().getLast()));
     return node.host.assumeLost(next).thenApply(taken -> new Output(1).bool(taken).toBytes());
   }
 
@@ -114,16 +111,16 @@ final class LostNodes {
     if (objection != null) {
       return Answer.problem(409, objection);
     }
-    // One node goes first, so that two commands at once can't begin two histories.
     History next = latest.without(lost);
-    List<Integer> told = new ArrayList<>(tell(List.of(witnesses.firstKey()), next));
+    List<Integer> saved = tellInTurn(List.copyOf(witnesses.keySet()), next);
+    List<Integer> told = saved.isEmpty() ? saved : tellInTurn(saved, next.witnessedBy(saved));
     if (told.isEmpty()) {
       return Answer.problem(
           503,
           "%s has not confirmed it. It may be taking another node to be lost, or can't write to its disk"
               .formatted(names.apply(witnesses.firstKey())));
     }
-    told.addAll(tell(witnesses.keySet().stream().skip(1).toList(), next));
+    LOG.warn("An operator has declared that {} will never return", names.apply(lost));
     return Answer.json(
         new Outcome(
             names.apply(lost),
@@ -150,6 +147,15 @@ final class LostNodes {
         ? null
         : "Most of the other nodes with replicas must answer, and these do not: "
             + String.join(", ", silent);
+  }
+
+  /** One node goes first, so that two commands at once can't begin two histories. */
+  private List<Integer> tellInTurn(List<Integer> nodes, History next) {
+    List<Integer> told = new ArrayList<>(tell(nodes.subList(0, 1), next));
+    if (!told.isEmpty()) {
+      told.addAll(tell(nodes.subList(1, nodes.size()), next));
+    }
+    return told;
   }
 
   /** Gives those that have taken it. */

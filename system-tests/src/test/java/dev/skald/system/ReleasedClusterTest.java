@@ -102,12 +102,22 @@ class ReleasedClusterTest {
   }
 
   @Test
-  void aCopyOfItsFoldersIsRestoredWhole() throws Exception {
+  void aCopyOfItsFoldersIsRestoredWholeThoughOneIsDamaged() throws Exception {
+    Path copy = unpack();
+    try (Stream<Path> paths = Files.walk(copy.resolve("n1/data/stores"))) {
+      List<Path> tables = paths.filter(path -> path.toString().endsWith(".sst")).toList();
+      assertThat(tables).isNotEmpty();
+      for (Path table : tables) {
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[10] ^= 1;
+        Files.write(table, bytes);
+      }
+    }
     Path dir = temp.resolve("restored");
     Cli.succeed(
         "restore",
         "--from-copy",
-        unpack(),
+        copy,
         "--dir",
         dir,
         "--nodes=1",

@@ -21,12 +21,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps two {@linkplain History histories} apart. Every frame between nodes names its sender's, and
  * only those of this node's own are taken. A node whose history is the ancestor of a peer's moves
- * on to that one, and first sets its data aside if it has been given up since. Nodes of unrelated
+ * on to that one, and first sets its data aside if that one disowns it. Nodes of unrelated
  * histories go on ignoring each other.
  */
 final class HistoryGate {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryGate.class);
   private static final int FORMAT = 1;
+
+  /** No history has this id. */
+  private static final long CLOSED = 2;
+
   private static final long TELL_AGAIN_MILLIS = 100;
 
   private final int self;
@@ -40,8 +44,11 @@ final class HistoryGate {
   private final Map<Integer, History> unrelated = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> setAside = new CompletableFuture<>();
 
-  /** That of the history which is on the disk. */
+  /** That of the history which is on the disk, or {@link #CLOSED} once the disk is disowned. */
   private volatile long id;
+
+  /** Whether the disk was empty at the start, and no peer has had a chance to fill it. */
+  private volatile boolean blank;
 
   /** The history that the disk has, or will have once {@link #saved} is done. */
   private History latest;
@@ -53,6 +60,7 @@ final class HistoryGate {
     this.clusterMap = clusterMap;
     this.storage = storage;
     this.loop = loop;
+    blank = storage.found().isEmpty() && storage.loadMap() == null;
     latest = decode(storage.loadHistory());
     enter(latest);
   }
@@ -64,6 +72,9 @@ final class HistoryGate {
 
   /** Whether a peer's frame with that stamp may be taken. Any thread. */
   boolean admits(long stamp) {
+    if (blank && stamp == id) {
+      blank = false; // Before the id is read again, so that moveOn sees it or has closed the gate.
+    }
     return stamp == id;
   }
 
@@ -107,14 +118,21 @@ final class HistoryGate {
     return latest.continues(next) ? saved.thenApply(done -> true) : completedFuture(false);
   }
 
-  /** A node that has been given up never gets there, since its next start does that. */
+  /** A node whose data is disowned never gets there, since its next start does that. */
   private CompletableFuture<Void> moveOn(History next) {
     if (!next.equals(latest)) {
-      boolean givenUp = next.givenUpAfter(latest.depth()).contains(self);
       latest = next;
-      saved = saved.thenCompose(earlier -> givenUp ? setAside(next) : save(next));
+      saved = saved.thenCompose(earlier -> takeStepTo(next));
     }
     return saved;
+  }
+
+  private CompletableFuture<Void> takeStepTo(History next) {
+    if (!next.disowns(self, clusterMap.history())) {
+      return save(next);
+    }
+    id = CLOSED;
+    return blank ? save(next) : setAside(next);
   }
 
   private CompletableFuture<Void> save(History next) {
@@ -132,8 +150,8 @@ final class HistoryGate {
 
   private CompletableFuture<Void> setAside(History next) {
     LOG.warn(
-        "This node was assumed lost, and the cluster is now of history {}. It sets its data aside,"
-            + " and copies its shards from its peers.",
+        "This node's data is from before the cluster's history {}, and may hold writes that were"
+            + " given up. It sets that data aside, and copies its shards from its peers.",
         next);
     storage.setAside(encode(next), loop, () -> setAside.complete(null));
     return new CompletableFuture<>();

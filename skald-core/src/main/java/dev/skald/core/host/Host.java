@@ -170,23 +170,24 @@ public final class Host {
   }
 
   /**
-   * An operator's word that the node which {@code next} gives up will never return. Shards stop
-   * waiting for it once that history is on this disk. Gives false, and changes nothing, if this
-   * node's history is unrelated.
+   * Takes a step of an operator's word that a node will never return. Shards stop waiting for that
+   * node once the step with the witnesses is on this disk. Gives false, and changes nothing, if
+   * this node's history is unrelated.
    */
   public CompletableFuture<Boolean> assumeLost(History next) {
+    History.Step step = next.steps().getLast();
     return CompletableFuture.supplyAsync(() -> gate.follow(next), workers.getFirst()::execute)
         .thenCompose(saved -> saved)
         .thenApply(
             related -> {
-              if (related) {
-                onEachLoop(worker -> worker.shards().assumeLost(next.givenUp().getLast()));
+              if (related && !step.witnesses().isEmpty()) {
+                onEachLoop(worker -> worker.shards().assumeLost(step.lost()));
               }
               return related;
             });
   }
 
-  /** Done once this node has learned that it was given up. It must then be started afresh. */
+  /** Done once this node has learned that its data is disowned. It must then be started afresh. */
   public CompletableFuture<Void> setAside() {
     return gate.setAside();
   }

@@ -111,7 +111,7 @@ public final class StoppedCopy {
     return parts;
   }
 
-  /** Leaves out the disks of nodes that were given up, which nothing since has counted on. */
+  /** Leaves out the disks that it disowns, which nothing since has counted on. */
   private List<? extends Disk> ofLatestHistory(List<? extends Disk> disks) throws IOException {
     History latest =
         disks.stream()
@@ -127,8 +127,8 @@ public final class StoppedCopy {
     }
     List<Disk> current = new ArrayList<>();
     for (Disk disk : disks) {
-      if (latest.givenUpAfter(historyOf(disk).depth()).contains(disk.node())) {
-        lacks(disk.node(), "it was assumed lost");
+      if (latest.disowns(disk.node(), historyOf(disk))) {
+        lacks(disk.node(), "its data is from before assume-lost");
       } else {
         current.add(disk);
       }

@@ -13,8 +13,10 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,7 +37,10 @@ public final class CopiedFolders implements AutoCloseable {
   private final StorageLimits limits;
   private final StoppedCopy copy;
   private final List<Folder> folders = new ArrayList<>();
-  private final List<Store> stores = new ArrayList<>();
+
+  /** Those whose every block has been checked. */
+  private final Set<Store> stores = new HashSet<>();
+
   private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
   private final Executor loop = callbacks::add;
   private volatile @Nullable Throwable failure;
@@ -118,7 +123,7 @@ public final class CopiedFolders implements AutoCloseable {
         throw new IOException("The copy can't be read: " + failure, failure);
       }
       if (stores.stream().anyMatch(store -> store.trouble() != null || store.damaged())) {
-        throw new IOException("A store in the copy is damaged, or " + scratch + " has no room");
+        throw new IOException("The copy can't be worked on in " + scratch + "; is that disk full?");
       }
       try {
         Optional.ofNullable(callbacks.poll(1, TimeUnit.SECONDS)).ifPresent(Runnable::run);
@@ -168,8 +173,11 @@ public final class CopiedFolders implements AutoCloseable {
     @Override
     public Store store(int shard) {
       try {
-        Store store = storage.openStore(shard, loop);
-        stores.add(store);
+        RocksStore store = storage.openStore(shard, loop);
+        if (!stores.contains(store)) {
+          storage.scrubber.verify(store);
+          stores.add(store);
+        }
         return store;
       } catch (StorageException unusable) {
         throw new DamagedException(String.valueOf(unusable.getMessage()), unusable);

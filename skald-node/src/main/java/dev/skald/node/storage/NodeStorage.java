@@ -158,7 +158,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     return openStore(shard, (Executor) loop);
   }
 
-  Store openStore(int shard, Executor loop) {
+  RocksStore openStore(int shard, Executor loop) {
     return stores.computeIfAbsent(shard, unused -> newStore(shard, loop));
   }
 

@@ -1,5 +1,7 @@
 package dev.skald.node.storage;
 
+import dev.skald.core.port.DamagedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,6 +43,19 @@ final class Scrubber {
         }
         if (!threads.pause(1 + table.toFile().length() / BYTES_A_MILLISECOND)) {
           return;
+        }
+      }
+    }
+  }
+
+  /** Reads one store's tables at full speed, and throws DamagedException if one is damaged. */
+  void verify(RocksStore store) {
+    for (Path table : store.tables()) {
+      try {
+        settings.verify(table);
+      } catch (RocksDBException e) {
+        if (Files.exists(table)) { // Or else a compaction has replaced it.
+          throw new DamagedException(String.valueOf(e.getMessage()), e);
         }
       }
     }

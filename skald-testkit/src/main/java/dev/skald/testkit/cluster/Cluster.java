@@ -138,8 +138,14 @@ public final class Cluster {
             .orElseThrow()
             .without(lost.index());
     trace.note(() -> lost + " is assumed lost");
-    for (Node node : told) {
-      var unused = node.host().assumeLost(next);
+    tell(told, next);
+    tell(told, next.witnessedBy(told.stream().map(Node::index).toList()));
+  }
+
+  private void tell(List<Node> nodes, History next) {
+    var answers = nodes.stream().map(node -> node.host().assumeLost(next)).toList();
+    if (!time.runUntil(() -> answers.stream().allMatch(each -> each.getNow(false)), 60_000)) {
+      throw new IllegalStateException("A node has not taken history " + next);
     }
   }
 
