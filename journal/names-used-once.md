@@ -31,6 +31,11 @@ None of these was built, so they have no numbers.
 | Put the action in a single step's name. | A repeat that chose another action would make both. With one key, a service that compares bodies refuses the second. |
 | Refuse the whole turn that uses a name again. | A callback and an undo can't refuse, and a schedule's refusal is only in its journal. Refusing the call is what a used saga id already did. |
 
+## The secret
+
+At first a shard made its secret for its first saga, named call or cut. But a copy of a stopped cluster has no cut, so a shard that had been idle lacked it, and listed every
+call after the restore. Two of 3,000 seeds found that. Now every shard makes it in its first batch.
+
 ## The mark of a used id
 
 It is a row with no value, whose key is the table, the owner's 30-bit routing hash, and 96 bits of the keyed hash: 17 bytes, where the count had 23.
@@ -64,6 +69,16 @@ Doubt must end somewhere, or an endless chain would be listed for ever. Our firs
 | No lost cluster got past a call that was not applied, so what follows its success is new. | It had skipped that step, on state that the restore turned back. | A finding covers its own call alone. |
 | A schedule that fires after the recovery is new. | It was overdue and paused, or a repeated request had set it. | A schedule is in doubt if it fell due before the end, or work in doubt set it. |
 | A named call's successor has a known key, since that is a hash of the call's. | The look-up chose another successor, because the lost payment had used up the credit. | A hand-over in doubt is listed, and so is a request with a key of its own. |
+
+The tester then found five more.
+
+| case | now |
+| --- | --- |
+| A repeat set an `every` schedule anew, so names made from `dueAt()` differed. | A turn that reads the due time of a schedule set in doubt has its calls listed. |
+| `restore --app` gave a service another region, which shared no keys. | A changed URL lists the calls in doubt. We first only printed a warning. |
+| A deploy after the backup gave an action a name, so its repeat counted as having a known key. | With code other than the backup's, no name is trusted unless the operator says `--same-names`. |
+| `resolve --repeat` sent a call whose name was taken. We had meant that as a feature. | It is refused. |
+| `resolve --repeat` of an old key began its age again, and the service forgot it between two attempts. | The key keeps its age, so such a repeat has one attempt. |
 
 A bound by time would be sound only for chains of schedules, whose waits can't be short. Polling through callbacks has no such wait. So nothing ends doubt but the operator's word, `skald end-recovery --all`.
 It is a second step because a cluster with an old backup must take new purchases long before its books are reconciled.

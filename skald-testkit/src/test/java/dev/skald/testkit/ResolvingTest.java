@@ -77,14 +77,16 @@ class ResolvingTest {
     assertThat(stalled().toString()).contains("forget its key");
   }
 
+  /** The service may still have the key, and forget it between two attempts. */
   @Test
-  void aRepeatSendsACallWhoseKeyHadGrownTooOld() {
+  void aRepeatGivesACallWhoseKeyHadGrownTooOldOneAttempt() {
     String key = stall(KeyPolicy.DEFAULT);
     pass(LIFETIME);
     keys.clear();
     resolve("repeat");
 
-    assertThat(keys).hasSizeGreaterThan(1).containsOnly(key);
+    assertThat(keys).containsExactly(key);
+    assertThat(stalled().toString()).contains("forget its key");
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Outcome;
+import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Retry;
@@ -327,6 +328,23 @@ class RestoreTest {
       @Override
       public Door apply(Door door, Turn<Door> turn) {
         turn.schedule("echo", turn.now().plusSeconds(seconds), new Echo());
+        return door;
+      }
+    }
+
+    @Exposed
+    record Subscribe() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.schedule("bill", Recurrence.every(Duration.ofMinutes(10)), new Bill());
+        return door;
+      }
+    }
+
+    record Bill() implements Event<Door> {
+      @Override
+      public Door apply(Door door, Turn<Door> turn) {
+        turn.call(new Till.Ring(turn.dueAt().toString()));
         return door;
       }
     }
@@ -849,6 +867,11 @@ class RestoreTest {
   }
 
   @Test
+  void aCopyOfAClusterThatHadDoneNothingHasTheKeysOfWhatFollowed() throws IOException {
+    assertARepeatKeepsItsKey(Snapshot.ofCopy(cluster));
+  }
+
+  @Test
   void aReleaseSaysWhenCallsWillStop() throws IOException {
     Snapshot backup = backUp();
     long stopsAt = cluster.time().trueMillis() + keyLifetime.toMillis() / 10 * 9;
@@ -1035,6 +1058,20 @@ class RestoreTest {
 
     assertThat(keys).hasSize(1);
     assertThat(stalled()).contains("repeat", "under another key").doesNotContain("fresh");
+  }
+
+  @Test
+  void aNameFromTheDueTimeOfAScheduleThatARepeatHasSetIsNotTrusted() throws IOException {
+    Snapshot backup = backUp();
+    tell("subscribe", "k");
+    pass(Duration.ofMinutes(15));
+    assertThat(keys).hasSize(1);
+
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    tell("subscribe", "k");
+    pass(Duration.ofMinutes(15));
+    assertThat(keys).isEmpty();
+    assertThat(applyCalls("under another key")).isOne();
   }
 
   private void echoIn(String door, int seconds) {
@@ -1232,7 +1269,7 @@ class RestoreTest {
     assertThat(stalled()).contains("forget its key", "by what it does");
 
     ask(new Request.EndRecovery(0, 0, true));
-    repeat("door", "front", ask(new Request.ListStalled(0, "", 10)).findValue("call").asString());
+    assertThat(applyCalls("forget its key")).isOne();
     keys.clear();
     pass(RETENTION);
     assertThat(stalled()).doesNotContain("forget its key");

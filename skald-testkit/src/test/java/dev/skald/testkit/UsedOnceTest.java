@@ -238,7 +238,7 @@ class UsedOnceTest {
   }
 
   @Test
-  void aSecondUseWithNoCallbackIsListedAndHasAKeyOfItsOwn() {
+  void aSecondUseWithNoCallbackIsListedAndNoOperatorCanHaveItSent() {
     Cluster cluster = start(null);
     for (int i = 0; i < 2; i++) {
       cluster.ask(
@@ -251,10 +251,10 @@ class UsedOnceTest {
     assertThat(paid).hasSize(1);
 
     byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
-    cluster.ask(
-        cluster.node(0), Request.resolve("desk", "d", listed.findValue("call").asString(), repeat));
+    Request resolve = Request.resolve("desk", "d", listed.findValue("call").asString(), repeat);
+    assertThat(cluster.ask(cluster.node(0), resolve).status()).isEqualTo(409);
     cluster.time().runFor(1000);
-    assertThat(paid).hasSize(2);
+    assertThat(paid).hasSize(1);
   }
 
   @Test

@@ -66,6 +66,9 @@ class ReleasedBackupTest {
       }
       Map<String, JsonNode> held = heldCalls(dir);
       assertThat(held.get("doubted").path("call").asString()).isEqualTo(DOUBTED_KEY);
+      assertThat(held.get("doubted").path("reason").asString())
+          .as("its provider has moved")
+          .contains("at another host");
       assertThat(held.get("lost").path("reason").asString()).contains("under another key");
       assertThat(Cli.run("status", "--dir", dir).out())
           .contains("RECOVERING", "Only the keys in the backup");

@@ -107,6 +107,17 @@ final class ClusterOptions {
     return application.classpath != null;
   }
 
+  /** Whether an option replaces one of the backup's application settings that is a URL. */
+  boolean movesService(BackupFolder.Origin origin) {
+    Map<String, String> given = new LinkedHashMap<>(app);
+    if (provider != null) {
+      given.put("provider", provider.toString());
+    }
+    return origin.app().entrySet().stream()
+        .filter(old -> old.getValue().contains("://"))
+        .anyMatch(old -> !old.getValue().equals(given.getOrDefault(old.getKey(), old.getValue())));
+  }
+
   /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */
   void inherit(BackupFolder.Origin origin, String classpath) throws IOException {
     require(

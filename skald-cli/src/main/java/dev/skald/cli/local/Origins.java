@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -50,6 +52,19 @@ final class Origins {
         classpath.isEmpty() ? null : JavaCommand.mainClassOf(command),
         classpath,
         code);
+  }
+
+  /** Whether a cluster has the very files of the application that the backup has. */
+  static boolean hasSameCode(BackupFolder.Origin origin, ClusterFile cluster) throws IOException {
+    Set<String> code = new HashSet<>();
+    for (Path entry : Libraries.applicationIn(JavaCommand.classpathOf(cluster.model().command()))) {
+      try (Stream<Path> files = Files.walk(entry)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          code.add(BackupFolder.nameOf(file));
+        }
+      }
+    }
+    return code.equals(Set.copyOf(origin.code().values()));
   }
 
   /** Writes the application's code under {@code into}, and gives its class path. */

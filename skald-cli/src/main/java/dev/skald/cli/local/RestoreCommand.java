@@ -2,6 +2,7 @@ package dev.skald.cli.local;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.backup.Restores;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.host.Restore;
@@ -18,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -63,10 +66,18 @@ public final class RestoreCommand extends FolderCommand {
           "Take a --classpath that can't read or finish all that is stored, or can't be checked.")
   private boolean force;
 
+  @Option(
+      names = "--same-names",
+      description =
+          "Say that every build since the backup, and that of --classpath, gives steps and calls the same names. Otherwise new code has its calls in doubt listed.")
+  private boolean sameNames;
+
   @Mixin private ClusterOptions options = new ClusterOptions();
 
   /** The data folders that this run has made its own. They may lie outside {@code dir}. */
   private final List<Path> claimed = new ArrayList<>();
+
+  private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
 
   public RestoreCommand(Example example) {
     this.example = example;
@@ -123,6 +134,14 @@ public final class RestoreCommand extends FolderCommand {
     say(
         "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
             + dir);
+    if (changes.contains(Restores.Change.NAMES)) {
+      say(
+          "Its code is not the backup's, and may name calls otherwise. So it lists each call in doubt whose key is not in the backup. If no name has changed, you can restore again with --same-names.");
+    }
+    if (changes.contains(Restores.Change.HOSTS)) {
+      say(
+          "A URL among the application's settings has changed, and another host may not know the old keys. So calls in doubt are listed and not sent, unless their service's hosts share keys.");
+    }
   }
 
   private String choose(BackupFolder folder, Path from) throws IOException {
@@ -166,10 +185,16 @@ public final class RestoreCommand extends FolderCommand {
       throws IOException, InterruptedException {
     BackupFolder.Origin origin = backup.origin();
     Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
+    if (options.movesService(origin)) {
+      changes.add(Restores.Change.HOSTS);
+    }
     options.inherit(origin, options.namesCode() ? "" : Origins.unpack(origin, folder, code));
     options.keepGrowing(origin, backup.shards().size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
+    if (!sameNames && !Origins.hasSameCode(origin, cluster)) {
+      changes.add(Restores.Change.NAMES);
+    }
     List<NodeConfig> configs =
         cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
     if (configs.stream().map(config -> config.data().normalize()).distinct().count()
@@ -216,7 +241,7 @@ public final class RestoreCommand extends FolderCommand {
   }
 
   /** Fails if {@code check} is given and finds an obstacle. */
-  private static void fill(
+  private void fill(
       NodeConfig config,
       List<BackupFolder.Shard> saved,
       BackupFolder folder,
@@ -228,6 +253,7 @@ public final class RestoreCommand extends FolderCommand {
             config.founders(),
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
+    restore.allowFor(changes);
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
         new RestoredFolder(

@@ -10,6 +10,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The times that a shard has lost its latest work, as by a restore, and how far it has recovered.
@@ -27,7 +28,10 @@ public final class Restores {
 
   /** Why a call that {@link CallKey.Status#MAY_HAVE_ANOTHER} key is not sent. */
   public static final String KEY_UNKNOWN =
-      "it may have been made after the backup under another key: look it up at the service by what it does, and resolve it";
+      "it may have been made after the backup under another key, or at another host: look it up at the service by what it does, and resolve it";
+
+  /** The epoch of work in doubt whose ids and names may differ from those that it had. */
+  public static final int RENAMED = -2;
 
   private static final Key KEY = Key.of(Table.RESTORES.key());
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -35,14 +39,23 @@ public final class Restores {
   /** How long a saga has to catch up once its calls may go, whatever its deadline. */
   private static final long GRACE_MILLIS = 300_000;
 
+  /** How the cluster may differ from the one that was lost. */
+  public enum Change {
+    /** Its code may give calls other names. */
+    NAMES,
+    /** Its services may be at other hosts, which need not know the old keys. */
+    HOSTS
+  }
+
   /**
    * @param since a time up to which nothing was lost
    * @param namesKept whether names still give the keys that they gave in what was lost
+   * @param moved whether what was lost may have called other hosts
    * @param endedAt when its recovery was ended
    */
-  private record Loss(int number, long since, boolean namesKept, long endedAt) {
+  private record Loss(int number, long since, boolean namesKept, boolean moved, long endedAt) {
     Loss endedBy(long time) {
-      return new Loss(number, since, namesKept, Math.min(endedAt, time));
+      return new Loss(number, since, namesKept, moved, Math.min(endedAt, time));
     }
   }
 
@@ -51,7 +64,10 @@ public final class Restores {
 
     static State read(Input in) {
       return new State(
-          in.list(loss -> new Loss(loss.varint(), loss.varlong(), loss.bool(), loss.varlong())),
+          in.list(
+              loss ->
+                  new Loss(
+                      loss.varint(), loss.varlong(), loss.bool(), loss.bool(), loss.varlong())),
           in.varint(),
           in.varlong(),
           in.i64());
@@ -62,7 +78,11 @@ public final class Restores {
       out.varint(losses.size());
       losses.forEach(
           loss ->
-              out.varint(loss.number).varint(loss.since).bool(loss.namesKept).varint(loss.endedAt));
+              out.varint(loss.number)
+                  .varint(loss.since)
+                  .bool(loss.namesKept)
+                  .bool(loss.moved)
+                  .varint(loss.endedAt));
       out.varint(epoch).varint(releasedAt).i64(history);
     }
   }
@@ -81,8 +101,10 @@ public final class Restores {
    * {@link #release}, and is recovering until {@link #end}. It writes one row, and other shards
    * need not have lost anything.
    */
-  public void begin(long since) {
-    add(new Loss(latest() + 1, Math.max(1, since), Names.haveSecret(rows), NOT_YET), NOT_YET);
+  public void begin(long since, Set<Change> changes) {
+    boolean namesKept = Names.haveSecret(rows) && !changes.contains(Change.NAMES);
+    boolean moved = changes.contains(Change.HOSTS);
+    add(new Loss(latest() + 1, Math.max(1, since), namesKept, moved, NOT_YET), NOT_YET);
   }
 
   /**
@@ -92,7 +114,7 @@ public final class Restores {
    * @param releasedAt {@link Long#MAX_VALUE} if calls are still held
    */
   public void inherit(long since, long releasedAt, boolean over) {
-    add(new Loss(over ? 0 : 1, since, false, over ? releasedAt : NOT_YET), releasedAt);
+    add(new Loss(over ? 0 : 1, since, false, false, over ? releasedAt : NOT_YET), releasedAt);
   }
 
   private void add(Loss loss, long releasedAt) {
@@ -196,7 +218,14 @@ public final class Restores {
   /** Whether a named call of that epoch has the key that it had in whatever was lost. */
   public boolean keepsNames(int epoch) {
     return !doubts(epoch)
-        || state.losses.stream().allMatch(loss -> loss.namesKept || loss.number <= epoch);
+        || (epoch != RENAMED
+            && state.losses.stream().allMatch(loss -> loss.namesKept || loss.number <= epoch));
+  }
+
+  /** Whether a call of that epoch may have been made at a host that is no longer the one in use. */
+  public boolean movedServices(int epoch) {
+    return doubts(epoch)
+        && state.losses.stream().anyMatch(loss -> loss.moved && epoch < loss.number);
   }
 
   /** Marks a key that has just been chosen, if the call may have had another in what was lost. */

@@ -123,17 +123,19 @@ public record Call(
   }
 
   /**
-   * The action of the call in that row as JSON, if a restore has put it in doubt, so that an
-   * operator can look it up by what it does. Otherwise, or if that is long, no bytes.
+   * The present action of the call in that row as JSON, if a restore has put it in doubt, so that
+   * an operator can look it up by what it does. Otherwise, or if that is long, no bytes.
    */
   public static byte[] bodyToShow(BatchContext context, Key row) {
-    Call call = context.restores.latest() > 0 ? context.rows.require(row, Call::read) : null;
-    return call != null
-            && (context.restores.doubts(call.epoch)
-                || call.id.status() == CallKey.Status.MAY_HAVE_ANOTHER)
-            && call.body.length <= MOST_SHOWN
-        ? Stored.json(call.body)
-        : Bytes.EMPTY;
+    if (context.restores.latest() == 0) {
+      return Bytes.EMPTY;
+    }
+    Call call = context.rows.require(row, Call::read);
+    Successor successor = call.history.trail().successor();
+    byte[] body = successor == null ? call.body : successor.body();
+    boolean doubted =
+        context.restores.doubts(call.epoch) || call.id.status() == CallKey.Status.MAY_HAVE_ANOTHER;
+    return doubted && body.length <= MOST_SHOWN ? Stored.json(body) : Bytes.EMPTY;
   }
 
   /** The bytes of whatever in it can be large. */
@@ -168,6 +170,12 @@ public record Call(
             askedWait);
   }
 
+  Call with(CallKey changed) {
+    return new Call(
+        owner, key, purpose, action, body, result, replyTo, trace, history, changed, epoch,
+        askedWait);
+  }
+
   /** This call as one that may have been made from that time on, unless that is 0. */
   Call doubtedSince(long date) {
     return date == 0 || (history.inDoubt() && history.firstAt() <= date)
@@ -192,7 +200,7 @@ public record Call(
    * doubt, since a lost cluster may have gone on without it. One may also have had the same new
    * key.
    */
-  Call foundNotApplied(Restores restores, long now) {
+  Call foundNotApplied(Restores restores, long keySeenAt, long now) {
     Call sure =
         new Call(
             owner,
@@ -204,7 +212,7 @@ public record Call(
             replyTo,
             trace,
             history,
-            id.with(CallKey.Status.SOLE),
+            id.with(CallKey.Status.SOLE).seenAt(keySeenAt),
             Math.max(epoch, restores.latest()),
             null);
     return sure.doubtedSince(restores.doubts(epoch) && history.newKeys() > 0 ? now : 0);
@@ -224,7 +232,7 @@ public record Call(
         replyTo,
         trace,
         history.handedTo(next),
-        restores.judge(id, false, epoch),
+        restores.judge(id.seenAt(0), false, epoch),
         epoch,
         null);
   }

@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.ServiceModel;
@@ -44,6 +45,9 @@ enum Choice {
     }
     if (!makesAnotherCall()) {
       return null;
+    }
+    if (call.id().status() == CallKey.Status.NAME_TAKEN) {
+      return "a call with its name was already made, under another key, and a name is used once. Resolve it as not applied";
     }
     if (call.purpose() == Call.Purpose.STEP && listener.isBeingUndone(call)) {
       return "its saga is being undone, so the call is not made again. Say only whether it was applied";

@@ -44,6 +44,9 @@ final class KeyAges {
     if (call.history().inDoubt()) {
       return correct(call).history().firstAt();
     }
+    if (call.id().seenAt() != 0) {
+      return call.id().seenAt(); // So if the key is old, this attempt is its last.
+    }
     if (!context.time.clocksAgree()) {
       timed.put(call.idempotencyKey(), context.loop.millis());
       if (timed.size() > MOST_TIMED) {

@@ -8,6 +8,7 @@ import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
@@ -105,7 +106,10 @@ final class Resolutions {
   @Nullable String whyNotRetried(ServiceQueue calls, Key row) {
     CallQueue queue = ServiceQueue.queueOf(row);
     if (queue == CallQueue.PARKED && calls.due(row) != Outcomes.FOR_GOOD) {
-      return "it was refused for good: resolve it as not applied, and have it made again if it is needed";
+      return "it was refused for good: resolve it as not applied"
+          + (calls.get(row).id().status() == CallKey.Status.NAME_TAKEN
+              ? ""
+              : ", and have it made again if it is needed");
     }
     if (ages.mayHaveAnotherKey(calls.get(row))) {
       return Restores.KEY_UNKNOWN;
@@ -358,6 +362,10 @@ final class Resolutions {
     return history.afresh().dated(remembered ? history.firstAt() : 0);
   }
 
+  private static long keySeenAt(Call call) {
+    return call.history().inDoubt() ? call.history().firstAt() : call.id().seenAt();
+  }
+
   private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
     Call call = calls.get(row);
     calls.remove(row);
@@ -371,7 +379,10 @@ final class Resolutions {
       outcomes.queue(
           calls,
           context.passed(),
-          repeat.foundNotApplied(context.restores, context.passed()),
+          repeat.foundNotApplied(
+              context.restores,
+              resolution.choice == Choice.NEW_KEY ? 0 : keySeenAt(call),
+              context.passed()),
           listener);
     } else {
       listener.refused(calls.name, call, "an operator found that it was not applied");

@@ -2,8 +2,10 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.model.ActionModel;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
@@ -211,7 +213,18 @@ final class ServiceQueue implements Row {
   /** A cluster that was lost may have made it, whatever its row says. */
   Call get(Key row) {
     Call call = context.rows.require(row, Call::read);
-    return call.doubtedSince(context.restores.doubtedSince(call.epoch()));
+    Restores restores = context.restores;
+    if (restores.movedServices(call.epoch())
+        && call.id().status() == CallKey.Status.SOLE
+        && !hostsShareKeys()) {
+      call = call.with(call.id().with(CallKey.Status.MAY_HAVE_ANOTHER));
+    }
+    return call.doubtedSince(restores.doubtedSince(call.epoch()));
+  }
+
+  private boolean hostsShareKeys() {
+    ServiceModel model = context.catalog.service(name);
+    return model != null && model.service().keys().sharedByHosts();
   }
 
   Key add(CallQueue kind, long due, Call call) {

@@ -70,7 +70,9 @@ public record Trail(
     if (keys.equals(List.of(callKey))) {
       return handedOver;
     }
-    StringJoiner shown = new StringJoiner(", ", handedOver + " (sent under ", ")");
+    StringJoiner shown =
+        new StringJoiner(
+            ", ", handedOver + (requests.isEmpty() ? " (whose key is " : " (sent under "), ")");
     int count = 0;
     for (; count < keys.size() && shown.length() < MOST_SHOWN_CHARS; count++) {
       shown.add(keys.get(count));

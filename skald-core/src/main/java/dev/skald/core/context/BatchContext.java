@@ -17,6 +17,7 @@ import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -75,7 +76,7 @@ public sealed class BatchContext permits TurnContext {
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings);
     stalledWork = new StalledWork(rows, time::now);
-    cuts = new Cuts(rows, this::beginCut);
+    cuts = new Cuts(rows, batch::await);
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());
@@ -83,7 +84,10 @@ public sealed class BatchContext permits TurnContext {
     lineage = new Lineage(rows);
     if (lineage.elected(replica.history())) {
       // Before Names can make a secret, since the one that calls had used may be lost too.
-      restores.begin(Math.max(state.time(), lastSeen.time()));
+      restores.begin(Math.max(state.time(), lastSeen.time()), Set.of());
+    }
+    if (!Names.haveSecret(rows)) {
+      batch.await(); // A copy of the disks may be taken at any moment, and needs it.
     }
     names = new Names(rows, loop);
   }
@@ -124,11 +128,6 @@ public sealed class BatchContext permits TurnContext {
   /** Whether a client's key or a saga that was given that {@link #expiry} is forgotten. */
   public boolean hasExpired(long expiry) {
     return expiry < retention.keepsFrom(retentionMillis(), passed());
-  }
-
-  private void beginCut() {
-    names.ensureSecret(); // Or a restored shard would make another.
-    batch.await();
   }
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */

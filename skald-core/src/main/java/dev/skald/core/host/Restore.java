@@ -18,13 +18,16 @@ import dev.skald.core.state.Table;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.wire.Bytes;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
 public final class Restore {
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
   private final long history;
+  private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
 
   /**
    * @param founding the new cluster's shards by its configuration. They must be as many as the old
@@ -48,6 +51,11 @@ public final class Restore {
       throw new IllegalArgumentException("The backup lacks a shard");
     }
     backupAt = cuts.stream().mapToLong(ShardCut::time).min().orElseThrow();
+  }
+
+  /** Says how the new cluster may differ from the old one. */
+  public void allowFor(Set<Restores.Change> differences) {
+    changes.addAll(differences);
   }
 
   /** In the order of the backup's. */
@@ -75,7 +83,7 @@ public final class Restore {
     rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.
     OldRestoration.takeOver(rows, backupAt);
     Restores restores = new Restores(rows);
-    restores.begin(backupAt);
+    restores.begin(backupAt, changes);
     restores.setHistory(history);
     new Lineage(rows).restored();
     Position last = state.position();

@@ -9,8 +9,10 @@ import java.util.HexFormat;
  * undo has the same one.
  *
  * @param suffix 0, unless an earlier release chose the key
+ * @param seenAt since when its service may have had it, if an operator has since had the call made
+ *     afresh, or else 0. The service counts the key's lifetime from then.
  */
-public record CallKey(int high, long low, int suffix, Status status) {
+public record CallKey(int high, long low, int suffix, Status status, long seenAt) {
   /** Stored by position: add only at the end. */
   public enum Status {
     /** If any cluster has made this call, it did so under this key. */
@@ -23,16 +25,24 @@ public record CallKey(int high, long low, int suffix, Status status) {
 
   private static final Status[] STATUSES = Status.values();
 
+  public CallKey(int high, long low, int suffix, Status status) {
+    this(high, low, suffix, status, 0);
+  }
+
   public static CallKey read(Input in) {
-    return new CallKey(in.i32(), in.i64(), in.varint(), in.oneOf(STATUSES));
+    return new CallKey(in.i32(), in.i64(), in.varint(), in.oneOf(STATUSES), in.varlong());
   }
 
   public Output writeTo(Output out) {
-    return out.i32(high).i64(low).varint(suffix).u8(status.ordinal());
+    return out.i32(high).i64(low).varint(suffix).u8(status.ordinal()).varint(seenAt);
   }
 
   public CallKey with(Status changed) {
-    return new CallKey(high, low, suffix, changed);
+    return new CallKey(high, low, suffix, changed, seenAt);
+  }
+
+  public CallKey seenAt(long time) {
+    return new CallKey(high, low, suffix, status, time);
   }
 
   public String text() {

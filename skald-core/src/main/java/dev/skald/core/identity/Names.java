@@ -11,15 +11,14 @@ import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's record of the sagas' ids and calls' names that have been used, and the keys that follow
  * from them. One name has one key in every history of a cluster, and no history uses a name twice.
  *
- * <p>Both come from a hash of the name and the shard's secret. The secret is made in the batch that
- * first needs it, so it is committed before any call leaves. It is never replaced, and both halves
- * of a split keep it. The hashes' inputs are part of the stored format.
+ * <p>Both come from a hash of the name and the shard's secret. The secret is made in the shard's
+ * first batch, so it is committed before any call or cut. It is never replaced, and both halves of
+ * a split keep it. The hashes' inputs are part of the stored format.
  */
 public final class Names {
   private static final Key SECRET = Key.of(Table.SECRET.key());
@@ -36,13 +35,18 @@ public final class Names {
   private final Loop loop;
   private final MessageDigest sha256 = Sha256.newDigest();
   private final Output input = new Output(128);
-  private byte @Nullable [] secret;
+  private final byte[] secret;
 
+  /** Makes the secret if the shard has none. */
   public Names(Rows rows, Loop loop) {
     this.rows = rows;
     this.loop = loop;
     Row.Raw stored = rows.get(SECRET, Row.Raw::read);
-    secret = stored == null ? null : stored.bytes();
+    if (stored == null) {
+      stored = new Row.Raw(new Output(16).i64(loop.secret()).i64(loop.secret()).finish());
+      rows.put(SECRET, stored);
+    }
+    secret = stored.bytes();
   }
 
   /** Whether these rows give every name the key that their shard would go on to give it. */
@@ -50,29 +54,14 @@ public final class Names {
     return rows.get(SECRET, Row.Raw::read) != null;
   }
 
-  /** Makes the secret if there is none yet, as a backup needs. */
-  public void ensureSecret() {
-    var unused = secret();
-  }
-
-  private byte[] secret() {
-    if (secret == null) {
-      secret = new Output(16).i64(loop.secret()).i64(loop.secret()).finish();
-      rows.put(SECRET, new Row.Raw(secret));
-    }
-    return secret;
-  }
-
-  /** Whether a saga has ever been started with that id. It changes nothing. */
+  /** Whether a saga has ever been started with that id. */
   public boolean wasStarted(Address saga) {
-    return secret != null && isUsed(rowOf(saga));
+    return isUsed(rowOf(saga));
   }
 
-  /** Names the row that a start of that saga will read, if there can be one. */
+  /** Names the row that a start of that saga will read. */
   public void listRow(Address saga, Consumer<Key> needed) {
-    if (secret != null) {
-      needed.accept(rowOf(saga));
-    }
+    needed.accept(rowOf(saga));
   }
 
   /** The row that says that a saga's id is used. */
@@ -139,7 +128,7 @@ public final class Names {
   }
 
   private Output begin(int kind, Address owner) {
-    return owner.writeTo(input.clear().raw(secret()).u8(kind));
+    return owner.writeTo(input.clear().raw(secret).u8(kind));
   }
 
   private byte[] hash(Output parts) {

@@ -92,12 +92,13 @@ final class Alarms {
       }
       long dueAt = occurrence;
       int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
+      boolean setAnew = schedule.epoch() != null && context.restores.doubts(epoch);
       Turns.Done done =
           turns.runEvent(
               object,
               turns.handler(timer.object(), schedule.handler()),
               schedule.body(),
-              turn -> turn.dueAt(dueAt).inEpoch(epoch));
+              turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
       consume(timer, schedule, recurrence, occurrence);
       turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
     } catch (Refusal refusal) {

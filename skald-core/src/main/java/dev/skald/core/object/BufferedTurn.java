@@ -12,6 +12,7 @@ import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
@@ -78,6 +79,7 @@ final class BufferedTurn implements Turn<Object> {
   private final int latestEpoch;
 
   private @Nullable Instant dueAt;
+  private boolean dueAtMayDiffer;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
   private final Leftovers leftovers = new Leftovers();
@@ -170,6 +172,9 @@ final class BufferedTurn implements Turn<Object> {
     if (dueAt == null) {
       throw new IllegalStateException("Only a turn that a schedule has begun has a due time");
     }
+    if (dueAtMayDiffer) {
+      epoch = Restores.RENAMED;
+    }
     return dueAt;
   }
 
@@ -238,9 +243,14 @@ final class BufferedTurn implements Turn<Object> {
     return this;
   }
 
-  /** Says that it handles a schedule's occurrence. */
-  BufferedTurn dueAt(long occurrence) {
+  /**
+   * Says that it handles a schedule's occurrence.
+   *
+   * @param setAnew whether a lost cluster may have set that schedule too, for other times
+   */
+  BufferedTurn dueAt(long occurrence, boolean setAnew) {
     dueAt = Instant.ofEpochMilli(occurrence);
+    dueAtMayDiffer = setAnew;
     return this;
   }
 

@@ -354,7 +354,7 @@ public final class SagaEngine {
       machine.applied(
           saga,
           call.key().branch(),
-          new SagaStore.Detail(call.action(), call.body(), result, call.id()));
+          new SagaStore.Detail(call.action(), call.body(), result, call.id().seenAt(0)));
     }
   }
 

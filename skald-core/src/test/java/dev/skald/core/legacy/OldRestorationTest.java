@@ -13,6 +13,7 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Output;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** An earlier release had restored the cluster that is being upgraded, or backed it up. */
@@ -62,9 +63,9 @@ class OldRestorationTest {
   @Test
   void aLaterRestoreDoesNotBringBackTheNamesThatABackupLacked() {
     Restores restores = new Restores(rows);
-    restores.begin(BACKUP_AT);
-    new Names(rows, loop).ensureSecret();
-    restores.begin(5000);
+    restores.begin(BACKUP_AT, Set.of());
+    var unused = new Names(rows, loop);
+    restores.begin(5000, Set.of());
 
     assertThat(restores.keepsNames(restores.epoch())).isFalse();
     assertThat(restores.keepsNames(1)).as("work that began after the first recovery").isTrue();
