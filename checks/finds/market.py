@@ -30,7 +30,9 @@ class Market:
         return self.cluster.call(f"account/{name}/buy", body, key=name, seconds=20)[0]
 
     def begin(self):
-        def buy(_):
+        def buy(number):
+            if number >= 80:  # Or a slow machine would be given ever more to do.
+                return
             name = f"{random.choice(['saga', 'call', 'calls'])}-{os.urandom(4).hex()}"
             self.purchases[name] = {"named": random.random() < 0.5, "fails": random.random() < 0.3}
             self.send(name)
