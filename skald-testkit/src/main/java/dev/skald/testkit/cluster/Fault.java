@@ -26,6 +26,8 @@ public enum Fault {
   OLD_DISK,
   /** A bit flips in a log or a store. */
   FLIPPED_BIT,
+  /** A node returns without its log, or without a store. */
+  LOST_FILES,
   /** A disk fills up for a while. */
   FULL_DISK,
   /** A disk slows down for a while. */
@@ -67,7 +69,13 @@ public enum Fault {
   /** Whether the promises hold through it with a single node. */
   boolean survivableAlone() {
     return switch (this) {
-      case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, CLOCK_STEP, DIRECTORY_DOWN, DEAD_THEN_RESTART ->
+      case EMPTY_DISK,
+          OLD_DISK,
+          FLIPPED_BIT,
+          LOST_FILES,
+          CLOCK_STEP,
+          DIRECTORY_DOWN,
+          DEAD_THEN_RESTART ->
           false;
       default -> !reshapes();
     };

@@ -177,6 +177,7 @@ public final class Nemesis {
       case EMPTY_DISK -> spoilDisk(node, "is emptied", SimStorage::wipe);
       case OLD_DISK -> rollBack(node);
       case FLIPPED_BIT -> flipBit(node);
+      case LOST_FILES -> loseFiles(node);
       case FULL_DISK -> fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
       case COLD_READS -> chill(node);
@@ -413,6 +414,15 @@ public final class Nemesis {
     flip.accept(node.disk());
     badDisks.add(node);
     return true;
+  }
+
+  private boolean loseFiles(Node node) {
+    List<ShardSpec> shards = cluster.topology().shardsOn(node.index());
+    if (shards.isEmpty() || random.nextBoolean()) {
+      return spoilDisk(node, "loses its log", SimStorage::loseLog);
+    }
+    int shard = shards.get(random.nextInt(shards.size())).id();
+    return spoilDisk(node, "loses the store of shard " + shard, disk -> disk.loseStore(shard));
   }
 
   private boolean spoilDisk(Node node, String what, Consumer<SimStorage> spoil) {

@@ -31,7 +31,7 @@ public final class SimStorage {
 
   /** A copy of a disk. */
   public static final class Image {
-    private final MemoryDisk log;
+    private MemoryDisk log;
     private final Map<Integer, StoreContents> stores = new TreeMap<>();
 
     private byte @Nullable [] map;
@@ -207,6 +207,18 @@ public final class SimStorage {
   /** Ends the process, if any, and empties the disk. */
   public void wipe() {
     restore(new Image(new MemoryDisk()));
+  }
+
+  /** Ends the process, if any, and deletes a store. */
+  public void loseStore(int shard) {
+    crash();
+    disk.stores.remove(shard);
+  }
+
+  /** Ends the process, if any, and deletes the log. */
+  public void loseLog() {
+    crash();
+    disk.log = new MemoryDisk();
   }
 
   /**

@@ -299,9 +299,7 @@ class MissingStoresTest {
   }
 
   private static void loseLog(Node node) {
-    byte[] store = Exports.of(node.disk(), 0);
-    node.disk().wipe();
-    node.disk().putStore(0, store);
+    node.disk().loseLog();
   }
 
   private void assertAllIsThere() {

@@ -1,0 +1,75 @@
+package dev.skald.testkit.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.Order;
+import dev.skald.core.port.Settings;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.storage.MissingStoresTest.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The only shard has moved to node 3, and now leaves it. */
+class DroppedReplicaTest {
+  private final Cluster cluster =
+      new Cluster(
+          App.named("counters").object("counter", new Counter(0)),
+          new Layout(5, 1, 1, new Settings(Duration.ofHours(1), 4 << 10, 8)),
+          1,
+          null);
+  private final Node left = cluster.node(3);
+
+  @BeforeEach
+  void moveThere() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    moveTo(3, () -> shard().isOn(3));
+    cluster.time().runFor(10_000);
+  }
+
+  @Test
+  void itsEntriesGoEvenIfItsStoreWasLostWhileItMoved() {
+    left.crash();
+    left.disk().loseStore(0);
+    moveTo(4, () -> shard().isOn(4));
+
+    left.start();
+    cluster.time().runFor(10_000);
+
+    left.crash();
+    assertThat(left.disk().start(false).openLog(0, new VirtualLoop().loop).lastIndex()).isZero();
+  }
+
+  @Test
+  void itsStoreGoesOnlyOnceItsLogIsDurablyEmpty() {
+    left.disk().setSlowdown(20); // The disk fills before the log's next sync.
+    moveTo(4, () -> cluster.status(left).isEmpty());
+    left.disk().setFull(true);
+    cluster.time().runFor(3000);
+    assertThat(left.disk().position(0).index()).isPositive();
+
+    left.disk().setFull(false);
+    cluster.time().runFor(3000);
+    assertThat(left.disk().position(0).index()).isZero();
+  }
+
+  /** Returns as soon as it is {@code done}. */
+  private void moveTo(int node, BooleanSupplier done) {
+    Order order = new Order(0, shard().epoch(), List.of(0, 1, node));
+    for (int orders = 0; orders < 30 && !done.getAsBoolean(); orders++) {
+      cluster.node(0).host().carryOut(order);
+      cluster.time().runUntil(done, 1000);
+    }
+    assertThat(done.getAsBoolean()).isTrue();
+  }
+
+  private ShardSpec shard() {
+    return cluster.topology().shardOf(0);
+  }
+}
