@@ -30,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -288,19 +287,13 @@ class SplitTest {
           String upper = keyIn(stage, 7, "tape");
           stage.append(upper, 1, 3);
           List<Node> nodes = stage.cluster.nodes();
-          Network.Trap child = stage.network.trap(SplitTest::amongUpperHalf);
-          new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
-          assertThat(stage.time.runUntil(() -> stage.cluster.topology().shards().size() == 2, 2000))
-              .isTrue();
-          // A copy that fails is tried again later than a checkpoint would be.
-          nodes.forEach(node -> node.disk().setFull(true));
-          stage.time.runFor(10_200);
-          nodes.forEach(node -> node.disk().setFull(false));
+          nodes.forEach(node -> node.disk().setExportsFail(true));
+          split(stage, 1, 7);
+          stage.time.runFor(20_000);
 
-          Predicate<Node> past = node -> node.disk().rows(0).containsKey(UpperHalf.KEY.bytes());
-          assertThat(stage.time.runUntil(() -> nodes.stream().anyMatch(past), 20_000)).isTrue();
-          assertThat(nodes).filteredOn(past).allMatch(n -> n.disk().position(MIDDLE).index() > 0);
-          child.open();
+          assertThat(nodes)
+              .noneMatch(node -> node.disk().rows(0).containsKey(UpperHalf.KEY.bytes()));
+          nodes.forEach(node -> node.disk().setExportsFail(false));
           stage.blackout();
           stage.finish();
           assertThat(stage.marks(upper)).isEqualTo(Stage.upTo(3));

@@ -2,12 +2,15 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
+import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
+import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.storage.SimStorage;
@@ -27,6 +30,35 @@ class StaleReplicasTest {
   @Test
   void anOldDiskAndACutOffNodeDoNotServeTheShorterHistory() {
     Stage.play(1, stage -> assertWholeAgain(stage, loseTheOnlyCopy(stage, false)));
+  }
+
+  @Test
+  void aNodeStaysGivenUpInAGroupThatAnEmptyDiskHearsOfLater() {
+    Stage.play(
+        new Layout(4, 1, 1, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        stage -> {
+          stage.append("t", 1, 3);
+          Node lost = stage.cluster.node(3);
+          Node emptied = stage.cluster.node(2);
+          stage.await(
+              () -> {
+                stage.leader(0).host().carryOut(new Order(0, 0, List.of(0, 2, 3)));
+                return stage.cluster.topology().shardOf(0).isOn(3);
+              });
+          stage.finish();
+          lost.crash();
+          emptied.crash();
+          emptied.disk().wipe();
+          Runnable mend = stage.network.isolate(List.of(emptied.index()));
+          emptied.start();
+
+          stage.cluster.assumeLost(lost, stage.others(lost));
+          stage.time.runFor(1000);
+          mend.run();
+
+          stage.await(emptied::saysWhole);
+          assertThat(stage.marks("t")).isEqualTo(Stage.upTo(3));
+        });
   }
 
   @Test

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
-  /** How long {@link #assumeLost} also applies to replicas opened later, as in a stalled move. */
+  /** How long {@link #assumeLost} also applies to replicas that open or regroup later. */
   private static final long ASSUMED_LOST_MILLIS = 60_000;
 
   private final Environment env;
@@ -92,6 +92,7 @@ final class Replicas {
       drop(spec.id());
     } else if (spec.epoch() > supervisor.spec().epoch()) {
       supervisor.follow(spec);
+      repeatAssumedLost(supervisor);
     }
   }
 
@@ -150,9 +151,13 @@ final class Replicas {
     ShardSupervisor supervisor = new ShardSupervisor(env, spec, loop, storage, childReceiver);
     byId.put(spec.id(), supervisor);
     all = List.copyOf(byId.values());
+    repeatAssumedLost(supervisor);
+    supervisor.open(childBootstrap.opening(spec.id()));
+  }
+
+  private void repeatAssumedLost(ShardSupervisor supervisor) {
     assumedLostAt.values().removeIf(at -> loop.millis() - at > ASSUMED_LOST_MILLIS);
     assumedLostAt.keySet().forEach(supervisor::assumeLost);
-    supervisor.open(childBootstrap.opening(spec.id()));
   }
 
   void assumeLost(int node) {

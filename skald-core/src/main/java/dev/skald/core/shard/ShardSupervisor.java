@@ -223,7 +223,7 @@ final class ShardSupervisor {
   }
 
   void assumeLost(int node) {
-    if (node != env.node() && spec.nodes().contains(node)) {
+    if (node != env.node() && spec().isOn(node)) {
       assumedLost.add(node);
       with(open -> open.replica().assumeLost(node));
     }

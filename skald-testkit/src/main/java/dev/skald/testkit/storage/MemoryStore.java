@@ -33,6 +33,8 @@ final class MemoryStore implements Store {
 
     boolean full();
 
+    boolean exportsFail();
+
     /** Whether reads fail for now, with nothing damaged. */
     boolean unreadable();
 
@@ -164,7 +166,7 @@ final class MemoryStore implements Store {
         () -> {
           StoreContents contents = home.contents();
           damaged |= contents.damagedKey != null;
-          Export export = damaged || home.full() ? null : new MemoryExport(contents);
+          Export export = damaged || home.exportsFail() ? null : new MemoryExport(contents);
           report(() -> done.accept(export));
         });
   }

@@ -67,6 +67,7 @@ public final class SimStorage {
   private int slowdown = 1;
   private int missMicros;
   private boolean unreadable;
+  private boolean exportsFail;
   private long missesOnLoops;
 
   /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
@@ -279,6 +280,11 @@ public final class SimStorage {
     this.unreadable = unreadable;
   }
 
+  /** Has the stores fail to make snapshots and copies, with nothing else wrong. */
+  public void setExportsFail(boolean fail) {
+    exportsFail = fail;
+  }
+
   /** Has the log's reads fail, with nothing damaged. */
   public void setLogUnreadable(boolean unreadable) {
     disk.log.unreadable = unreadable;
@@ -423,6 +429,11 @@ public final class SimStorage {
     @Override
     public boolean full() {
       return disk.log.full;
+    }
+
+    @Override
+    public boolean exportsFail() {
+      return exportsFail || full();
     }
 
     @Override

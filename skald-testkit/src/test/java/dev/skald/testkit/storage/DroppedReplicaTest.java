@@ -48,13 +48,18 @@ class DroppedReplicaTest {
 
   @Test
   void itsStoreGoesOnlyOnceItsLogIsDurablyEmpty() {
-    left.disk().setSlowdown(20); // The disk fills before the log's next sync.
-    moveTo(4, () -> cluster.status(left).isEmpty());
-    left.disk().setFull(true);
-    cluster.time().runFor(3000);
+    MemoryDisk log = left.disk().logDisk();
+    log.beforeChange =
+        () -> {
+          left.disk().setFull(true); // For the log alone.
+          cluster.time().afterMicros(0, () -> left.disk().setFull(false));
+        };
+    moveTo(4, () -> shard().isOn(4));
+    cluster.time().runFor(10_000);
+    assertThat(cluster.status(left)).isEmpty();
     assertThat(left.disk().position(0).index()).isPositive();
 
-    left.disk().setFull(false);
+    log.beforeChange = () -> {};
     cluster.time().runFor(3000);
     assertThat(left.disk().position(0).index()).isZero();
   }
