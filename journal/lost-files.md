@@ -62,9 +62,19 @@ and also checks that the last copy of a commit is never given up.
 None broke a rule. Each of four planted flaws did: a loss that goes unseen, a mark that is not saved, one that ends on joining, and a rebuilding replica that believes another.
 One counterexample was the model's own fault, which had put files back without their commit index. `StormTest` runs the same losses on the real code, and fails if a crash is ever taken for a loss.
 
+Its seed 4,175 found what the model, whose writes are instant, could not. A replica said that it was sound before the end of its mark had been synced. Its peer cleared its own log, the first crashed and came back marked,
+and the two waited for each other. We first took that for the wait under [the price](#the-price), and nearly taught the test to end it. A replica now says so only once a restart would agree.
+
+## On real nodes
+
+Three nodes restarted without `stores`, each as soon as the one before answered. Two replicas of one shard had cleared their logs by then. The third waited, and with its folders back all 24 deposits were there.
+All three then restarted without `log`, served nothing, and had all 48 once the logs were back.
+
 ## The price
 
 - Two replicas whose logs were both cut by damage used to go on, from whatever was left. They now wait for an operator.
 - The old comparison with the commit index also caught some cases of a lost store beside an *empty* disk. Those are outside the assumptions, and that case went with the rest.
+- Two replicas can both have cleared their logs, if the second did so while the first was left out. Should both restart after the first is taken back, they wait with no file to put back, though the third has everything.
+  `StormTest` met this at seed 14,810. Emptying one disk ends it with no loss, and the test does that. Avoiding it needs a second kind of mark, or a rebuilding member that stays out, and so can't help with an election.
 - A node that crashes between cutting a damaged log and its first write has no mark, and is an old disk like any other.
 - A node whose log can't be written deletes no dropped store until it can.

@@ -33,7 +33,10 @@ A halted replica keeps its files even if its shard is moved away, and its entrie
 A leader that gets an acknowledgement from beyond its log does not halt, though one of the two is wrong. One stale disk could otherwise halt each leader in turn. The follower halts instead, at the first entry of that leader's term.
 
 A committed entry's term is known only while it is in the cache. For an older one, the check is that the leader's term there is no later than the oldest that is known. That suffices, since a leader that lacks an entry fills
-its place from a later term. Two histories that reuse a term can't be told apart here.
+its place from a later term. Two histories that reuse a term can't be told apart here, nor can a snapshot that ends past the commit index be compared with anything.
+
+We tried it on real nodes, by rolling all three disks back, running on, and returning one true disk. In one shard of three the true disk's log won the election, and both other replicas halted, so the shard stopped.
+The other two shards went on with no replica halted, so the checks are no guard against mixing histories. That takes [their identities](../docs/histories.md).
 
 ## Cost
 

@@ -72,13 +72,15 @@ class LoneNodeTest {
           Node node = stage.cluster.node(0);
           byte[] before = node.disk().map();
           // This upper half is the fourth store, but its split gave it the third loop.
+          int upper = stage.cluster.topology().shards().get(2).upperHalf().id();
           beginSplit(stage, 2);
-          stage.await(() -> stage.cluster.leaders().size() == 4);
+          assertThat(stage.time.runUntil(() -> node.disk().position(upper).index() > 0, 1000))
+              .isTrue();
           node.crash();
           node.disk().putMap(before);
           node.start();
 
-          // It is more than a shard may hold unsaved, and none is saved until the split has ended.
+          // It is more than a shard may hold unsaved, and none is saved until the copy is seen.
           String tape = stage.keyOn(2, "tape");
           stage.append(tape, 1, 20);
           assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(20));
@@ -95,8 +97,11 @@ class LoneNodeTest {
   private static void beginSplit(Stage stage, int ordinal) {
     int count = stage.cluster.topology().shards().size();
     ShardSpec shard = stage.cluster.topology().shards().get(ordinal);
-    stage.leader(ordinal).host().carryOut(new Order(shard.id(), shard.epoch(), List.of()));
-    stage.await(() -> stage.cluster.topology().shards().size() > count);
+    stage.await(
+        () -> {
+          stage.leader(ordinal).host().carryOut(new Order(shard.id(), shard.epoch(), List.of()));
+          return stage.time.runUntil(() -> stage.cluster.topology().shards().size() > count, 500);
+        });
   }
 
   private static Snapshot take(Stage stage) {

@@ -86,9 +86,14 @@ final class Startup {
     }
   }
 
-  /** Whether it has caught up, and a restart would not find it rebuilding. */
+  /** Whether it has caught up, and is sound. */
   boolean over() {
-    return guard.caughtUp() && loss == Loss.NONE && context.log.synced() >= rebuiltMark;
+    return guard.caughtUp() && sound();
+  }
+
+  /** Whether it is not rebuilding, and would not be after a crash. */
+  private boolean sound() {
+    return loss == Loss.NONE && context.log.synced() >= rebuiltMark;
   }
 
   void tick() {
@@ -131,7 +136,7 @@ final class Startup {
 
   private Report report(Probe probe, RaftLog log) {
     int term = Math.max(context.log.term(), log.last().term());
-    return new Report(probe.nonce(), term, log.last(), log.inSync.provenOut(), loss == Loss.NONE);
+    return new Report(probe.nonce(), term, log.last(), log.inSync.provenOut(), sound());
   }
 
   /**

@@ -204,6 +204,9 @@ final class Group {
               && leaders.keySet().stream().allMatch(term -> term <= report.term()),
           "whoever says that a member is out has had a part in every commit and election");
     }
+    if (packet.message() instanceof RaftMessage.Report report && report.sound()) {
+      check(!machine(from).logged.rebuilding, "whoever says that it is sound would after a crash");
+    }
     if (lose.test(packet) || cut[from][to] || mishap()) {
       return;
     }
