@@ -99,7 +99,7 @@ Now a raise is promised only once every node's own configuration has it, which n
 
 ## The test
 
-`RestoredLedgerTest` generates trees of calls, callbacks, events and sagas, whose order and bodies differ at each run. It deploys, splits, and restores three times or more, from backups that are up to twice as old as the provider's keys.
-A simulated operator resolves what is listed. Every effect must be in the ledger exactly once. 200 seeds passed, on the first version too: its work did not depend on state, and had no schedules or hand-overs.
+`RestoredLedgerTest` generates trees of calls, hand-overs, callbacks, events, schedules and sagas, whose order and bodies differ at each run. It deploys, splits, and restores three times or more, from backups that are up to twice as old as the provider's keys.
+A simulated operator resolves what is listed. Every effect must be in the ledger exactly once. 200 seeds pass. So did 200 of the first version, which the tester then broke: the generated work had no schedules or hand-overs yet, and still does not depend on state.
 
 Writing that operator showed a gap: the list told it to look a call up "by what it does", and did not show the call's body.
