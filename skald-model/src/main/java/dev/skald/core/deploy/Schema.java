@@ -46,8 +46,9 @@ public record Schema(
    *
    * @param versions the ids of its shapes after each number of migrations. A build has one for
    *     each, and a cluster's history has all that were written.
+   * @param initial for each version in a build, the paths at which its initial state has a record
    */
-  public record Value(Use use, List<SortedSet<String>> versions) {}
+  public record Value(Use use, List<SortedSet<String>> versions, List<SortedSet<String>> initial) {}
 
   /** {@code storedNames} are those that stay the same when its class is renamed. */
   public record Migrated(int migrations, SortedSet<String> storedNames) {
@@ -81,10 +82,17 @@ public record Schema(
   /** Adds a value of this build's, with the old type of each of its migrations. */
   public void add(String what, Use use, Codec<?> codec) {
     List<SortedSet<String>> versions = new ArrayList<>();
+    List<SortedSet<String>> initial = new ArrayList<>();
     for (int version = 0; version <= codec.version(); version++) {
-      versions.add(new TreeSet<>(Set.of(ShapeGraph.add(codec.earlier(version).model(), shapes))));
+      Codec<?> then = codec.earlier(version);
+      versions.add(new TreeSet<>(Set.of(ShapeGraph.add(then.model(), shapes))));
+      initial.add(new TreeSet<>());
+      if (use == Use.STATE) {
+        ShapeGraph.addRecordPaths(
+            then.stored().model(), then.stored().initial(), "", initial.getLast());
+      }
     }
-    values.put(what, new Value(use, versions));
+    values.put(what, new Value(use, versions, initial));
   }
 
   public void addRecord(String javaName, String storedName, int migrations) {
@@ -102,7 +110,7 @@ public record Schema(
       versions.add(new TreeSet<>());
     }
     versions.get(version).addAll(ids);
-    values.put(what, new Value(use, versions));
+    values.put(what, new Value(use, versions, List.of()));
   }
 
   /** All that this cluster may have written, once it has also run {@code build}. */
@@ -177,8 +185,7 @@ public record Schema(
     List<String> reasons = new ArrayList<>();
     List<SortedSet<String>> written = written(what);
     for (int version = 0; version < written.size(); version++) {
-      String reader = next.versions.get(version).first();
-      ShapeChange change = new ShapeChange(this, written.get(version), build, reader, next.use);
+      ShapeChange change = new ShapeChange(this, written.get(version), build, next, version);
       if (version < next.versions.size() - 1) {
         change.unreadable.addAll(change.unknown);
         String old = "migration " + (version + 1) + " of " + what;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares shapes that builds have written with the one that must now read them, by the codec's
@@ -20,8 +21,8 @@ final class ShapeChange {
   private static final List<List<String>> WIDENINGS =
       List.of(
           List.of("Byte", "Short", "Integer", "Long", "BigInteger", "BigDecimal"),
-          List.of("Byte", "Short", "Integer", "Double", "BigDecimal"),
-          List.of("Float", "Double", "BigDecimal"));
+          List.of("Byte", "Short", "Integer", "Double"),
+          List.of("Float", "Double"));
 
   private static final Map<String, String> BOXES =
       Map.of(
@@ -36,27 +37,11 @@ final class ShapeChange {
 
   private static final Set<Kind> MAY_BE_EMPTY = Set.of(Kind.MAYBE, Kind.LIST, Kind.SET, Kind.MAP);
 
-  /** Where a value lies, which decides what an unknown or an absent field does there. */
-  private enum Place {
-    /** A state's own unknown fields are kept. */
-    TOP_OF_STATE,
-    /** The initial state may have a value for an absent field. */
-    IN_STATE,
-    /** It is written back, and has no counterpart in an initial state. */
-    REWRITTEN,
-    /** Unknown fields are passed over, and absent ones are zero. */
-    ONLY_READ;
+  private static final Set<Kind> SINGLE =
+      Set.of(Kind.BOOLEAN, Kind.WHOLE, Kind.NUMBER, Kind.TEXT, Kind.ENUM);
 
-    Place field() {
-      return this == TOP_OF_STATE ? IN_STATE : this;
-    }
-
-    Place item() {
-      return this == ONLY_READ ? this : REWRITTEN;
-    }
-  }
-
-  private record Visit(String written, String read, Place place) {}
+  /** Two shapes are compared once, and again wherever the initial state has such a value. */
+  private record Visit(String written, String read, @Nullable String initialPath) {}
 
   /**
    * What the reader can't read at all: another type, a constant or a tag that it lacks, a rename.
@@ -73,21 +58,20 @@ final class ShapeChange {
 
   private final Map<String, Shape> writtenShapes;
   private final Map<String, Shape> readShapes;
+  private final Use use;
+  private final Set<String> initial;
   private final Set<Visit> visited = new HashSet<>();
 
-  ShapeChange(Schema history, Set<String> written, Schema build, String read, Use use) {
+  /** Compares what has been {@code written} with that version of {@code build}'s {@code value}. */
+  ShapeChange(Schema history, Set<String> written, Schema build, Schema.Value value, int version) {
     writtenShapes = history.shapes();
     readShapes = build.shapes();
-    Place root =
-        switch (use) {
-          case STATE -> Place.TOP_OF_STATE;
-          case ENTRY -> Place.REWRITTEN;
-          case MESSAGE, COMMAND_RESULT -> Place.ONLY_READ;
-        };
-    written.forEach(id -> compare(id, read, root, ""));
+    use = value.use();
+    initial = value.initial().get(version);
+    written.forEach(id -> compare(id, value.versions().get(version).first(), ""));
   }
 
-  private void compare(String writtenId, String readId, Place place, String path) {
+  private void compare(String writtenId, String readId, String path) {
     if (writtenId.equals(readId)) {
       return;
     }
@@ -96,62 +80,80 @@ final class ShapeChange {
     if (written.kind() == Kind.UNRECORDED || written.kind() == Kind.UNSTORABLE || readsAny(read)) {
       return;
     } else if (read.kind() == Kind.MAYBE) {
-      compare(contentOf(writtenId, written), contentOf(readId, read), place, path);
+      compare(contentOf(writtenId, written), contentOf(readId, read), path);
     } else if (written.kind() == Kind.MAYBE && !BOXES.containsKey(read.type())) {
-      compare(contentOf(writtenId, written), readId, place, path);
-    } else if (!fits(written, read)) {
+      compare(contentOf(writtenId, written), readId, path);
+    } else if (!fits(written, read) || mayBeNull(written, read) || keysChangeForm(written, read)) {
       unreadable.add(path.isEmpty() ? "/" : path);
     } else if (written.kind() == Kind.ENUM && read.kind() == Kind.ENUM) {
       lacked(written.names(), read.names()).forEach(name -> unreadable.add(path + "/" + name));
     } else if (!written.parts().isEmpty() || read.isRecord()) {
-      if (visited.add(new Visit(writtenId, readId, place))) {
-        compareParts(written, read, place, path);
+      boolean inInitial =
+          initial.stream().anyMatch(record -> (record + "/").startsWith(path + "/"));
+      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null))) {
+        compareParts(written, read, path);
       }
     }
   }
 
-  private void compareParts(Shape written, Shape read, Place place, String path) {
+  private void compareParts(Shape written, Shape read, String path) {
     List<String> lacked = lacked(written.parts().keySet(), read.parts().keySet());
     if (read.isRecord()) {
-      compareFields(
-          lacked, lacked(read.parts().keySet(), written.parts().keySet()), read, place, path);
+      compareFields(lacked, lacked(read.parts().keySet(), written.parts().keySet()), read, path);
     } else {
       lacked.forEach(tag -> unreadable.add(path + "/" + tag));
     }
-    Place inner =
-        read.kind() == Kind.LIST || read.kind() == Kind.SET ? place.item() : place.field();
     written
         .parts()
         .forEach(
             (name, part) -> {
               String reader = read.parts().get(name);
               if (reader != null) {
-                compare(part, reader, inner, path + "/" + name);
+                compare(part, reader, path + "/" + name);
               }
             });
   }
 
-  private void compareFields(
-      List<String> lacked, List<String> added, Shape read, Place place, String path) {
-    boolean kept = place == Place.TOP_OF_STATE || read.kind() == Kind.OPEN_RECORD;
+  private void compareFields(List<String> lacked, List<String> added, Shape read, String path) {
+    boolean rewritten = use == Use.STATE || use == Use.ENTRY;
+    boolean kept = (use == Use.STATE && path.isEmpty()) || read.kind() == Kind.OPEN_RECORD;
     for (String field : lacked) {
       unknown.add(path + "/" + field);
       if (!added.isEmpty()) {
         unreadable.add(path + "/" + field); // That is what a rename looks like.
-      } else if (!kept && place != Place.ONLY_READ) {
+      } else if (!kept && rewritten) {
         erased.add(path + "/" + field);
       }
     }
     for (String field : added) {
       Shape value = requireNonNull(readShapes.get(read.parts().get(field)));
       boolean filled =
-          read.names().contains(field)
+          initial.contains(path)
+              || read.names().contains(field)
               || MAY_BE_EMPTY.contains(value.kind())
               || value.type().equals("byte[]");
-      if (!filled && place == Place.REWRITTEN && lacked.isEmpty()) {
+      if (!filled && rewritten && lacked.isEmpty()) {
         unfilled.add(path + "/" + field);
       }
     }
+  }
+
+  /** Nothing keeps a null out of a {@code Long}, even one that is not {@code @Nullable}. */
+  private static boolean mayBeNull(Shape written, Shape read) {
+    return BOXES.containsKey(read.type())
+        && !written.type().isEmpty()
+        && !BOXES.containsKey(written.type());
+  }
+
+  /** A map is stored as an object if each key is a single value, and otherwise as pairs. */
+  private boolean keysChangeForm(Shape written, Shape read) {
+    return written.kind() == Kind.MAP
+        && written.parts().containsKey(Shape.KEY)
+        && hasSingleKeys(written, writtenShapes) != hasSingleKeys(read, readShapes);
+  }
+
+  private static boolean hasSingleKeys(Shape map, Map<String, Shape> shapes) {
+    return SINGLE.contains(requireNonNull(shapes.get(map.parts().get(Shape.KEY))).kind());
   }
 
   private static boolean readsAny(Shape read) {

@@ -18,6 +18,8 @@ import dev.skald.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -49,6 +51,39 @@ final class ShapeGraph {
   static String add(@Nullable StoredType type, Map<String, Shape> shapes) {
     ShapeGraph graph = new ShapeGraph(shapes);
     return graph.file(type == null ? new Node() : graph.nodeOf(type));
+  }
+
+  /**
+   * Adds the paths at which {@code value} has a record, for a state's added fields to be copied
+   * from. A collection has no such paths, since stored ones may have any other items or keys.
+   */
+  static void addRecordPaths(
+      StoredType type, @Nullable Object value, String path, Set<String> paths) {
+    if (value == null) {
+      return;
+    }
+    switch (type) {
+      case Struct struct -> {
+        paths.add(path);
+        for (Field field : struct.fields()) {
+          addRecordPaths(field.type(), field.of(value), path + "/" + field.name(), paths);
+        }
+      }
+      case Choice choice ->
+          choice
+              .members()
+              .forEach(
+                  (tag, member) -> {
+                    if (member.type().isInstance(value)) {
+                      addRecordPaths(member, value, path + "/" + tag, paths);
+                    }
+                  });
+      case Maybe maybe when value instanceof Optional<?> optional ->
+          addRecordPaths(maybe.content(), optional.orElse(null), path, paths);
+      case Converted converted ->
+          addRecordPaths(converted.stored(), converted.to().apply(value), path, paths);
+      default -> {}
+    }
   }
 
   private Node nodeOf(StoredType type) {

@@ -81,6 +81,11 @@ public final class ValueCodec {
     return type;
   }
 
+  /** The initial state, which nobody may change, or null unless the value is a state. */
+  public @Nullable Object initial() {
+    return initial;
+  }
+
   public StoredType model() {
     return model;
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.skald.api.Added;
 import dev.skald.api.App;
 import dev.skald.api.Command;
@@ -138,6 +139,44 @@ class SchemaTest {
     assertThat(refusal(WALLET, Listing.of(Ground.class))).isEmpty();
   }
 
+  sealed interface Home {}
+
+  record Flat(String zip) implements Home {}
+
+  record Boat(String name) implements Home {}
+
+  sealed interface NextHome {}
+
+  @JsonTypeName("Flat")
+  record NextFlat(String zip, int floor) implements NextHome {}
+
+  @JsonTypeName("Boat")
+  record NextBoat(String name, int floor) implements NextHome {}
+
+  @Test
+  void soDoesAnyWhereTheInitialStateHasNoSuchRecord() {
+    record Floor(String zip, int floor) {}
+    record Before(
+        Zip set, Optional<Zip> some, Optional<Zip> none, Map<String, Zip> map, Home home) {}
+    record After(
+        Floor set,
+        Optional<Floor> some,
+        Optional<Floor> none,
+        Map<String, Floor> map,
+        NextHome home) {}
+    Floor floor = new Floor("", 1);
+    After after =
+        new After(
+            floor, Optional.of(floor), Optional.empty(), Map.of("a", floor), new NextFlat("", 1));
+
+    assertThat(refusal(new Before(null, Optional.empty(), Optional.empty(), Map.of(), null), after))
+        .contains("at /home/Boat/floor, /map/*/floor that");
+    assertThat(refusal(Holder.of(new TypeReference<Zip>() {}), new Unset(null)))
+        .contains("/field/floor");
+  }
+
+  record Unset(NextFlat field) {}
+
   @Test
   void neitherAnAnnotationNorRecursionHidesARename() {
     record Dated(@JsonFormat(pattern = "dd.MM.uuuu") LocalDate day, List<Dated> earlier) {}
@@ -186,11 +225,24 @@ class SchemaTest {
   @Test
   void norMayItLoseDigitsOrItsNull() {
     record Rounded(double balance, List<Zip> addresses) {}
+    record Exact(BigDecimal balance, List<Zip> addresses) {}
+    record Boxed(Long balance, List<Zip> addresses) {}
     record Absent(@Nullable Long balance, List<Zip> addresses) {}
 
     assertThat(refusal(WALLET, new Rounded(0, List.of()))).contains("at /balance");
+    assertThat(refusal(new Rounded(0, List.of()), new Exact(BigDecimal.ONE, List.of())))
+        .contains("at /balance");
+    assertThat(refusal(new Boxed(0L, List.of()), WALLET)).contains("at /balance");
     assertThat(refusal(WALLET, new Absent(null, List.of()))).isEmpty();
     assertThat(refusal(new Absent(null, List.of()), WALLET)).contains("at /balance");
+  }
+
+  @Test
+  void aMapsKeysMayNotStopBeingSingleValues() {
+    Schema texts = Holder.of(new TypeReference<Map<String, Long>>() {});
+
+    assertThat(refusal(texts, Holder.of(new TypeReference<Map<Optional<String>, Long>>() {})))
+        .contains("at /field without");
   }
 
   record Book() {
