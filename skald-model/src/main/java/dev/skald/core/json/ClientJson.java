@@ -89,7 +89,7 @@ public final class ClientJson<T> {
     };
   }
 
-  private static boolean isUntyped(JavaType type) {
+  static boolean isUntyped(JavaType type) {
     return type.isJavaLangObject()
         || (Annotations.isJdk(type.getRawClass())
             && !Views.isLazy(type)

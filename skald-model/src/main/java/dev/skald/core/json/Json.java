@@ -89,8 +89,7 @@ public final class Json {
   }
 
   /** With no declared type to go by, Jackson leaves out the type tags of all but a root. */
-  private static @Nullable Object itemsAsRoots(
-      @Nullable Object value, UnaryOperator<Collection<?>> order) {
+  static @Nullable Object itemsAsRoots(@Nullable Object value, UnaryOperator<Collection<?>> order) {
     if (!isContainer(value)) {
       return value == null ? null : new POJONode(value);
     }

@@ -53,7 +53,10 @@ final class JsonMappers {
 
   /** Writes the application's results and states for clients. */
   static final JsonMapper TO_CLIENTS =
-      writing().annotationIntrospector(Inclusion.inAnswers()).build();
+      writing()
+          .annotationIntrospector(Inclusion.inAnswers())
+          .addModule(new SimpleModule("arguments").setSerializerModifier(new OpenArguments()))
+          .build();
 
   /** Writes what the Java client sends. */
   static final JsonMapper TO_NODES =

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategy;
+import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.introspect.Annotated;
@@ -48,6 +49,16 @@ final class Names {
   boolean isIgnored(RecordComponent component) {
     JsonIgnore ignore = find(component, JsonIgnore.class);
     return ignore != null && ignore.value();
+  }
+
+  /** Whether an annotation tells Jackson which class to read, where its declared type does not. */
+  boolean narrowsType(RecordComponent component) {
+    JsonDeserialize reader = find(component, JsonDeserialize.class);
+    boolean onlyPicksContainer =
+        reader != null
+            && reader.contentAs() == Void.class
+            && (Containers.isMap(reader.as()) || Containers.isCollection(reader.as()));
+    return (reader != null && !onlyPicksContainer) || find(component, JsonTypeInfo.class) != null;
   }
 
   /** Whether Jackson would write or read the class by other means than its components. */

@@ -169,6 +169,11 @@ public final class TypeResolver {
         if (!taken.add(field.name())) {
           throw refusal(place, "another field is also called " + field.name());
         }
+        if (names.narrowsType(component) && isOpen(field.type())) {
+          throw refusal(
+              place,
+              "storage goes by its declared type, and not by the class that its annotation gives. Declare that class in place of Object");
+        }
         struct.fields.add(field);
       } else if (names.hasOwnForm()) {
         throw refusal(
@@ -177,6 +182,16 @@ public final class TypeResolver {
       }
     }
     return struct;
+  }
+
+  /** Whether it is an {@code Object}, or a container of them. */
+  private static boolean isOpen(StoredType type) {
+    return switch (type) {
+      case Maybe maybe -> isOpen(maybe.content());
+      case Sequence items -> isOpen(items.item());
+      case Mapping map -> isOpen(map.value());
+      default -> type.type() == Object.class;
+    };
   }
 
   private static Field field(

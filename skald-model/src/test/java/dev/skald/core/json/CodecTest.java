@@ -307,6 +307,18 @@ class CodecTest {
   }
 
   @Test
+  void aGenericRecordKeepsItsTagsThoughItsArgumentsAreNotKnown() {
+    record Page<T>(List<T> items, T first, Box<Optional<T>> next) {}
+
+    assertThat(
+            Json.writeAnswer(
+                new Page<>(List.of(new Dot()), new Dot(), new Box<>(Optional.of(new Dot())))))
+        .isEqualTo(
+            json(
+                "{'items':[{'@type':'Dot'}],'first':{'@type':'Dot'},'next':{'content':{'@type':'Dot'}}}"));
+  }
+
+  @Test
   void theItemsOfAListOrAMapKeepTheirTags() {
     assertThat(Json.write(Map.of("lines", List.of(new Dot()))))
         .isEqualTo(json("{'lines':[{'@type':'Dot'}]}"));

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
 
 /** A value comes back as it was stored, or is refused before it is. */
@@ -224,12 +225,14 @@ class ValueCodecTest {
       }
     }
     record Unordered(SortedSet<Line> lines) {}
+    record Dated(@JsonDeserialize(contentAs = Instant.class) List<Object> times) {}
     record Twice(int a, @JsonProperty("a") int b) {}
 
     assertTypeRefused(Wallet.class, "Wallet.balance", "app.storeAs(Money.class, String.class,");
     assertTypeRefused(Rules.class, "Rules.patterns", "java.util.regex.Pattern");
     assertTypeRefused(Extras.class, "Extras.more", "@JsonIgnore");
     assertTypeRefused(Unordered.class, "Unordered.lines", "Line must be Comparable");
+    assertTypeRefused(Dated.class, "Dated.times", "in place of Object");
     assertTypeRefused(Twice.class, "Twice.b");
     assertTypeRefused(Endless.class, "Endless.next", "no end");
   }
