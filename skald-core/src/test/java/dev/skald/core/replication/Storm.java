@@ -149,7 +149,7 @@ final class Storm {
         group.runs().stream()
             .filter(run -> run.machine.missing == null && run.log.rebuilding())
             .toList();
-    if (cleared.size() == 2 && group.runs().stream().anyMatch(run -> run.membership().length > 0)) {
+    if (cleared.size() == 2 && group.provedOneOut) {
       group.restart(cleared.getFirst().node, Machine.Backup.empty());
     }
   }
