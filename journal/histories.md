@@ -54,6 +54,9 @@ survived unconfirmed. A handshake of its own needs a new frame and a state at bo
 We first exempted a shard's channel to itself, since both its ends lose the same commits. But a split turns such channels into ordinary ones, and ordinary ones into such. A sweep of 2,000 drills
 lost events in three, and the exemption went.
 
+**So does the directory.** A tester lost the commit that listed n6, which held replicas of other shards, and the directory's leader halted on the unknown node. Nodes now compare the directory's whole record with
+their map once in each history, and send back what it lacks. The directory plans nothing until it lists every holder of a replica.
+
 **"All but one folder" is the wrong rule for a copy.** Drained nodes have no data, and a stale replica can outlive its whole group. The rule is a majority of each shard's members, by its own log.
 
 ## What is left

@@ -289,6 +289,38 @@ class HistoriesTest {
   }
 
   @Test
+  void aDirectoryThatHasLostANodesRecordTakesItOverFromTheOthersAndIsStillObeyed() {
+    Stage.play(
+        new Layout(5, 1, 10, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        1,
+        stage -> {
+          Reshaper operator = new Reshaper(stage.cluster);
+          assertThat(operator.settle(60_000)).isTrue();
+          Node bystander = stage.cluster.node(4);
+          Node lost =
+              lose(
+                  stage,
+                  () -> {
+                    stage.time.runFor(5000);
+                    operator.add();
+                    stage.await(() -> !stage.cluster.topology().shardsOn(5).isEmpty());
+                    stage.time.runFor(10_000);
+                  });
+          long revision = bystander.host().clusterMap().agreement().revision();
+          lost.start();
+          assertThat(operator.settle(60_000)).isTrue();
+
+          operator.add();
+
+          stage.await(() -> !stage.cluster.topology().shardsOn(6).isEmpty());
+          assertThat(bystander.host().clusterMap().nodes()).hasSize(7);
+          assertThat(bystander.host().clusterMap().agreement())
+              .isEqualTo(stage.leader(0).host().clusterMap().agreement())
+              .matches(agreement -> agreement.revision() > revision);
+        });
+  }
+
+  @Test
   void aShardThatMayHaveLostCallsHoldsThemAndChargesARepeatedPurchaseOnce() {
     Stage.play(
         1,

@@ -75,6 +75,11 @@ class CopiesTest {
     Cli refused = Cli.run("restore", "--from-copy", copy, "--dir", temp.resolve("partial"));
     assertThat(refused.err()).contains("too few sound replicas", "n2: ", "n3: ");
     assertThat(temp.resolve("partial")).isEmptyDirectory();
+
+    Files.createDirectory(copy.resolve("n2"));
+    Files.createSymbolicLink(copy.resolve("n2/data"), live.resolve("n2/data"));
+    assertThat(Cli.run("restore", "--from-copy", copy, "--dir", temp.resolve("partial")).err())
+        .contains("leads out of the copy");
   }
 
   @Test

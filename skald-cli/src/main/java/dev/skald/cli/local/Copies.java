@@ -18,13 +18,14 @@ final class Copies {
   static BackupFolder.Contents backUp(Path copy, BackupFolder into, Path scratch)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(copy);
+    Path root = Path.of(cluster.dir());
     NodeConfig model = NodeConfig.load(Path.of(cluster.model().config()));
     List<BackupFolder.Shard> shards = new ArrayList<>();
     try (CopiedFolders folders =
         new CopiedFolders(
-            scratch, model.clusterIdentity(), model.topology(), model.storageLimits())) {
+            root, scratch, model.clusterIdentity(), model.topology(), model.storageLimits())) {
       for (ClusterFile.Node node : cluster.nodes()) {
-        folders.add(numberOf(node), dataOf(node, Path.of(cluster.dir())));
+        folders.add(numberOf(node), dataOf(node, root));
       }
       for (StoppedCopy.Part shard : folders.read()) {
         List<String> files = new ArrayList<>();

@@ -89,6 +89,18 @@ public final class Builds {
         default -> throw new MalformedException("unknown kind of row about builds");
       }
     }
+    // Nodes may hold agreements that this shard has lost, and take only later revisions.
+    long least = (long) context.lineage.era() << Integer.SIZE;
+    if (agreement.revision() < least) {
+      agree(
+          new Agreement(
+              least,
+              agreement.format(),
+              agreement.everywhere(),
+              agreement.staying(),
+              agreement.retentionMillis(),
+              agreement.outdated()));
+    }
     record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
     if (context.shard.nodes().size() == 1) {
       update(Set.of(context.env.node())); // Alone, it need not wait for any report.

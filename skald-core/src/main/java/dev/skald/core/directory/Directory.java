@@ -13,6 +13,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -160,6 +161,11 @@ public final class Directory {
     if (BUILD_VERBS.contains(request.verb())) {
       return runOnBuilds(request);
     }
+    if (!metadata.nodes().isEmpty() && !listsEveryHolder()) {
+      throw new Failure(
+          ResultCode.BUSY,
+          "the directory has lost its record of a node, and waits to hear of it from another");
+    }
     if (request.verb().equals("split") && !metadata.nodes().isEmpty()) {
       split(request.subject());
     } else {
@@ -237,9 +243,12 @@ public final class Directory {
     if (now - plannedAt >= PLAN_MILLIS) {
       plannedAt = now;
       setbacks.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
+      if (context.lineage.era() > 0 && !metadata.nodes().isEmpty()) {
+        metadata.recoverNodes();
+      }
       ClusterState state = state(now);
       builds.update(mayLead(state));
-      if (!metadata.nodes().isEmpty()) {
+      if (!metadata.nodes().isEmpty() && listsEveryHolder()) {
         plan(state);
         silences.record(metadata.nodes());
         removeEmptied(state.topology(), now);
@@ -275,6 +284,13 @@ public final class Directory {
         context.loop.send(node.id(), map.introducing(node.id()).toFrame());
       }
     }
+  }
+
+  private boolean listsEveryHolder() {
+    int listed = metadata.nodes().size();
+    return context.lineage.era() == 0
+        || context.env.topology().shards().stream()
+            .allMatch(shard -> Collections.max(shard.nodes()) < listed);
   }
 
   private ClusterState state(long now) {

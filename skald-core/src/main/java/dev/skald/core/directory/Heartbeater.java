@@ -1,5 +1,7 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.cluster.History;
+import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.context.Environment;
 import dev.skald.core.port.Loop;
@@ -7,6 +9,7 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +58,10 @@ public final class Heartbeater {
   private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
   private List<Integer> peers = List.of();
   private long version;
+
+  /** The history in which it has seen that version. The directory may go back in the next. */
+  private History versionIn = History.FIRST;
+
   private final LeaderClient directory;
 
   private int unanswered;
@@ -143,6 +150,10 @@ public final class Heartbeater {
   }
 
   private void heartbeat(int node) {
+    if (versionIn.depth() < env.clusterMap().history().depth()) {
+      versionIn = env.clusterMap().history();
+      version = 0;
+    }
     byte[] manifest = manifestWanted ? env.catalog().manifest().toJson() : Bytes.EMPTY;
     BuildReport build =
         new BuildReport(env.catalog().digest(), manifest, env.clusterMap().agreement().revision());
@@ -195,7 +206,10 @@ public final class Heartbeater {
         env.clusterMap().learn(heartbeatReply.builds().agreement());
       }
 
-      if (heartbeatReply.after() <= version) {
+      List<NodeSpec> lost = lostFrom(heartbeatReply);
+      if (!lost.isEmpty()) {
+        loop.send(node, new MapUpdate(lost, List.of()).toFrame());
+      } else if (heartbeatReply.after() <= version) {
         version = Math.max(version, heartbeatReply.upTo());
       }
       if (!vouched && heartbeatReply.vouchedRun() == env.run()) {
@@ -207,6 +221,18 @@ public final class Heartbeater {
     } else {
       env.leaders().doubt(Directory.SHARD, node, heartbeatReply.leader());
     }
+  }
+
+  /** What this node knows of its peers, and the directory's whole record no longer has. */
+  private List<NodeSpec> lostFrom(HeartbeatReply reply) {
+    if (reply.after() > 0 || versionIn.depth() == 0) {
+      return List.of();
+    }
+    Map<Integer, Integer> listed = new HashMap<>();
+    reply.update().nodes().forEach(each -> listed.put(each.id(), each.revision()));
+    return env.clusterMap().nodes().stream()
+        .filter(each -> each.revision() > listed.getOrDefault(each.id(), 0))
+        .toList();
   }
 
   private List<Integer> holders() {

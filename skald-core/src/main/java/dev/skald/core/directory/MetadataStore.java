@@ -75,6 +75,20 @@ final class MetadataStore {
     write(NODE, node.id(), new MapUpdate(List.of(node), List.of()));
   }
 
+  /**
+   * Takes over the changes to nodes that the map has and these rows lack, as after the directory
+   * has lost commits. It leaves no gap among the ids.
+   */
+  void recoverNodes() {
+    for (NodeSpec known : context.env.clusterMap().nodes()) {
+      NodeSpec listed = nodes.get(known.id());
+      if (known.id() <= nodes.size()
+          && known.revision() > (listed == null ? 0 : listed.revision())) {
+        put(known);
+      }
+    }
+  }
+
   /** Records the shard, if this is later than what is recorded. */
   void offer(ShardSpec shard) {
     if (shard.epoch() > epochs.getOrDefault(shard.id(), 0)) {

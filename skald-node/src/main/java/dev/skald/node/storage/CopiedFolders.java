@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class CopiedFolders implements AutoCloseable {
   private static final int CHUNK_BYTES = 4 << 20;
 
+  private final Path root;
   private final Path scratch;
   private final String clusterId;
   private final StorageLimits limits;
@@ -45,8 +46,10 @@ public final class CopiedFolders implements AutoCloseable {
   private final Executor loop = callbacks::add;
   private volatile @Nullable Throwable failure;
 
-  /** It makes {@code scratch}, and deletes it when it is closed. */
-  public CopiedFolders(Path scratch, String clusterId, Topology founding, StorageLimits limits) {
+  /** {@code root} is the copy's real path. It makes {@code scratch}, and deletes it on closing. */
+  public CopiedFolders(
+      Path root, Path scratch, String clusterId, Topology founding, StorageLimits limits) {
+    this.root = root;
     this.scratch = scratch;
     this.clusterId = clusterId;
     this.limits = limits;
@@ -78,10 +81,15 @@ public final class CopiedFolders implements AutoCloseable {
     }
   }
 
-  private static void copyAll(Path from, Path to) throws IOException {
+  private void copyAll(Path from, Path to) throws IOException {
     if (Folders.exists(from)) {
       try (Stream<Path> paths = Files.walk(from, FileVisitOption.FOLLOW_LINKS)) {
         for (Path path : paths.toList()) {
+          if (!path.toRealPath().startsWith(root)) {
+            throw new IOException(
+                "%s leads out of the copy, to %s, which may have changed since. Copy what links lead to, as cp -aL does"
+                    .formatted(path, path.toRealPath()));
+          }
           Path target = to.resolve(from.relativize(path));
           if (Files.isDirectory(path)) {
             Files.createDirectory(target);
