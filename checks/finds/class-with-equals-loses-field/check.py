@@ -1,6 +1,6 @@
 """A state holds a class that is equal by its id, and has a final list with a getter. The application must be refused at
 start-up, with the field's name and the remedy. Once it declares the class with storeAs, the list must come back."""
-from harness import *
+from harness import Cluster, build, until, verdict
 
 c = Cluster("Shop", build("Shop.java", 1), nodes=1, start=False)
 c.start(0)

@@ -1,7 +1,8 @@
 """After a backup, two customers buy twice each: one by sagas, one by keyed calls. The cluster is lost and restored, and the clients
 repeat all four purchases with the same ids and bodies, but each customer's second arrives first. No card may be charged twice.
 CONTROL=1: the repeats arrive in the first order."""
-from harness import *
+import json
+from harness import BASE, CONTROL, Cluster, TMP, javac, need, serve, skald, until, verdict
 import collections
 
 keys = collections.defaultdict(set)

@@ -1,7 +1,9 @@
 """A cluster is restored, its calls are released and its recovery is ended. More than a key lifetime later, two new actions find their service down (connection
 refused, so they are never sent). An operator runs `skald retry` on one. When the service is up, both must be sent.
 CONTROL=1: the cluster was never restored."""
-from harness import *
+import json
+import time
+from harness import BASE, CONTROL, Cluster, TMP, javac, need, serve, skald, until, verdict
 
 c = Cluster("Mailer", javac("Mailer.java"), nodes=1, options=["--app", f"mail=http://127.0.0.1:{BASE}/"])
 rc, said = skald("backup", "--dir", c.dir, "--to", TMP + "/backups")
