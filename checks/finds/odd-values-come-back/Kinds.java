@@ -65,8 +65,6 @@ public class Kinds {
     @JsonCreator public static Parsed of(String text) { return new Parsed(text.split(":")[0], Integer.parseInt(text.split(":")[1])); }
   }
   public record Paired(@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.EXTERNAL_PROPERTY, property = "sort") Shape shape) {}
-  public record Anything(@JsonTypeInfo(use = JsonTypeInfo.Id.NAME) @JsonSubTypes(@JsonSubTypes.Type(value = Pair.class, name = "pair")) Object thing) {}
-  public record Dated(@JsonDeserialize(as = Instant.class) Object at) {}
   public record Insertion(@JsonDeserialize(as = TreeMap.class) Map<String, Long> counts) {}
   @JsonFormat(shape = JsonFormat.Shape.NUMBER) public enum Ordinal { A, B }
   @EnumNaming(EnumNamingStrategies.LowerCamelCaseStrategy.class) public enum Camel { ON_HOLD }

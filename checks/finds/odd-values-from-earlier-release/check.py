@@ -9,8 +9,7 @@ from restoring import earlier_release, operate
 from zoo import CASES, WHOLE, compile_zoo, finish_sagas, show
 
 NEW_IN_0_4 = "bare pairkeys nopairkeys paykeys listkeys".split()
-NO_LONGER_STORED = ["dated"]
-names = os.environ.get("ONLY", "").split() or [name for name in CASES if name not in NEW_IN_0_4 + NO_LONGER_STORED]
+names = os.environ.get("ONLY", "").split() or [name for name in CASES if name not in NEW_IN_0_4]
 old = earlier_release(os.environ.get("RELEASE", "2f0a96ce"))
 c = Cluster("Zoo", compile_zoo(names, old), nodes=1, checkout=old)
 stored = [name for name in names if all(c.call(f"{name}/{key}/fill", {})[0] == 200 for key in ("a", "ended"))]

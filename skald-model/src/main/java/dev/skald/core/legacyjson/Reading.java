@@ -121,7 +121,7 @@ public final class Reading {
   }
 
   /** The value at the parser, after its name, without white space. Numbers keep their text. */
-  static String member(String name, JsonParser parser) {
+  private static String member(String name, JsonParser parser) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try (JsonGenerator out = OldReader.MAPPER.createGenerator(text)) {
       out.writeStartObject();

@@ -4,10 +4,9 @@ import dev.skald.api.Unknown;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -54,12 +53,13 @@ final class RecordReader extends StdDeserializer<Object> {
         };
     @Nullable Object[] values = new Object[fields.size()];
     boolean[] stored = new boolean[values.length];
-    Map<String, String> unknown = new LinkedHashMap<>();
+    List<String> unknown = new ArrayList<>();
     for (; name != null; name = parser.nextName()) {
       int index = names.indexOf(name);
       parser.nextToken();
       if (index < 0) {
-        unknown.put(name, Reading.member(name, parser));
+        unknown.add(name);
+        parser.skipChildren();
       } else {
         values[index] = read(fields.get(index), parser, context);
         stored[index] = true;
@@ -68,18 +68,13 @@ final class RecordReader extends StdDeserializer<Object> {
     Reading reading = Reading.of(context);
     for (int i = 0; i < values.length; i++) {
       if (!stored[i] && names.get(i) != null && !unknown.isEmpty()) {
-        throw OldJsonException.renamed(fields.get(i).name(), unknown.keySet().iterator().next());
+        throw OldJsonException.renamed(fields.get(i).name(), unknown.getFirst());
       } else if (!stored[i]) {
         values[i] = MissingFields.valueFor(type, fields.get(i), context);
       }
     }
-    int keeper = names.indexOf(null);
-    if (keeper >= 0 && context.getAttribute(ClassMarks.class) == null) {
-      values[keeper] = new Unknown(String.join(",", unknown.values()));
-      unknown.clear();
-    }
     Object record = construct(values, context);
-    unknown.keySet().forEach(each -> reading.skipped(record, each));
+    unknown.forEach(each -> reading.skipped(record, each));
     return record;
   }
 

@@ -39,13 +39,14 @@ public final class Catalog {
   private final Map<Class<?>, ActionModel> actions = new HashMap<>();
   private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
   private final Codecs codecs;
-  private final AnswerTypes answerTypes = new AnswerTypes(this::migrationsOf);
+  private final AnswerTypes answerTypes;
   private final Manifest manifest;
   private final long digest;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
     codecs = new Codecs(app);
+    answerTypes = new AnswerTypes(codecs::versionOf);
     for (ObjectType<?> type : app.objects()) {
       ObjectModel model = new ObjectModel(type, codecs);
       Declarations.putOnce(objects, type.name(), model, "object type");
@@ -105,14 +106,6 @@ public final class Catalog {
     return handler != null
         ? Parts.handler(handler.owner(), name)
         : action != null ? Parts.action(action.service(), name) : name;
-  }
-
-  private int migrationsOf(Class<?> record) {
-    return objects().stream()
-        .filter(object -> object.stateType() == record)
-        .mapToInt(ObjectModel::version)
-        .max()
-        .orElseGet(() -> codecs.versionOf(record));
   }
 
   public AnswerTypes answerTypes() {

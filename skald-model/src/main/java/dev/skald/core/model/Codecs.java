@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JavaType;
 
 /** Makes an application's codecs, with its conversions and its records' migrations. */
@@ -25,7 +26,14 @@ final class Codecs {
   private final ValueTypes types;
   private final Map<Class<?>, List<RecordMigration<?>>> declared = new HashMap<>();
 
+  /** The object types that have migrations, by their state's class. */
+  private final Map<Class<?>, List<ObjectType<?>>> states;
+
   Codecs(App app) {
+    states =
+        app.objects().stream()
+            .filter(type -> !type.migrations().isEmpty())
+            .collect(Collectors.groupingBy(type -> type.initial().getClass()));
     types = ValueTypes.with(app.conversions());
     for (RecordMigration<?> migration : app.migrations()) {
       declared.computeIfAbsent(migration.type(), type -> new ArrayList<>()).add(migration);
@@ -39,7 +47,10 @@ final class Codecs {
 
   /** The number of its migrations. */
   int versionOf(Class<?> type) {
-    return declared.getOrDefault(type, List.of()).size();
+    List<ObjectType<?>> owners = states.get(type);
+    return owners != null
+        ? owners.stream().mapToInt(owner -> owner.migrations().size()).max().orElseThrow()
+        : declared.getOrDefault(type, List.of()).size();
   }
 
   /** For a message, an action, a signal or a saga's input. */
@@ -60,7 +71,20 @@ final class Codecs {
     List<Migration> steps = new ArrayList<>();
     for (RecordMigration<?> step : declared.getOrDefault(type.getRawClass(), List.of())) {
       ValueCodec from = new ValueCodec(types, Json.type(step.from()), role, null, List.of());
-      steps.add(migration(from, step.change()));
+      steps.add(migration(from, step.change(), false));
+    }
+    List<ObjectType<?>> owners = states.getOrDefault(type.getRawClass(), List.of());
+    if (owners.size() > 1) {
+      throw new IllegalArgumentException(
+          type.getRawClass().getName()
+              + " has migrations as the state of several object types, so it can't be stored elsewhere");
+    }
+    for (ObjectType<?> owner : owners) {
+      for (ObjectType.Migration<?> step : owner.migrations()) {
+        JavaType old = Json.type(step.initial().getClass());
+        steps.add(
+            migration(new ValueCodec(types, old, role, null, List.of()), step.change(), true));
+      }
     }
     return whole(new ValueCodec(types, type, role, null, steps));
   }
@@ -68,7 +92,7 @@ final class Codecs {
   Codec<Object> state(ObjectType<?> type) {
     List<Migration> steps = new ArrayList<>();
     for (ObjectType.Migration<?> step : type.migrations()) {
-      steps.add(migration(state(step.initial(), List.of()), step.change()));
+      steps.add(migration(state(step.initial(), List.of()), step.change(), false));
     }
     return Codec.of(whole(state(type.initial(), steps)));
   }
@@ -78,14 +102,16 @@ final class Codecs {
   }
 
   @SuppressWarnings("unchecked") // It is given only what its own old type has read.
-  private static Migration migration(ValueCodec from, Function<?, ?> change) {
-    return new Migration(from, (Function<Object, ?>) change);
+  private static Migration migration(ValueCodec from, Function<?, ?> change, boolean borrowed) {
+    return new Migration(from, (Function<Object, ?>) change, borrowed);
   }
 
   /** Only a whole value has a header, so a migrated record inside another would be misread. */
   private ValueCodec whole(ValueCodec codec) {
     for (StoredType part : codec.model().descendants()) {
-      if (has(part.type())) {
+      // A state's migration converts the whole state, and so any copies of it that it holds.
+      if (has(part.type())
+          || (states.containsKey(part.type()) && part.type() != codec.model().type())) {
         throw new IllegalArgumentException(
             "%s has a migration, but is also stored inside %s, where it would not be applied. Migrate the whole value instead."
                 .formatted(part.type().getName(), codec.model().type().getName()));

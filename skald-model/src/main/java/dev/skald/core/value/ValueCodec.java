@@ -33,8 +33,13 @@ public final class ValueCodec {
     }
   }
 
-  /** Reads one version with {@code from}, and gives the next. */
-  public record Migration(ValueCodec from, Function<Object, ?> change) {}
+  /**
+   * Reads one version with {@code from}, and gives the next.
+   *
+   * @param borrowed it is a state's, and the value is of that class but stored elsewhere. Earlier
+   *     formats stored no version with such a value.
+   */
+  public record Migration(ValueCodec from, Function<Object, ?> change, boolean borrowed) {}
 
   private final ValueTypes types;
   private final JavaType type;
@@ -156,7 +161,7 @@ public final class ValueCodec {
   public @Nullable Object read(byte[] bytes, int from, int length, @Nullable Leftovers read) {
     if (!Stored.hasHeader(bytes, from, length)) {
       byte[] stored = Arrays.copyOfRange(bytes, from, from + length);
-      int version = old.versionOf(stored);
+      int version = migrations.stream().anyMatch(Migration::borrowed) ? -1 : old.versionOf(stored);
       return readOld(old.untagged(stored), version < 0 ? onlyVersionOf(stored) : version, read);
     }
     int version = Stored.version(bytes, from);
@@ -218,7 +223,7 @@ public final class ValueCodec {
         : migrate(version, codec -> codec.old.readWhole(json));
   }
 
-  /** Format 2 stored a command's result without its version, so only one version may fit it. */
+  /** For an old value that was stored without its version. Only one version may fit it. */
   private int onlyVersionOf(byte[] json) {
     if (migrations.isEmpty() || OldHeader.isNull(json)) {
       return migrations.size();

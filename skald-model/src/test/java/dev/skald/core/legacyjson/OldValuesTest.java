@@ -118,13 +118,16 @@ class OldValuesTest {
   }
 
   @Test
-  void unknownFieldsAreKeptInTheSamePlacesOrTheTurnWaits() {
+  void unknownFieldsAreKeptAtAStatesTopLevelOrTheTurnWaits() {
     record Item(int count, Unknown rest) {}
     record State(List<Item> items, List<Limits> past) {}
     ValueCodec codec = state(new State(List.of(), List.of()));
-    String kept = "{'items':[{'count':1,'gift':[-0.0,'é']}],'past':[],'more':{'a':1.50}}";
+    String kept = "{'items':[{'count':1}],'past':[],'more':{'a':[1.50,-0.0,'é']}}";
 
     assertThat(shown(turn(codec, json(kept + " "), same -> same))).isEqualTo(kept);
+    assertWaits(
+        () -> turn(codec, json("{'items':[{'count':1,'gift':2}],'past':[]} "), same -> same),
+        "gift");
     byte[] nested = json("{'items':[],'past':[{'low':1,'high':2,'burst':3}]} ");
     assertThat(codec.read(nested)).isEqualTo(new State(List.of(), List.of(new Limits(1, 2))));
     assertWaits(() -> turn(codec, nested, same -> same), "Limits", "\"burst\"");

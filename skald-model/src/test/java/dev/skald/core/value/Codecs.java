@@ -42,7 +42,7 @@ public final class Codecs {
 
   @SuppressWarnings("unchecked")
   public static <T> Migration migration(ValueCodec from, Function<T, ?> change) {
-    return new Migration(from, (Function<Object, ?>) change);
+    return new Migration(from, (Function<Object, ?>) change, false);
   }
 
   /** What a turn stores that makes that change to a state. */
