@@ -1107,11 +1107,7 @@ class RepeatedCallsTest {
     String oldKey = keys().getLast();
     answers(200);
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
-    assertThat(resolve("sale", "s", Map.of("applied", false, "newKey", true)).status())
-        .isEqualTo(200);
-    pass(1);
-    assertThat(status()).isEqualTo("compensated");
-    assertThat(keys().getLast()).isNotEqualTo(oldKey);
+    recordAtSecondLook(Map.of("applied", false, "newKey", true)); pass(1); assertThat(status()).isEqualTo("compensated"); assertThat(keys().getLast()).isNotEqualTo(oldKey);
     assertThat(stalled()).isEmpty();
   }
 
@@ -1136,7 +1132,7 @@ class RepeatedCallsTest {
   void aResolutionWaitsForTheAttemptUnderWayAndAllowsNoOther(int fourth) {
     beginFourthAttempt(fourth);
 
-    assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(200);
+ recordAtSecondLook(Map.of("applied", false));
     pass(60);
     assertThat(status()).isEqualTo("compensated");
     assertThat(seen).hasSize(4);
@@ -1167,8 +1163,7 @@ class RepeatedCallsTest {
     beginFourthAttempt(SILENT);
 
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(429);
-    pass(30);
-    assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(200);
+    pass(30); recordAtSecondLook(Map.of("applied", false));
     assertThat(seen).hasSize(4);
   }
 
@@ -1189,8 +1184,7 @@ class RepeatedCallsTest {
     Response early = resolve("sale", "s", finding);
     assertThat(early.status()).isEqualTo(409);
     assertThat(early.body()).asString(UTF_8).contains("earlier leader");
-    pass(timeoutSeconds);
-    assertThat(resolve("sale", "s", finding).status()).isEqualTo(200);
+    pass(timeoutSeconds); recordAtSecondLook(finding);
   }
 
   @Test
@@ -1422,6 +1416,12 @@ class RepeatedCallsTest {
     return client
         .askOk(Operator.listStalled(cluster.topology().shards().getFirst()))
         .path("stalled");
+  }
+
+  /** The first finding may be older than an attempt, and only stops the call. */
+  private void recordAtSecondLook(Map<String, ?> finding) {
+    assertThat(resolve("sale", "s", finding).body()).asString(UTF_8).contains("is now stopped");
+    assertThat(resolve("sale", "s", finding).status()).isEqualTo(200);
   }
 
   private Response resolve(String type, String key, Map<String, ?> finding) {

@@ -298,7 +298,18 @@ class HandOverTest {
   }
 
   @Test
-  void aBatchHandsOverTheItemsThatAreLeft() {
+  void norIfThisAttemptHasSkippedSuchWork() {
+    bank.run =
+        attempt ->
+            attempt.number() > 1
+                ? attempt.then(new Bank.Post("/second-card"))
+                : attempt.blocking(() -> { throw new IOException("timed out"); });
+
+    assertThat(stall()).contains("skipped blocking work");
+    assertThat(posts).isEmpty();
+  }
+
+  @Test void aBatchHandsOverTheItemsThatAreLeft() {
     List<String> items = List.of("/a", "/b", "/c");
     bank.run = attempt -> attempt.then(new Bank.Batch(items));
 

@@ -104,10 +104,10 @@ class MistakesTest {
     cluster.time().runFor(5000);
     String call = stalled().path(0).path("call").asString();
 
-    Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE);
-    cluster.time().afterMillis(500, answers::open);
     byte[] word = "{\"applied\": false}".getBytes(UTF_8);
-    Response answer = ask(Request.resolve("clumsy", "c", call, word));
+    assertThat(ask(Request.resolve("clumsy", "c", call, word)).status()).as("stops it").isEqualTo(409);
+
+    Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE); cluster.time().afterMillis(500, answers::open); Response answer = ask(Request.resolve("clumsy", "c", call, word));
 
     assertThat(stalled()).isEmpty();
     assertThat(answer.status()).isEqualTo(503);

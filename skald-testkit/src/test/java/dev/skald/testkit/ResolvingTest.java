@@ -63,12 +63,26 @@ class ResolvingTest {
     assertThat(resolve("repeat").status()).isEqualTo(200);
     assertThat(keys).containsOnly(first);
 
-    assertThat(resolve("newKey").status()).isEqualTo(200);
+    assertThat(resolve("newKey").status()).isEqualTo(409);
+ assertThat(resolve("newKey").status()).isEqualTo(200);
     assertThat(keys.getLast()).isNotEqualTo(first).isEqualTo(call());
   }
 
   @Test
-  void aRepeatGivesAKeyThatTheServiceMayRememberNoMoreTime() {
+  void aFindingThatAnAttemptMayHaveOvertakenIsNotRecorded() {
+    stall(KeyPolicy.DEFAULT);
+    Map<String, Boolean> notApplied = Map.of("applied", false);
+    assertThat(resolve(notApplied).body()).asString(UTF_8).contains("look the key up again");
+    ask(new Request.Retry(SALE));
+    assertThat(resolve(notApplied).status()).as("after one more attempt").isEqualTo(409);
+
+    keys.clear();
+    pass(Duration.ofMinutes(5));
+    assertThat(keys).isEmpty();
+    assertThat(resolve(notApplied).status()).isEqualTo(200);
+  }
+
+  @Test void aRepeatGivesAKeyThatTheServiceMayRememberNoMoreTime() {
     stall(KeyPolicy.DEFAULT);
     pass(Duration.ofMinutes(7));
     resolve("repeat");

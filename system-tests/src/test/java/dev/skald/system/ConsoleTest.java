@@ -510,6 +510,13 @@ class ConsoleTest {
     return page.locator("dialog label:visible");
   }
 
+  private void recordAtSecondLook(String choice) {
+    page.getByLabel(choice).check();
+    page.locator("dialog button.primary").click();
+    assertThat(page.locator("dialog")).containsText("look the key up again");
+    record(choice);
+  }
+
   private void record(String choice) {
     page.getByLabel(choice).check();
     page.locator("dialog button.primary").click();
@@ -549,7 +556,7 @@ class ConsoleTest {
       assertThat(page.locator("#resolve-barred")).containsText("being undone");
       assertThat(offered()).containsText(new String[] {"carried it out", "as refused"});
       assertThat(offered()).hasCount(2);
-      record("Treat the call as refused");
+      recordAtSecondLook("Treat the call as refused");
       assertThat(page.locator(".timeline li").last()).containsText("Everything is undone");
       assertThat(part(".timeline li", "recorded by an operator")).containsText("was not applied");
     } finally {
@@ -576,7 +583,7 @@ class ConsoleTest {
       awaitRefreshes();
       undo.getByText("Resolve").click();
       assertThat(page.locator("#resolve-call")).hasText(key);
-      record("under a new key");
+      recordAtSecondLook("under a new key");
       assertThat(undo.locator("code")).not().hasText(key);
 
       undo.getByText("Resolve").click();

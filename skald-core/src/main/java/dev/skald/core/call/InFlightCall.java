@@ -73,6 +73,9 @@ final class InFlightCall {
   /** The requests that the mark's batch saves. Any other must wait for a commit of its own. */
   private List<SavedRequest> savedAtMark = List.of();
 
+ /** Whether the committed row says that the action may have begun blocking work. */
+ private volatile boolean blockingSaved;
+
   /** For each request that waits for such a commit, oldest first, what would save it again. */
   private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
 
@@ -139,7 +142,7 @@ final class InFlightCall {
         new Requests(
             code.key(),
             keys,
-            marked.history().trail().requests(),
+            marked.history().trail(),
             earlierInDoubt,
             home.context().restores.doubts(marked.epoch()));
     attempt = new AttemptHandle(this, requests, marked);
@@ -183,7 +186,8 @@ final class InFlightCall {
       isRunner = true;
       note(trail().runBy(env.node()));
     }
-    savedAtMark = requests.saved();
+    blockingSaved = trail().blocked();
+ savedAtMark = requests.saved();
     note(trail().sending(savedAtMark));
   }
 
@@ -343,7 +347,31 @@ final class InFlightCall {
     return http(outgoing, timeLeft(), deadline);
   }
 
+  /** Begins blocking work once the row says so, since no later attempt may hand over without it. */
   <T> CompletionStage<T> block(Callable<T> work) {
+    if (blockingSaved) {
+      return beginBlocking(work);
+    }
+    CompletableFuture<CompletionStage<T>> begun = new CompletableFuture<>();
+    loop.execute(() -> awaitTurn(() -> saveAndBlock(work, begun)));
+    return begun.thenCompose(result -> result);
+  }
+
+  private <T> void saveAndBlock(Callable<T> work, CompletableFuture<CompletionStage<T>> begun) {
+    if (ended) {
+      begun.complete(CompletableFuture.failedStage(heldUp()));
+      return;
+    }
+    save(
+        trail().blocking(),
+        () -> saveAndBlock(work, begun),
+        () -> {
+          blockingSaved = true;
+          begun.complete(ended ? CompletableFuture.failedStage(heldUp()) : beginBlocking(work));
+        });
+  }
+
+  private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
     Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), open.thread(work));
     return open.stage(loop.blocking(code.service(), counted, timeLeft()));
   }
@@ -417,13 +445,18 @@ final class InFlightCall {
       sent.complete(sender.get());
       return;
     }
-    note(trail().sending(saved));
+    save(trail().sending(saved), () -> saveAndSend(outgoing, sent), () -> sent.complete(sender.get()));
+  }
+
+  /** Runs {@code then} once the trail is durable, or {@code again} if its batch is dropped. */
+  private void save(Trail trail, Runnable again, Runnable then) {
+    note(trail);
     home.context.rows.put(row, call);
-    unsaved.add(() -> saveAndSend(outgoing, sent));
+    unsaved.add(again);
     home.context.afterCommit(
         () -> {
           unsaved.remove();
-          sent.complete(sender.get());
+          then.run();
         });
   }
 

@@ -15,7 +15,7 @@ final class OldHistory {
     int failures = in.varint();
     if (in.remaining() == 0) { // Format 1 ends here.
       int attempts = firstAt == 0 ? 0 : failures + 1;
-      return new History(firstAt, failures, attempts, 0, 0, "", Trail.NONE, false);
+      return new History(firstAt, failures, attempts, 0, 0, "", trailOf(List.of(), firstAt), false);
     }
     return new History(
         firstAt,
@@ -24,7 +24,7 @@ final class OldHistory {
         in.varint(),
         in.varint(),
         in.string(),
-        new Trail(null, in.list(item -> request(item, actionBody)), List.of()),
+        trailOf(in.list(item -> request(item, actionBody)), firstAt),
         false);
   }
 
@@ -42,5 +42,10 @@ final class OldHistory {
     boolean sole = (flags & ~DIGESTED) == 0;
     return new SavedRequest(
         key, "Idempotency-Key", "", method, path, contentType, body, (flags & DIGESTED) != 0, sole);
+  }
+
+  /** A call that is in doubt with no saved request may be so by its blocking work. */
+  private static Trail trailOf(List<SavedRequest> requests, long firstAt) {
+    return new Trail(null, requests, List.of(), firstAt != 0 && requests.isEmpty());
   }
 }

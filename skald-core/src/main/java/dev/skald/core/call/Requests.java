@@ -53,6 +53,9 @@ final class Requests {
   /** Whether the action's key has been given to a request that had none. */
   private boolean keyLent;
 
+ /** Whether an earlier attempt may have begun blocking work, and this one has yet to. */
+ private boolean skipsBlockingWork;
+
   /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
   private @Nullable Exception objection;
 
@@ -62,14 +65,13 @@ final class Requests {
    */
   Requests(
       String actionKey,
-      KeyPolicy keys,
-      List<SavedRequest> saved,
-      boolean earlierInDoubt,
+      KeyPolicy keys, Trail trail, boolean earlierInDoubt,
       boolean restored) {
     this.restored = restored;
     this.actionKey = actionKey;
     this.keys = keys;
-    this.saved = saved;
+    saved = trail.requests();
+ skipsBlockingWork = trail.blocked();
     this.earlierInDoubt = earlierInDoubt;
   }
 
@@ -119,7 +121,8 @@ final class Requests {
   synchronized Fate beginWork() {
     Fate fate = new Fate(earlierInDoubt);
     fate.begun();
-    work.removeIf(Fate::settled);
+    skipsBlockingWork = false;
+ work.removeIf(Fate::settled);
     work.add(fate);
     return fate;
   }
@@ -203,6 +206,9 @@ final class Requests {
             fate,
             "An action can't hand over while its blocking work may have had an effect. That must first return, or throw a Refusal: Refusal.keyChecked after an attempt in doubt");
       }
+    }
+    if (skipsBlockingWork) {
+      throw mistake("The action can't hand over, since this attempt has skipped blocking work that an earlier one began. Decide in one action, and do that work in its successor");
     }
     requireAllAsked("The action can't hand over");
   }

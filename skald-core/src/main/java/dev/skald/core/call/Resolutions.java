@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import java.util.Objects;
+import java.util.SequencedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -84,6 +86,16 @@ final class Resolutions {
   /** How long a call rests after an attempt that outlasted an operator's wait. */
   private static final long REST_MILLIS = 60_000;
 
+  /** How long a call is stopped, for an operator to look it up with no attempt in between. */
+  private static final long STOP_MILLIS = 600_000;
+
+  private static final String LOOK_AGAIN =
+      "nothing was recorded, since the call was still being retried, and an attempt may have been applied after you looked. It is now stopped for %d minutes: look the key up again, and then resolve it"
+          .formatted(STOP_MILLIS / 60_000);
+
+  /** One bulk command's worth. A call whose stop is forgotten is just stopped again. */
+  private static final int MOST_STOPS = 100_000;
+
   private final Context context;
   private final KeyAges ages;
   private final Outcomes outcomes;
@@ -94,6 +106,9 @@ final class Resolutions {
 
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
+
+  /** The attempts that each stopped call had had, by its idempotency key. */
+  private final SequencedMap<String, Integer> stops = new LinkedHashMap<>();
 
   Resolutions(Context context, KeyAges ages, Outcomes outcomes, RunnerInquiries inquiries) {
     this.context = context;
@@ -204,9 +219,42 @@ final class Resolutions {
       waiting
           .computeIfAbsent(row, unused -> new ArrayList<>())
           .add(new Waiter(resolution, answer, until));
+    } else if (mustLookAgain(calls, row, resolution, false)) {
+      stop(calls, row, listener);
+      answer.accept(Response.problem(ResultCode.CONFLICT, LOOK_AGAIN));
     } else {
       record(calls, row, resolution, listener);
       answer.accept(DONE);
+    }
+  }
+
+  /**
+   * Whether an attempt may have been applied since the operator looked. A repeat under the same key
+   * can't be harmed by that.
+   */
+  private boolean mustLookAgain(ServiceQueue calls, Key row, Resolution resolution, boolean justTried) {
+    Call call = calls.get(row);
+    if (resolution.applied() || resolution.choice == Choice.REPEAT || !call.history().inDoubt()) {
+      return false;
+    }
+    boolean stands =
+        ServiceQueue.queueOf(row) == CallQueue.PARKED
+            || context.restores.holdsCalls()
+            || ages.mayBeForgotten(calls.name, call)
+            || Objects.equals(stops.get(call.idempotencyKey()), call.history().attempts());
+    return justTried || !stands;
+  }
+
+  private void stop(ServiceQueue calls, Key row, Calls.Listener listener) {
+    Call call = calls.get(row);
+    stops.putLast(call.idempotencyKey(), call.history().attempts());
+    if (stops.size() > MOST_STOPS) {
+      stops.pollFirstEntry();
+    }
+    if (ServiceQueue.queueOf(row) != CallQueue.PARKED) {
+      long due = Math.max(calls.due(row), context.time.after(STOP_MILLIS));
+      calls.remove(row);
+      outcomes.list(calls, CallQueue.FAILING, due, call, call.history().lastFailure(), listener);
     }
   }
 
@@ -278,8 +326,11 @@ final class Resolutions {
             mayBeOvertaken(call, waiter.resolution)
                 ? STILL_OPEN
                 : waiter.resolution.choice.whyNot(context, calls.name, calls.get(row), listener);
-        if (obstacle != null) {
-          waiter.answer.accept(Response.problem(ResultCode.CONFLICT, obstacle));
+        if (obstacle == null && mustLookAgain(calls, row, waiter.resolution, true)) {
+          stop(calls, row, listener);
+          obstacle = LOOK_AGAIN;
+        }
+        if (obstacle != null) { waiter.answer.accept(Response.problem(ResultCode.CONFLICT, obstacle));
           continue;
         }
         settled = waiter.resolution;
@@ -370,7 +421,8 @@ final class Resolutions {
     Call call = calls.get(row);
     calls.remove(row);
     outcomes.forget(call, true);
-    listener.resolved(call, resolution.choice.findingOn(call));
+ stops.remove(call.idempotencyKey());
+ listener.resolved(call, resolution.choice.findingOn(call));
     if (resolution.applied()) {
       listener.applied(calls.name, call, resolution.result);
     } else if (resolution.choice.makesAnotherCall()) {

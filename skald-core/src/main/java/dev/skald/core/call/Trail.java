@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param successor the action that now runs, or null for the call's first
  * @param requests what that action may have sent, in the order in which it first asked
  * @param runners the nodes that have run an attempt's code, and were not seen to finish
+ * @param blocked whether that action may have begun blocking work, which can't be saved
  */
 public record Trail(
-    @Nullable Successor successor, List<SavedRequest> requests, List<Integer> runners) {
-  public static final Trail NONE = new Trail(null, List.of(), List.of());
+    @Nullable Successor successor, List<SavedRequest> requests, List<Integer> runners, boolean blocked) {
+  public static final Trail NONE = new Trail(null, List.of(), List.of(), false);
 
   private static final int MOST_SHOWN_CHARS = 2000;
 
@@ -24,7 +25,7 @@ public record Trail(
     Successor successor = in.bool() ? Successor.read(in) : null;
     byte[] body = successor == null ? actionBody : successor.body();
     return new Trail(
-        successor, in.list(item -> SavedRequest.read(item, body)), in.list(Input::varint));
+        successor, in.list(item -> SavedRequest.read(item, body)), in.list(Input::varint), in.bool());
   }
 
   void writeTo(Output out, byte[] actionBody) {
@@ -38,8 +39,8 @@ public record Trail(
     }
     out.varint(runners.size());
     for (int node : runners) {
-      out.varint(node);
-    }
+      out.varint(node); }
+ out.bool(blocked);
   }
 
   int weight() {
@@ -84,16 +85,19 @@ public record Trail(
   }
 
   Trail sending(List<SavedRequest> saved) {
-    return new Trail(successor, saved, runners);
-  }
+    return new Trail(successor, saved, runners, blocked); }
+
+ Trail blocking() {
+ return new Trail(successor, requests, runners, true);
+ }
 
   /** None of its action's requests was applied. What earlier actions decided still stands. */
   Trail unapplied() {
-    return successor == null ? NONE : new Trail(successor, List.of(), List.of());
+    return successor == null ? NONE : new Trail(successor, List.of(), List.of(), false);
   }
 
   Trail handedTo(Successor next) {
-    return new Trail(next, List.of(), runners);
+    return new Trail(next, List.of(), runners, false);
   }
 
   /**
@@ -105,13 +109,13 @@ public record Trail(
     }
     List<Integer> more = new ArrayList<>(runners);
     more.add(node);
-    return new Trail(successor, requests, more);
+    return new Trail(successor, requests, more, blocked);
   }
 
   /** The latest attempt of that node has ended, with nothing left running. */
   Trail finishedBy(int node) {
     List<Integer> fewer = new ArrayList<>(runners);
     fewer.remove(Integer.valueOf(node));
-    return new Trail(successor, requests, fewer);
+    return new Trail(successor, requests, fewer, blocked);
   }
 }

@@ -73,6 +73,6 @@ class OldHistoryTest {
     assertThat(in.remaining()).isZero();
 
     History history = History.read(new Input(rewritten.toBytes()), action);
-    return new Requests("call", KeyPolicy.DEFAULT, history.trail().requests(), true, false);
+    return new Requests("call", KeyPolicy.DEFAULT, history.trail(), true, false);
   }
 }
