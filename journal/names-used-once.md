@@ -75,7 +75,7 @@ The tester then found five more.
 | case | now |
 | --- | --- |
 | A repeat set an `every` schedule anew, so names made from `dueAt()` differed. | A turn that reads the due time of a schedule set in doubt has its calls listed. |
-| `restore --app` gave a service another region, which shared no keys. | A changed URL lists the calls in doubt. We first only printed a warning. |
+| `restore --app` gave a service another region, which shared no keys. | Any changed setting lists the calls in doubt, unless the operator says `--same-hosts`. We first only warned, and then looked only at URLs, which missed a bare host name. |
 | A deploy after the backup gave an action a name, so its repeat counted as having a known key. | With code other than the backup's, no name is trusted unless the operator says `--same-names`. |
 | `resolve --repeat` sent a call whose name was taken. We had meant that as a feature. | It is refused. |
 | `resolve --repeat` of an old key began its age again, and the service forgot it between two attempts. | The key keeps its age, so such a repeat has one attempt. |

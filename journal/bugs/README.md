@@ -76,6 +76,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A held request was never released if blocking work waited for it on another thread](held-request-is-never-released.md)
 - [Parallel chains with slow look-ups failed retry after retry](varying-look-ups-keep-failing-retries.md)
 - [A batch on a thread pool stalls after a few failures](thread-pool-batch-stalls-for-good.md) (open)
+- [An operator's finding was older than the attempt that charged the card](finding-older-than-attempt.md)
+- [An action handed over past blocking work that was in doubt](hand-over-leaves-blocking-work.md)
 
 ## Limits and pacing
 

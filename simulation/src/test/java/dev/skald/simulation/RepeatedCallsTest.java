@@ -1107,7 +1107,10 @@ class RepeatedCallsTest {
     String oldKey = keys().getLast();
     answers(200);
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
-    recordAtSecondLook(Map.of("applied", false, "newKey", true)); pass(1); assertThat(status()).isEqualTo("compensated"); assertThat(keys().getLast()).isNotEqualTo(oldKey);
+    recordAtSecondLook(Map.of("applied", false, "newKey", true));
+    pass(1);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(keys().getLast()).isNotEqualTo(oldKey);
     assertThat(stalled()).isEmpty();
   }
 
@@ -1132,7 +1135,7 @@ class RepeatedCallsTest {
   void aResolutionWaitsForTheAttemptUnderWayAndAllowsNoOther(int fourth) {
     beginFourthAttempt(fourth);
 
- recordAtSecondLook(Map.of("applied", false));
+    recordAtSecondLook(Map.of("applied", false));
     pass(60);
     assertThat(status()).isEqualTo("compensated");
     assertThat(seen).hasSize(4);
@@ -1163,7 +1166,8 @@ class RepeatedCallsTest {
     beginFourthAttempt(SILENT);
 
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(429);
-    pass(30); recordAtSecondLook(Map.of("applied", false));
+    pass(30);
+    recordAtSecondLook(Map.of("applied", false));
     assertThat(seen).hasSize(4);
   }
 
@@ -1184,7 +1188,8 @@ class RepeatedCallsTest {
     Response early = resolve("sale", "s", finding);
     assertThat(early.status()).isEqualTo(409);
     assertThat(early.body()).asString(UTF_8).contains("earlier leader");
-    pass(timeoutSeconds); recordAtSecondLook(finding);
+    pass(timeoutSeconds);
+    recordAtSecondLook(finding);
   }
 
   @Test

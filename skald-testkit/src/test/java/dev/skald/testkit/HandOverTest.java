@@ -303,13 +303,17 @@ class HandOverTest {
         attempt ->
             attempt.number() > 1
                 ? attempt.then(new Bank.Post("/second-card"))
-                : attempt.blocking(() -> { throw new IOException("timed out"); });
+                : attempt.blocking(
+                    () -> {
+                      throw new IOException("timed out");
+                    });
 
     assertThat(stall()).contains("skipped blocking work");
     assertThat(posts).isEmpty();
   }
 
-  @Test void aBatchHandsOverTheItemsThatAreLeft() {
+  @Test
+  void aBatchHandsOverTheItemsThatAreLeft() {
     List<String> items = List.of("/a", "/b", "/c");
     bank.run = attempt -> attempt.then(new Bank.Batch(items));
 

@@ -105,9 +105,13 @@ class MistakesTest {
     String call = stalled().path(0).path("call").asString();
 
     byte[] word = "{\"applied\": false}".getBytes(UTF_8);
-    assertThat(ask(Request.resolve("clumsy", "c", call, word)).status()).as("stops it").isEqualTo(409);
+    assertThat(ask(Request.resolve("clumsy", "c", call, word)).status())
+        .as("stops it")
+        .isEqualTo(409);
 
-    Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE); cluster.time().afterMillis(500, answers::open); Response answer = ask(Request.resolve("clumsy", "c", call, word));
+    Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE);
+    cluster.time().afterMillis(500, answers::open);
+    Response answer = ask(Request.resolve("clumsy", "c", call, word));
 
     assertThat(stalled()).isEmpty();
     assertThat(answer.status()).isEqualTo(503);

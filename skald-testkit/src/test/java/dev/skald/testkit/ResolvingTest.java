@@ -64,7 +64,7 @@ class ResolvingTest {
     assertThat(keys).containsOnly(first);
 
     assertThat(resolve("newKey").status()).isEqualTo(409);
- assertThat(resolve("newKey").status()).isEqualTo(200);
+    assertThat(resolve("newKey").status()).isEqualTo(200);
     assertThat(keys.getLast()).isNotEqualTo(first).isEqualTo(call());
   }
 
@@ -82,7 +82,8 @@ class ResolvingTest {
     assertThat(resolve(notApplied).status()).isEqualTo(200);
   }
 
-  @Test void aRepeatGivesAKeyThatTheServiceMayRememberNoMoreTime() {
+  @Test
+  void aRepeatGivesAKeyThatTheServiceMayRememberNoMoreTime() {
     stall(KeyPolicy.DEFAULT);
     pass(Duration.ofMinutes(7));
     resolve("repeat");

@@ -107,15 +107,14 @@ final class ClusterOptions {
     return application.classpath != null;
   }
 
-  /** Whether an option replaces one of the backup's application settings that is a URL. */
-  boolean movesService(BackupFolder.Origin origin) {
+  /** Whether an option gives the application a setting that the backup's cluster did not have. */
+  boolean changesAppOf(BackupFolder.Origin origin) {
     Map<String, String> given = new LinkedHashMap<>(app);
-    if (provider != null) {
+    // A backup names no provider if that was simulated, and so holds no charge to repeat.
+    if (provider != null && origin.app().containsKey("provider")) {
       given.put("provider", provider.toString());
     }
-    return origin.app().entrySet().stream()
-        .filter(old -> old.getValue().contains("://"))
-        .anyMatch(old -> !old.getValue().equals(given.getOrDefault(old.getKey(), old.getValue())));
+    return !origin.app().entrySet().containsAll(given.entrySet());
   }
 
   /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */

@@ -72,6 +72,12 @@ public final class RestoreCommand extends FolderCommand {
           "Say that every build since the backup, and that of --classpath, gives steps and calls the same names. Otherwise new code has its calls in doubt listed.")
   private boolean sameNames;
 
+  @Option(
+      names = "--same-hosts",
+      description =
+          "Say that --app and --provider move no service to a host that lacks the old keys. Otherwise a changed setting has the calls in doubt listed.")
+  private boolean sameHosts;
+
   @Mixin private ClusterOptions options = new ClusterOptions();
 
   /** The data folders that this run has made its own. They may lie outside {@code dir}. */
@@ -140,7 +146,7 @@ public final class RestoreCommand extends FolderCommand {
     }
     if (changes.contains(Restores.Change.HOSTS)) {
       say(
-          "A URL among the application's settings has changed, and another host may not know the old keys. So calls in doubt are listed and not sent, unless their service's hosts share keys.");
+          "A setting of the application has changed, and another host may not know the old keys. So calls in doubt are listed and not sent, unless their service's hosts share keys. If no service has moved, you can restore again with --same-hosts.");
     }
   }
 
@@ -185,7 +191,7 @@ public final class RestoreCommand extends FolderCommand {
       throws IOException, InterruptedException {
     BackupFolder.Origin origin = backup.origin();
     Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
-    if (options.movesService(origin)) {
+    if (!sameHosts && options.changesAppOf(origin)) {
       changes.add(Restores.Change.HOSTS);
     }
     options.inherit(origin, options.namesCode() ? "" : Origins.unpack(origin, folder, code));

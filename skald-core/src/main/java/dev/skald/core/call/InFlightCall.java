@@ -73,8 +73,8 @@ final class InFlightCall {
   /** The requests that the mark's batch saves. Any other must wait for a commit of its own. */
   private List<SavedRequest> savedAtMark = List.of();
 
- /** Whether the committed row says that the action may have begun blocking work. */
- private volatile boolean blockingSaved;
+  /** Whether the committed row says that the action may have begun blocking work. */
+  private volatile boolean blockingSaved;
 
   /** For each request that waits for such a commit, oldest first, what would save it again. */
   private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
@@ -187,7 +187,7 @@ final class InFlightCall {
       note(trail().runBy(env.node()));
     }
     blockingSaved = trail().blocked();
- savedAtMark = requests.saved();
+    savedAtMark = requests.saved();
     note(trail().sending(savedAtMark));
   }
 
@@ -445,7 +445,10 @@ final class InFlightCall {
       sent.complete(sender.get());
       return;
     }
-    save(trail().sending(saved), () -> saveAndSend(outgoing, sent), () -> sent.complete(sender.get()));
+    save(
+        trail().sending(saved),
+        () -> saveAndSend(outgoing, sent),
+        () -> sent.complete(sender.get()));
   }
 
   /** Runs {@code then} once the trail is durable, or {@code again} if its batch is dropped. */

@@ -53,8 +53,8 @@ final class Requests {
   /** Whether the action's key has been given to a request that had none. */
   private boolean keyLent;
 
- /** Whether an earlier attempt may have begun blocking work, and this one has yet to. */
- private boolean skipsBlockingWork;
+  /** Whether an earlier attempt may have begun blocking work, and this one has yet to. */
+  private boolean skipsBlockingWork;
 
   /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
   private @Nullable Exception objection;
@@ -64,14 +64,12 @@ final class Requests {
    * @param restored whether a lost cluster may have run the action, and saved other requests
    */
   Requests(
-      String actionKey,
-      KeyPolicy keys, Trail trail, boolean earlierInDoubt,
-      boolean restored) {
+      String actionKey, KeyPolicy keys, Trail trail, boolean earlierInDoubt, boolean restored) {
     this.restored = restored;
     this.actionKey = actionKey;
     this.keys = keys;
     saved = trail.requests();
- skipsBlockingWork = trail.blocked();
+    skipsBlockingWork = trail.blocked();
     this.earlierInDoubt = earlierInDoubt;
   }
 
@@ -122,7 +120,7 @@ final class Requests {
     Fate fate = new Fate(earlierInDoubt);
     fate.begun();
     skipsBlockingWork = false;
- work.removeIf(Fate::settled);
+    work.removeIf(Fate::settled);
     work.add(fate);
     return fate;
   }
@@ -208,7 +206,8 @@ final class Requests {
       }
     }
     if (skipsBlockingWork) {
-      throw mistake("The action can't hand over, since this attempt has skipped blocking work that an earlier one began. Decide in one action, and do that work in its successor");
+      throw mistake(
+          "The action can't hand over, since this attempt has skipped blocking work that an earlier one began. Decide in one action, and do that work in its successor");
     }
     requireAllAsked("The action can't hand over");
   }

@@ -1,7 +1,5 @@
 package dev.skald.core.call;
 
-import java.util.Objects;
-import java.util.SequencedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +27,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -232,7 +232,8 @@ final class Resolutions {
    * Whether an attempt may have been applied since the operator looked. A repeat under the same key
    * can't be harmed by that.
    */
-  private boolean mustLookAgain(ServiceQueue calls, Key row, Resolution resolution, boolean justTried) {
+  private boolean mustLookAgain(
+      ServiceQueue calls, Key row, Resolution resolution, boolean justTried) {
     Call call = calls.get(row);
     if (resolution.applied() || resolution.choice == Choice.REPEAT || !call.history().inDoubt()) {
       return false;
@@ -330,7 +331,8 @@ final class Resolutions {
           stop(calls, row, listener);
           obstacle = LOOK_AGAIN;
         }
-        if (obstacle != null) { waiter.answer.accept(Response.problem(ResultCode.CONFLICT, obstacle));
+        if (obstacle != null) {
+          waiter.answer.accept(Response.problem(ResultCode.CONFLICT, obstacle));
           continue;
         }
         settled = waiter.resolution;
@@ -421,8 +423,8 @@ final class Resolutions {
     Call call = calls.get(row);
     calls.remove(row);
     outcomes.forget(call, true);
- stops.remove(call.idempotencyKey());
- listener.resolved(call, resolution.choice.findingOn(call));
+    stops.remove(call.idempotencyKey());
+    listener.resolved(call, resolution.choice.findingOn(call));
     if (resolution.applied()) {
       listener.applied(calls.name, call, resolution.result);
     } else if (resolution.choice.makesAnotherCall()) {

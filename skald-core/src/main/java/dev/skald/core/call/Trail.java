@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param blocked whether that action may have begun blocking work, which can't be saved
  */
 public record Trail(
-    @Nullable Successor successor, List<SavedRequest> requests, List<Integer> runners, boolean blocked) {
+    @Nullable Successor successor,
+    List<SavedRequest> requests,
+    List<Integer> runners,
+    boolean blocked) {
   public static final Trail NONE = new Trail(null, List.of(), List.of(), false);
 
   private static final int MOST_SHOWN_CHARS = 2000;
@@ -25,7 +28,10 @@ public record Trail(
     Successor successor = in.bool() ? Successor.read(in) : null;
     byte[] body = successor == null ? actionBody : successor.body();
     return new Trail(
-        successor, in.list(item -> SavedRequest.read(item, body)), in.list(Input::varint), in.bool());
+        successor,
+        in.list(item -> SavedRequest.read(item, body)),
+        in.list(Input::varint),
+        in.bool());
   }
 
   void writeTo(Output out, byte[] actionBody) {
@@ -39,8 +45,9 @@ public record Trail(
     }
     out.varint(runners.size());
     for (int node : runners) {
-      out.varint(node); }
- out.bool(blocked);
+      out.varint(node);
+    }
+    out.bool(blocked);
   }
 
   int weight() {
@@ -85,11 +92,12 @@ public record Trail(
   }
 
   Trail sending(List<SavedRequest> saved) {
-    return new Trail(successor, saved, runners, blocked); }
+    return new Trail(successor, saved, runners, blocked);
+  }
 
- Trail blocking() {
- return new Trail(successor, requests, runners, true);
- }
+  Trail blocking() {
+    return new Trail(successor, requests, runners, true);
+  }
 
   /** None of its action's requests was applied. What earlier actions decided still stands. */
   Trail unapplied() {
