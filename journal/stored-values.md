@@ -79,3 +79,11 @@ To test it, we ran 0.3.0's own tests of values with its codec, and gave each of 
 them anew found that an interface's `defaultImpl` was not among its members. The project keeps samples that each release's own codec wrote.
 
 A null that 0.2.0 omitted can't be told from an added field, since the fact was never stored. The changelog gives the step.
+
+## What an independent tester then found
+
+- A state's migration did not reach other places that store its record, so an undo refunded 50 cents for 50 euros. Refusing all such places would have made a
+  command that returns its state unusable in a saga, and only at run time. So a whole value borrows the state's migrations, and only a nested one is refused.
+- The frozen reader filled an `Unknown` from an old value, but only for plain records in plain types. We removed that, and such a value waits for a migration.
+- Clients got a generic result without its tags, once a saga's result was always shown by its run-time class.
+- An `Object` field that only an annotation made readable passed start-up, and failed at every write.
