@@ -7,6 +7,7 @@ import time
 from harness import CHECKOUT, Cluster, need, until, verdict
 from shoppers import PROVIDER, Market, Payments
 from operating import QUICK_JVM, add_nodes, copy_of, errors, kill_all, overview, release, restore, run
+from restoring import stalled_calls
 
 old = release(os.environ["FROM"]) if os.environ.get("FROM") else CHECKOUT
 payments = Payments()
@@ -27,6 +28,10 @@ rc, said = restore(c, "--from-copy", copy, "--nodes", 4)
 if rc:
     verdict(False, "one missing folder was refused: " + said)
 c.start_all()
-print(run(c, "release-calls"))
+run(c, "release-calls")
+if old != CHECKOUT:  # Its calls that were not yet stored are listed, and none of them was made.
+    run(c, "end-recovery", "--all")
+    for row in stalled_calls(c):
+        c.ask("POST", f"/v1/admin/resolve/checkout/{row['key']}/{row['call']}", {"applied": False, "repeat": True})
 wrong = market.audit() + errors(c)
 verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")
