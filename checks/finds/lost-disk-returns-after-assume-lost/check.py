@@ -34,8 +34,11 @@ need(running(c), "a node did not start")
 run(c, "assume-lost", "n3", "--confirm", "n3")
 later = int(os.environ.get("LATER", 10))
 deposit("later", later)
-c.start(2)
-need(until(lambda: os.path.isdir(data(c, 2) + "/set-aside-1"), 40) and c.wait_healthy(), "n3 was not rebuilt")
+if os.environ.get("ALONE"):  # n3 stays away.
+    time.sleep(4)
+else:
+    c.start(2)
+    need(until(lambda: os.path.isdir(data(c, 2) + "/set-aside-1"), 40) and c.wait_healthy(), "n3 was not rebuilt")
 lost = total("doomed")
 
 c.kill(0)
