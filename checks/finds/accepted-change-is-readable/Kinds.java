@@ -15,6 +15,9 @@ public class Kinds {
   public record Tagged2(String sku, List<String> tags, Optional<Long> price) {}
   public record Outer(Line line) {}
   public record Outer2(Line2 line) {}
+  public record Both<T>(T first, T second) {}
+  public record Chain(String sku, Chain next) {}
+  public record Chain2(String sku, int quantity, Chain2 next) {}
   public enum Size { S, M }
   public enum Size2 { XS, S, M }
   public enum Fewer2 { S }
