@@ -17,6 +17,10 @@ final class OldValues {
   private final ValueTypes types;
   private final JavaType type;
   private final OldHeader.Form form;
+
+  /** Only a record has migrations, so in a map or a tree a version is the application's own. */
+  private final boolean isDocument;
+
   private final OldReader.Defaults defaults;
 
   OldValues(ValueTypes types, JavaType type, Role role, Supplier<@Nullable Object> initial) {
@@ -27,7 +31,7 @@ final class OldValues {
             initial,
             (field, json) -> AbsentFields.added(json, types.compile(field).coder()),
             NoResult.INSTANCE);
-    boolean isDocument =
+    isDocument =
         type.getRawClass().getClassLoader() == null || type.isTypeOrSubTypeOf(JsonNode.class);
     form =
         switch (role) {
@@ -42,11 +46,11 @@ final class OldValues {
 
   /** Negative if it does not say. */
   int versionOf(byte[] stored) {
-    return OldHeader.versionOf(stored, form);
+    return isDocument ? 0 : OldHeader.versionOf(stored, form);
   }
 
   byte[] untagged(byte[] stored) {
-    return form.isDocument() ? stored : OldHeader.untagged(stored);
+    return isDocument || form.isDocument() ? stored : OldHeader.untagged(stored);
   }
 
   @Nullable Object read(byte[] json, @Nullable Leftovers read) {

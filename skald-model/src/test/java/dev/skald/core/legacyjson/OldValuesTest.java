@@ -242,7 +242,9 @@ class OldValuesTest {
         .containsOnly(new Cents(500));
     assertWaits(() -> message.read(json("{'@version':2,'amount':1}")), "2 migrations");
     assertWaits(() -> message.read(json("{'amount':1,'note':2}")), "migration 1", "\"note\"");
-    assertThat(entry(Map.class).read(json("{'@version':1}"))).isEqualTo(Map.of("@version", 1));
+    for (ValueCodec document : List.of(entry(Map.class), message(Map.class))) {
+      assertThat(document.read(json("{'@version':1}"))).isEqualTo(Map.of("@version", 1));
+    }
   }
 
   @Test
