@@ -59,7 +59,9 @@ for name in stored:
     expect(name, "stored anew", c.call(f"{name}/new/fill", {}), (200, {}))
 finish_sagas(c, stored, "new")
 for name in stored:
-    expect(name, "a new saga", (c.state(f"{name}/new"), c.saga(f"carry-{name}/new").get("result")), before[name][0])
+    state = before[name][0][0]
+    expect(name, "a new state", c.state(f"{name}/new"), state)
+    expect(name, "a new saga", c.saga(f"carry-{name}/new").get("result"), state["held"])
 expect("all", "stalled", [row for row in c.listing("stalled") if row["type"].removeprefix("carry-") in stored], [])
 rc, said = skald("upgrade", "--dir", c.dir, "--classpath", classes)
 print(said)
