@@ -19,9 +19,8 @@ gone, a true repeat got 409 if its type had been migrated, which tells a client 
 
 The first three were ruled out by the existing tests of repeats, and were not built.
 
-`RequestDigest` has both hashes, the handler's name as a hash, and the number of migrations that the type had. The value's hash walks the stored type's
-model just after the one parse, inside the same entry to the application's code. It leaves out a field that has the value which an absent one gets, so adding a field
-changes nothing. Both are SHA-256, because a body had once been crafted to match the quick fingerprint.
+`RequestDigest` has both hashes, the handler's name as a hash, and the type's shape and number of migrations. The value's hash walks the stored type's
+model just after the one parse, inside the same entry to the application's code. Both are SHA-256, because a body had once been crafted to match the quick fingerprint.
 
 | ns for a cart of 199 bytes, medians of two JVMs | 0.3.0 | now |
 | --- | --- | --- |
@@ -39,6 +38,14 @@ a field was only renamed, but it would call two different requests one.
 
 So when the first body is gone and the number of migrations differs, the answer is 410: the key was used, and there is no telling by what. The number also
 keeps 5 euros from matching 5 cents when a migration keeps the names.
+
+## Nor does it outlast any other change
+
+The first version, like 0.3.0, left out of the hash each field that had the value which an absent one gets, so that adding a field changed nothing. An independent tester broke that. After
+`long` became `Optional<Long>`, a 0 and a null had one hash, and a true repeat got 409. So did one after a set became a list, or a field was removed.
+
+Now no field is left out, and a hash is compared only if its type's shape is the same. That deleted the rule, and a conflict under an unchanged type no longer searches the journal. The price is a 410, in place of a 200, for a
+respelt repeat after an added field, once the first body is gone. The figures above are of the first version, which also hashed the fields' names.
 
 ## Earlier releases
 

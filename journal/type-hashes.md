@@ -25,6 +25,9 @@ attributes, since Spring Boot brings another release of Jackson, whose annotatio
 
 An absent field now needs `@Added`, `@Nullable` or `Optional`. Zero is right for a field that was added and wrong for one that was removed, and the client can't tell which it was.
 
+Names are not enough. An independent tester widened a node's types, as the upgrade check allows, and an older client read 200 as the byte -56, and the text "1" as an enum's second constant. Turning off Jackson's
+coercions one by one would have missed rounding. So a single value is accepted only if the client would write it as it came.
+
 The hash does not cover a serializer's code. A change of meaning there takes a migration, as it does in a handler.
 
 ## Options for `@JsonInclude`

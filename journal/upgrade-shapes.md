@@ -17,6 +17,9 @@ record unreadable if it has an unknown field and lacks a known one, and that dep
 
 `ShapeChange` walks a written and a reading shape together by the codec's rules. It knows where an unknown field is kept, so it can refuse a rollback that would wait.
 
+We first assumed that the initial state has a value for any added field outside a list. An independent tester added one to a map's values, which passed, and then could not be read. A manifest now lists the
+places where its initial state has a record.
+
 ## What became stricter
 
 A constant that some build lacked could go again, so that a rollback was possible. That was a bet that nobody had used it. The check can't know, so it now refuses, and `--force` takes the bet.

@@ -17,6 +17,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +85,53 @@ class OtherBuildsTest {
 
     isRefused(new Loose(5L), Timed.class, "at");
     isRefused(new Loose(null), Counted.class, "at");
+  }
+
+  enum Level {
+    LOW,
+    HIGH
+  }
+
+  record Narrow(
+      @Nullable Level level,
+      @Nullable Byte small,
+      @Nullable Float single,
+      @Nullable Double rate,
+      @Nullable UUID id,
+      @Nullable String text,
+      @Nullable Boolean flag,
+      @Nullable Set<String> tags,
+      @Nullable Map<Integer, String> names) {}
+
+  @Test
+  void norIsAWiderOneRoundedOrConverted() {
+    List<Map<String, Object>> answers =
+        List.of(
+            Map.of("level", "1"),
+            Map.of("level", 1),
+            Map.of("small", 200),
+            Map.of("single", 1e300),
+            Map.of("rate", 9007199254740993L),
+            Map.of("id", ""),
+            Map.of("text", 5),
+            Map.of("flag", 2),
+            Map.of("tags", List.of("a", "a")),
+            Map.of("names", Map.of("01", "a")));
+
+    answers.forEach(answer -> isRefused(answer, Narrow.class, answer.keySet().iterator().next()));
+    Narrow whole =
+        new Narrow(
+            Level.HIGH,
+            (byte) -1,
+            0.1f,
+            Double.NaN,
+            new UUID(1, 2),
+            "",
+            true,
+            Set.of("a", "b"),
+            Map.of(1, "a"));
+    assertThat(read(whole, Narrow.class)).isEqualTo(whole);
+    assertThat(read(Map.of("rate", 5), Narrow.class).rate()).isEqualTo(5.0);
   }
 
   record Due(@JsonFormat(pattern = "dd.MM.uuuu") LocalDate day) {}

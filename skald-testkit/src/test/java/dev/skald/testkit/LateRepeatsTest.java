@@ -171,13 +171,13 @@ class LateRepeatsTest {
   public record Noted(Set<String> tags, String note) {}
 
   @Test
-  void thoughItIsWrittenForANewerPlanThatHasAddedAField() {
+  void oneForANewerPlanThatHasAddedAFieldNeedsTheFirstBody() {
     App next = taking(Order.class).saga(plan(2, Noted.class));
 
     assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['a','b'],'note':''}"))
-        .isEqualTo(200);
+        .isEqualTo(410);
     assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['a','b'],'note':'x'}"))
-        .isEqualTo(409);
+        .isEqualTo(410);
   }
 
   private static App awaiting(int version, String signal) {

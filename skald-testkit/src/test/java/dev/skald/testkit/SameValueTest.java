@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeat is the same value under the same key, however it is written. */
@@ -208,18 +209,39 @@ class SameValueTest {
     return ask(Request.call("till", "t", "file", body, "key")).status();
   }
 
-  @Test
-  void repeatsFinishTheSearchOfALongJournal() {
+  public record Longer(
+      Set<Set<String>> tags, List<Integer> lines, Optional<String> note, Optional<String> gift) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'tags':[['c'],['b','a']],'lines':[1,2]} | 200",
+        "{'tags':[['c'],['b','a']],'lines':[2,1]} | 409"
+      })
+  void repeatsFinishTheSearchOfALongJournal(String repeat, int status) {
     Response ended = ask(Request.start("print", "p", json(FIRST), 30_000));
     assertThat(ended.body()).asString(UTF_8).contains("completed");
 
-    byte[] turned = json("{'tags':[['c'],['b','a']],'lines':[1,2]}");
-    assertThat(ask(Request.start("print", "p", turned, 0)).status()).isEqualTo(200);
+    Request again = Request.start("print", "p", json(repeat), 0);
+    assertThat(ask(again).status()).as("while its hash can tell").isEqualTo(status);
 
-    Request again =
-        Request.start("print", "p", json("{'tags':[['c'],['b','a']],'lines':[2,1]}"), 0);
+    cluster.node(0).crash();
+    cluster
+        .node(0)
+        .install(
+            App.named("tills")
+                .saga(
+                    Saga.of(
+                        "print",
+                        2,
+                        Longer.class,
+                        plan -> plan.awaitSignal("go", Boolean.class, Duration.ofDays(1)))));
+    cluster.node(0).start();
+    start();
     List<Integer> statuses = Stream.generate(() -> ask(again).status()).limit(5).toList();
-    assertThat(statuses).startsWith(503).endsWith(409).containsOnly(503, 409);
+    assertThat(statuses).startsWith(503).endsWith(status).containsOnly(503, status);
   }
 
   @Test

@@ -21,8 +21,8 @@ import tools.jackson.core.JsonParser;
 
 /**
  * The body of a call, a start or a signal, which tells its repeat from another use of its key. A
- * repeat has the first request's bytes, or reads as its value. A hash can't be migrated, so across
- * a migration that value is the first body's, for as long as it is kept.
+ * repeat has the first request's bytes, or reads as its value. A hash tells that only while the
+ * type stays as it was. After a change it takes the first body, for as long as that is kept.
  */
 public final class RequestBody {
   /** Gives the first request's body as it was stored, or null if that is no longer kept. */
@@ -42,6 +42,7 @@ public final class RequestBody {
   private final byte @Nullable [] stored;
 
   private int version;
+  private int shape;
   private long valueHash;
 
   private RequestBody(
@@ -67,6 +68,7 @@ public final class RequestBody {
   /** Parses a client's body, and hashes its value before a handler can change that. */
   public UserCode.Parsed<Object> read(Codec<Object> codec) throws Failure {
     version = codec.version();
+    shape = codec.hashShape();
     return run(
         "parse",
         () -> {
@@ -78,7 +80,7 @@ public final class RequestBody {
 
   /** What to store, for {@link #repeats}. */
   public RequestDigest digest() {
-    return new RequestDigest(version, handlerHash(), textHash(), valueHash);
+    return new RequestDigest(version, shape, handlerHash(), textHash(), valueHash);
   }
 
   /**
@@ -113,11 +115,14 @@ public final class RequestBody {
     if (readings.isEmpty()) {
       throw invalid != null ? invalid : incomparable("this build has no type for its body");
     }
+    if (readings.stream().allMatch(read -> first.isOf(read.codec(), read.codec().version()))) {
+      return false;
+    }
     byte[] body = firstBody.get();
     if (body != null && body.length > 0) {
       return run("compare", () -> readings.stream().anyMatch(reading -> holds(body, reading)));
-    } else if (first.value() == 0
-        || !readings.stream().allMatch(reading -> first.isOf(reading.codec().version()))) {
+    } else if (!readings.stream()
+        .allMatch(read -> first.mayBeOf(read.codec(), 0) && read.codec().version() == 0)) {
       throw incomparable("its body is no longer kept");
     }
     return false;
@@ -144,8 +149,8 @@ public final class RequestBody {
   private boolean isFirstInAnOldForm(RequestDigest first, Codec<Object> codec) throws Failure {
     for (int old = 0; stored == null && old < codec.version(); old++) {
       try {
-        if (first.mayBeOf(old)
-            && readAs((Codec<Object>) codec.earlier(old), old, first).isFirst()) {
+        Codec<Object> then = (Codec<Object>) codec.earlier(old);
+        if (first.mayBeOf(then, old) && readAs(then, old, first).isFirst()) {
           return true;
         }
       } catch (Failure failure) {
@@ -164,9 +169,7 @@ public final class RequestBody {
             long hash = codec.hash(value);
             long likeFirst = first.isOfEarlierRelease() ? ValueDigest.of(handler, value) : hash;
             return new Reading(
-                codec,
-                hash,
-                first.mayBeOf(itsVersion) && first.value() != 0 && first.value() == likeFirst);
+                codec, hash, first.mayBeOf(codec, itsVersion) && first.value() == likeFirst);
           } catch (BadJsonException | UnreadableException bad) {
             throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
           }

@@ -1,5 +1,6 @@
 package dev.skald.core.context;
 
+import dev.skald.core.json.Codec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -7,21 +8,22 @@ import dev.skald.core.wire.Output;
  * What is stored of a request's body, so that {@link RequestBody} can recognise its repeat.
  *
  * @param version how many migrations its type had, or {@link #EARLIER_RELEASE}
+ * @param shape its type's {@link Codec#hashShape}
  * @param handler a hash of its handler's name, or 0 for a saga
  * @param text the hash of its bytes, which any build can compare
  * @param value the hash of the value that it was read as, or 0 if it was not read
  */
-public record RequestDigest(int version, int handler, long text, long value) {
+public record RequestDigest(int version, int shape, int handler, long text, long value) {
   /** The hashes are those of a release up to 0.3.0, and the handler is not known. */
   private static final int EARLIER_RELEASE = -1;
 
-  public static final RequestDigest NONE = new RequestDigest(0, 0, 0, 0);
+  public static final RequestDigest NONE = new RequestDigest(0, 0, 0, 0, 0);
 
   /** The most that {@link #writeTo} writes. */
-  public static final int MAX_BYTES = 26;
+  public static final int MAX_BYTES = 30;
 
   public static RequestDigest ofEarlierRelease(long fingerprint, long meaning) {
-    return new RequestDigest(EARLIER_RELEASE, 0, fingerprint, meaning);
+    return new RequestDigest(EARLIER_RELEASE, 0, 0, fingerprint, meaning);
   }
 
   public static RequestDigest read(Input in) {
@@ -31,7 +33,8 @@ public record RequestDigest(int version, int handler, long text, long value) {
   /** Reads what follows {@link #text}. */
   public static RequestDigest readAfter(long text, Input in) {
     int head = in.varint();
-    return new RequestDigest((head >>> 1) - 1, (head & 1) == 0 ? 0 : in.i32(), text, in.i64());
+    return new RequestDigest(
+        (head >>> 1) - 1, in.i32(), (head & 1) == 0 ? 0 : in.i32(), text, in.i64());
   }
 
   public Output writeTo(Output out) {
@@ -39,7 +42,7 @@ public record RequestDigest(int version, int handler, long text, long value) {
   }
 
   public Output writeAfterText(Output out) {
-    out.varint((version + 1) << 1 | (handler == 0 ? 0 : 1));
+    out.varint((version + 1) << 1 | (handler == 0 ? 0 : 1)).i32(shape);
     return (handler == 0 ? out : out.i32(handler)).i64(value);
   }
 
@@ -47,13 +50,13 @@ public record RequestDigest(int version, int handler, long text, long value) {
     return version == EARLIER_RELEASE;
   }
 
-  /** Whether it may have been taken of a type that had so many migrations. */
-  boolean mayBeOf(int migrations) {
-    return version == migrations || isOfEarlierRelease();
+  /** Whether its value's hash was taken of that type, with that many migrations. */
+  boolean isOf(Codec<?> type, int migrations) {
+    return version == migrations && shape == type.hashShape() && value != 0;
   }
 
-  /** Whether it was taken of a type that has so many now, and so has had none since. */
-  boolean isOf(int migrations) {
-    return Math.max(version, 0) == migrations;
+  /** An earlier release's hash tells nothing of its type, which is taken to have stayed. */
+  boolean mayBeOf(Codec<?> type, int migrations) {
+    return isOf(type, migrations) || (isOfEarlierRelease() && value != 0);
   }
 }

@@ -54,7 +54,7 @@ final class SagaRow implements Row {
   private static final int MANY_BRANCHES = 32;
 
   // Bounds on the encoding: of the saga's own numbers, of a branch's or a signal's, and of UTF-8.
-  private static final int NUMBER_BYTES = 218;
+  private static final int NUMBER_BYTES = 222;
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 

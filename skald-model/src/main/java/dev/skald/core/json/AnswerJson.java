@@ -17,6 +17,7 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,7 +46,9 @@ public final class AnswerJson {
               .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
 
   private static final JsonMapper VALUES =
-      AbsentFields.addTo(JsonMappers.exact(PARSERS)).addModule(StrictScalars.ofTimes()).build();
+      AbsentFields.addTo(JsonMappers.exact(PARSERS))
+          .addModule(new SimpleModule("exact").setDeserializerModifier(new ExactValues()))
+          .build();
 
   private final String text;
   private final JsonParser parser;
@@ -90,6 +93,10 @@ public final class AnswerJson {
     } catch (BadJsonException other) {
       throw unreadable(String.valueOf(other.getMessage()), other);
     }
+  }
+
+  static JsonParser parser(byte[] json) {
+    return PARSERS.createParser(ObjectReadContext.empty(), json);
   }
 
   static IllegalStateException unreadable(String why, @Nullable Throwable cause) {

@@ -118,12 +118,21 @@ public final class Codec<T> {
 
   /** Its {@link ValueHash}, which is never 0. */
   public long hash(@Nullable T value) {
+    return hash().of(value);
+  }
+
+  /** Equal for the types whose values' hashes can be compared. */
+  public int hashShape() {
+    return hash().shape();
+  }
+
+  private ValueHash hash() {
     ValueHash made = hash;
     if (made == null) {
       made = new ValueHash(stored().model());
       hash = made;
     }
-    return made.of(value);
+    return made;
   }
 
   /** A value that the application may change without changing {@code value}. */

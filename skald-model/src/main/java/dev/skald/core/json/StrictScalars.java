@@ -125,22 +125,6 @@ final class StrictScalars extends ValueDeserializerModifier {
         .setDeserializerModifier(new StrictScalars());
   }
 
-  /** Only keeps a number from being read as a time. */
-  static JacksonModule ofTimes() {
-    return new SimpleModule("times")
-        .setDeserializerModifier(
-            new ValueDeserializerModifier() {
-              @Override
-              public ValueDeserializer<?> modifyDeserializer(
-                  DeserializationConfig config,
-                  BeanDescription.Supplier bean,
-                  ValueDeserializer<?> standard) {
-                Form form = formOf(bean.getBeanClass());
-                return form == Form.TIME ? new Checked(standard, form) : standard;
-              }
-            });
-  }
-
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
@@ -161,6 +145,11 @@ final class StrictScalars extends ValueDeserializerModifier {
   @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
+    return checkingKeys(type, standard);
+  }
+
+  /** Refuses a key that would not be written as it came, or that its map has had already. */
+  static KeyDeserializer checkingKeys(JavaType type, KeyDeserializer standard) {
     boolean time = formOf(type.getRawClass()) == Form.TIME;
     return new KeyDeserializer() {
       @Override

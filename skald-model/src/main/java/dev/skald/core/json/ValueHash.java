@@ -11,7 +11,6 @@ import dev.skald.core.value.StoredType.Raw;
 import dev.skald.core.value.StoredType.Scalar;
 import dev.skald.core.value.StoredType.Sequence;
 import dev.skald.core.value.StoredType.Struct;
-import dev.skald.core.value.ValueTypes;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +30,15 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Hashes the values of one stored type with SHA-256. Equal values have one hash, however they were
- * spelt: the order of fields, sets and maps makes no difference, nor does the class of a number,
- * nor a field with the value that it gets when it is absent. The hashes are stored, so they must
+ * spelt: the order of fields, sets and maps makes no difference, nor does the class of a number.
+ * Hashes can be compared only if their types have one {@link #shape}. Both are stored, so they must
  * never change.
  */
 public final class ValueHash {
@@ -52,16 +53,51 @@ public final class ValueHash {
     void write(Object value, Output out);
   }
 
-  /** A record's field. {@code absent} is its form when it need not have been sent. */
-  private record Part(Field field, byte[] name, Form form, byte[] absent) {}
+  private record Part(Field field, Form form) {}
 
   private final Map<StoredType, Form> forms = new HashMap<>();
-  private final List<Runnable> unfinished = new ArrayList<>();
   private final Form root;
+  private final int shape;
 
   ValueHash(StoredType type) {
     root = formOf(type);
-    unfinished.forEach(Runnable::run);
+    Output out = describe(type, new HashMap<>(), new Output(256));
+    shape = (int) (ofBytes(out.array(), out.size()) >> 1);
+  }
+
+  /** A hash of all in the type that decides what a value's hash is. */
+  int shape() {
+    return shape;
+  }
+
+  private static Output describe(StoredType type, Map<StoredType, Integer> met, Output out) {
+    if (type instanceof Struct || type instanceof Choice) {
+      Integer earlier = met.putIfAbsent(type, met.size());
+      if (earlier != null) {
+        return out.u8('#').varint(earlier);
+      }
+    }
+    Map<String, StoredType> named = new TreeMap<>();
+    switch (type) {
+      case Maybe maybe -> describe(maybe.content(), met, out);
+      case Converted converted -> describe(converted.stored(), met, out);
+      case Scalar scalar ->
+          out.u8('.').string(scalar.kind() == Scalar.Kind.TEXT ? type.type().getSimpleName() : "");
+      case Constants constants -> out.u8('e');
+      case Raw raw -> out.u8('*');
+      case Sequence items -> describe(items.item(), met, out.u8(items.isSet() ? 's' : '['));
+      case Mapping map -> describe(map.value(), met, describe(map.key(), met, out.u8('m')));
+      case Struct struct -> {
+        out.u8('{').varint(struct.fields().size());
+        struct.fields().forEach(field -> named.put(field.name(), field.type()));
+      }
+      case Choice choice -> {
+        out.u8('@').varint(choice.members().size());
+        named.putAll(choice.members());
+      }
+    }
+    named.forEach((name, part) -> describe(part, met, out.string(name)));
+    return out;
   }
 
   /** Never 0. It may run the application's {@code storeAs} functions. */
@@ -122,35 +158,17 @@ public final class ValueHash {
     Form form = (record, out) -> fields(record, parts, out);
     forms.put(struct, form);
     for (int i = 0; i < parts.length; i++) {
-      int index = i;
-      Part part =
-          new Part(
-              fields[i],
-              bytesOf(ValueHash::single, fields[i].name()),
-              formOf(fields[i].type()),
-              Bytes.EMPTY);
-      parts[i] = part;
-      // The value of an absent field may be a record that is still being described.
-      unfinished.add(
-          () -> {
-            byte[] absent = bytesOf(part.form, ValueTypes.absentInMessage(part.field));
-            parts[index] = new Part(part.field, part.name, part.form, absent);
-          });
+      parts[i] = new Part(fields[i], formOf(fields[i].type()));
     }
     return form;
   }
 
+  /** Their names are part of the shape. */
   private static void fields(Object record, Part[] parts, Output out) {
     out.u8('{');
     for (Part part : parts) {
-      int start = out.size();
-      write(part.form, part.field.of(record), out.raw(part.name));
-      int from = start + part.name.length;
-      if (Arrays.equals(out.array(), from, out.size(), part.absent, 0, part.absent.length)) {
-        out.resize(start);
-      }
+      write(part.form, part.field.of(record), out);
     }
-    out.u8('}');
   }
 
   private Form choice(Choice choice) {
@@ -245,6 +263,7 @@ public final class ValueHash {
     }
   }
 
+  @SuppressWarnings("JavaUtilDate") // Applications may store one.
   private static void single(Object value, Output out) {
     if (value instanceof String text) {
       text(text, out);
@@ -254,6 +273,8 @@ public final class ValueHash {
       out.u8(flag ? 't' : 'f');
     } else if (value instanceof Number number) {
       number(number, out);
+    } else if (value instanceof Date date) {
+      whole(date.getTime(), out);
     } else if (value instanceof byte[] bytes) {
       out.u8('b').bytes(bytes);
     } else {
@@ -287,11 +308,5 @@ public final class ValueHash {
     for (int i = 0; i < text.length(); i++) {
       out.varint(text.charAt(i));
     }
-  }
-
-  private static byte[] bytesOf(Form form, @Nullable Object value) {
-    Output out = new Output(16);
-    write(form, value, out);
-    return out.toBytes();
   }
 }

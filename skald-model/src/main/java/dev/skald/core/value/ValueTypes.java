@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 
@@ -99,11 +98,6 @@ public final class ValueTypes {
       undeclared.put(type, known);
     }
     return known;
-  }
-
-  /** What {@code field} is when a message lacks it. */
-  public static @Nullable Object absentInMessage(Field field) {
-    return AbsentFields.valueOf(field, coderOf(field.type(), new HashMap<>()), null, true);
   }
 
   private static Coder coderOf(StoredType type, Map<StoredType, Coder> begun) {

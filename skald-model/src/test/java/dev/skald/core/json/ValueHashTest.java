@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.skald.api.Added;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,13 +114,29 @@ class ValueHashTest {
   }
 
   @Test
-  void anAddedFieldCountsOnlyIfItDiffersFromWhatAStoredMessageGets() {
-    record Older(int count) {}
-    record Newer(@Added("5") int limit, String note, List<Older> more, long count) {}
-    long first = hash(Older.class, "'count':1");
+  void aDateCountsToItsMillisecond() {
+    record Dated(Date at) {}
 
-    assertThat(hash(Newer.class, "'count':1,'limit':5,'note':'','more':[]")).isEqualTo(first);
-    assertThat(hash(Newer.class, "'count':1,'limit':0,'note':'','more':[]")).isNotEqualTo(first);
+    assertThat(hash(Dated.class, "'at':'2030-01-01T09:00:00.100Z'"))
+        .isNotEqualTo(hash(Dated.class, "'at':'2030-01-01T09:00:00.900Z'"));
+  }
+
+  @Test
+  void theShapeChangesWithWhateverWouldChangeAHash() {
+    record First(int count, Set<String> tags) {}
+    record Wider(Set<String> tags, Optional<Long> count) {}
+    record Listed(int count, List<String> tags) {}
+    record Renamed(int number, Set<String> tags) {}
+    record Longer(int count, Set<String> tags, @Nullable String note) {}
+
+    assertThat(Codec.of(Wider.class).hashShape()).isEqualTo(Codec.of(First.class).hashShape());
+    assertThat(hash(Wider.class, "'count':0,'tags':[]"))
+        .isEqualTo(hash(First.class, "'count':0,'tags':[]"))
+        .isNotEqualTo(hash(Wider.class, "'tags':[]"));
+    assertThat(
+            Stream.of(First.class, Listed.class, Renamed.class, Longer.class)
+                .map(type -> Codec.of(type).hashShape()))
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -130,6 +146,7 @@ class ValueHashTest {
             + "'bytes':'AA==','lists':[['a']],'sets':[['b','a']],'sums':{'a':1},"
             + "'payment':{'@type':'Cash'},'any':[true],'tree':{'a':null},'inner':{}";
 
-    assertThat(hash(All.class, fields)).isEqualTo(1721204209096923365L);
+    assertThat(hash(All.class, fields)).isEqualTo(2749645440681822459L);
+    assertThat(Codec.of(All.class).hashShape()).isEqualTo(1265204705);
   }
 }
