@@ -46,7 +46,7 @@ while True:
     rc, said = skald("upgrade", "--dir", c.dir, "--classpath", compile_with(accepted))
     if rc == 0:
         break
-    refused = accepted & set(re.findall(r"the state of (\w+)", said))
+    refused = accepted & set(re.findall(r"(?:the state of |Box_)(\w+)", said))
     need(refused, "skald upgrade: " + said[-500:])
     print("refused:", sorted(refused))
     accepted -= refused
