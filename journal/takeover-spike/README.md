@@ -13,6 +13,7 @@ Each argument is a scene, the MiB of log past the last checkpoint, the objects i
 | `steady` | A ninth of 67,000 checkouts a second flows through each shard. |
 | `filling` | The provider has gone silent, and 300,000 charges have just piled up. |
 | `retrying` | Those are all in the store, and each has been retried since the last checkpoint. |
+| `spilling`, `spilled` | As those two, but the leader logs a saga as whole rows once it has waited for a second. |
 
 One process takes over two shards at once, on four cores of which three are busy. It prints `ready/loaded/reads` for five ways: `apply`, `replay`
 and `index` in a new JVM, and then `replay` and `index` once they are compiled. `ready` is the milliseconds until it could serve, `loaded` until every saga

@@ -15,10 +15,10 @@ import org.rocksdb.RocksDBException;
  */
 final class Ledger {
   static final int START = 0, STAGE = 1, SETTLE = 2, CALL = 3, ATTEMPT = 4, END = 5;
-  static final int TURN = 6, PUT = 7, INSERT = 8, DELETE = 9;
+  static final int TURN = 6, PUT = 7, INSERT = 8, DELETE = 9, SPILL = 10;
 
   /** The first bytes of keys. Those from SAGA on are running work. */
-  static final byte OBJECT = 1, OUTCOME = 2, NAME = 3, SAGA = 4, STEP_KEY = 5, PARCEL = 6, MARK = 7;
+  static final byte OBJECT = 1, OUTCOME = 2, NAME = 3, SAGA = 4, STEP_KEY = 5, PARCEL = 6, MARK = 7, SPILLED = 8;
 
   record Change(byte[] key, byte[] value) {}
 
@@ -66,14 +66,14 @@ final class Ledger {
       }
       case PUT, INSERT -> put(in.skip(), in.skip(), kind == INSERT);
       case DELETE -> put(in.skip(), 0, false);
-      case END -> {
+      case END, SPILL -> {
         long number = in.num();
         Touched last = sagas.remove(number);
         if (last == null || last.stored) {
           endedStored.add(number);
         }
-        put(in.skip(), in.skip(), true); // The outcome.
-        put(in.skip(), in.skip(), true); // The id, used for ever.
+        put(in.skip(), in.skip(), true); // The outcome, or the whole saga.
+        put(in.skip(), in.skip(), true); // The id, used for ever, or the saga's call.
       }
       default -> touch(in.num(), kind, start, in);
     }

@@ -48,11 +48,15 @@ public final class Takeover {
   /** Checkpoints a history every {@code tail} bytes, and leaves that much unsaved at its end. */
   private static void make(String dir, int seed, String scene, int tail, int objects) throws Exception {
     Traffic traffic = new Traffic(seed);
+    traffic.spills = scene.startsWith("spill");
     traffic.toStick = scene.equals("steady") ? 0 : IN_FLIGHT;
     while (traffic.stuck.size() < traffic.toStick || traffic.log.at < 2 * tail) {
       traffic.writeBatch();
     }
-    if (scene.equals("retrying")) {
+    if (scene.equals("retrying") || scene.equals("spilled")) {
+      for (int batch = 0; traffic.spills && batch < 600; batch++) {
+        traffic.writeBatch();
+      }
       int start = traffic.log.at;
       for (int retried = 0; traffic.log.at - start < tail; traffic.writeBatch()) {
         for (; retried < Math.min(IN_FLIGHT, 1.1 * IN_FLIGHT * (traffic.log.at - start) / tail); retried++) {

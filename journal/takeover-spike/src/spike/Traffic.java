@@ -24,6 +24,10 @@ final class Traffic {
   final List<long[]> stuck = new ArrayList<>();
 
   int toStick;
+
+  /** Whether a saga that has waited a second leaves memory, and is logged as whole rows from then on. */
+  boolean spills;
+
   long checkouts;
 
   private final SplittableRandom random;
@@ -55,6 +59,14 @@ final class Traffic {
   }
 
   void retry(long[] call) {
+    if (spills) {
+      record(Ledger.PUT, out -> out.field(key(Ledger.SPILLED, "call " + call[0])).field(new byte[180]));
+    } else {
+      attempt(call);
+    }
+  }
+
+  private void attempt(long[] call) {
     record(Ledger.ATTEMPT, out -> out.num(call[0]).u8((int) call[1]).num(1_800_000_000_000L));
   }
 
@@ -96,9 +108,13 @@ final class Traffic {
     stage(saga, List.of("payments"));
     String call = "0123456789abc/v1/charges{\"reference\":\"" + id + "\",\"amount\":1500,\"card\":\"ok\"}";
     record(Ledger.CALL, out -> out.num(saga).u8(branch).text(call));
-    retry(new long[] {saga, branch});
+    attempt(new long[] {saga, branch});
     if (stuck.size() < toStick) {
       stuck.add(new long[] {saga, branch});
+      if (spills) {
+        after(500, () -> record(Ledger.SPILL, out -> out.num(saga).field(key(Ledger.SPILLED, id)).field(new byte[300])
+            .field(key(Ledger.SPILLED, "call " + saga)).field(new byte[180])));
+      }
     } else if (random.nextInt(10) == 0) {
       after(PROVIDER_BATCHES, () -> settle(saga, branch, 2, "the card was declined"));
       for (int i = 0; i < branch; i++) {
