@@ -35,6 +35,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [An error after a repeat](errors-after-repeats.md) | An error proves nothing while an earlier copy of the request may still arrive. |
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
+| [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
 
@@ -88,6 +89,9 @@ code as it was when they were written, so some of their class names are gone. Fo
 | --- | --- |
 | [What a checkout costs](cost-of-a-checkout.md) | Cache misses set the cost, not allocation, and no single part can halve it. |
 | [What the fixes cost](cost-of-the-fixes.md) | A little more CPU came with a much longer tail, and our first guess at its cause was wrong. |
+| [Cheap guards](cheap-guards.md) | At a fixed rate, smaller batches spend much of what a quicker loop saves. |
+| [The transition log](transition-log.md) | The design of the next engine: work is resident or a row, never both. |
+| [Taking over from a transition log](takeover-from-a-transition-log.md) | Cold code hardly slows a replay, but reading the store for small records takes it to 27 s. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
 | [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
