@@ -45,7 +45,7 @@ The first version, like 0.3.0, left out of the hash each field that had the valu
 `long` became `Optional<Long>`, a 0 and a null had one hash, and a true repeat got 409. So did one after a set became a list, or a field was removed.
 
 Now no field is left out, and a hash is compared only if its type's shape is the same. That deleted the rule, and a conflict under an unchanged type no longer searches the journal. The price is a 410, in place of a 200, for a
-respelt repeat after an added field, once the first body is gone. The figures above are of the first version, which also hashed the fields' names.
+respelt repeat after an added field, once the first body is gone. The figures above are of the first version, which also hashed the fields' names. Without them the digest took 590 and 560 ns, at a quieter time.
 
 ## Earlier releases
 

@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,21 @@ class OtherBuildsTest {
             Map.of(1, "a"));
     assertThat(read(whole, Narrow.class)).isEqualTo(whole);
     assertThat(read(Map.of("rate", 5), Narrow.class).rate()).isEqualTo(5.0);
+  }
+
+  @Test
+  void norAreThoseInPrimitiveForms() {
+    record Packed(float @Nullable [] singles, byte @Nullable [] bytes, OptionalDouble rate) {}
+    Packed whole =
+        new Packed(
+            new float[] {0.1f, -0f, Float.POSITIVE_INFINITY},
+            new byte[] {-1},
+            OptionalDouble.of(2));
+
+    assertThat(read(whole, Packed.class)).usingRecursiveComparison().isEqualTo(whole);
+    isRefused(Map.of("singles", List.of(1e300)), Packed.class, "singles");
+    isRefused(Map.of("bytes", List.of(200)), Packed.class, "bytes");
+    isRefused(Map.of("rate", 9007199254740993L), Packed.class, "rate");
   }
 
   record Due(@JsonFormat(pattern = "dd.MM.uuuu") LocalDate day) {}

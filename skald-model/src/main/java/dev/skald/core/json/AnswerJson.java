@@ -17,7 +17,6 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -46,9 +45,7 @@ public final class AnswerJson {
               .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
 
   private static final JsonMapper VALUES =
-      AbsentFields.addTo(JsonMappers.exact(PARSERS))
-          .addModule(new SimpleModule("exact").setDeserializerModifier(new ExactValues()))
-          .build();
+      AbsentFields.addTo(JsonMappers.exact(PARSERS)).addModule(ExactValues.module()).build();
 
   private final String text;
   private final JsonParser parser;

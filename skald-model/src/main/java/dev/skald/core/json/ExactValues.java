@@ -1,9 +1,14 @@
 package dev.skald.core.json;
 
+import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Currency;
 import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +19,16 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
+import tools.jackson.databind.module.SimpleDeserializers;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.type.CollectionType;
 
 /**
@@ -39,6 +49,18 @@ final class ExactValues extends ValueDeserializerModifier {
           Currency.class,
           Date.class);
 
+  private ExactValues() {}
+
+  static JacksonModule module() {
+    // Jackson does not offer its reader of OptionalDouble to a modifier.
+    SimpleDeserializers unoffered = new SimpleDeserializers();
+    unoffered.addDeserializers(
+        Map.of(OptionalDouble.class, new Checked(new OptionalDoubleDeserializer(), null)));
+    return new SimpleModule("exact")
+        .setDeserializers(unoffered)
+        .setDeserializerModifier(new ExactValues());
+  }
+
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
@@ -49,6 +71,19 @@ final class ExactValues extends ValueDeserializerModifier {
             || type.getPackageName().equals("java.time")
             || (Annotations.isJdk(type) && type.getSuperclass() == Number.class);
     return single ? new Checked(standard, null) : standard;
+  }
+
+  /** Jackson reads a primitive array without asking for a reader of its items. */
+  @Override
+  public ValueDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription.Supplier bean,
+      ValueDeserializer<?> standard) {
+    Class<?> item = type.getContentType().getRawClass();
+    return item == byte.class || item == float.class || item == double.class
+        ? new Checked(standard, null)
+        : standard;
   }
 
   @Override
@@ -105,6 +140,9 @@ final class ExactValues extends ValueDeserializerModifier {
         return _delegatee.deserialize(parser, context);
       }
       JsonToken token = parser.currentToken();
+      if (token == JsonToken.START_ARRAY && handledType().isArray()) {
+        return unboxed(parser, context);
+      }
       TokenStreamContext items = parser.streamReadContext();
       String text = parser.getString();
       Object value = _delegatee.deserialize(parser, context);
@@ -116,6 +154,21 @@ final class ExactValues extends ValueDeserializerModifier {
         throw Problems.field(parser, "has a value that this build's type would change");
       }
       return value;
+    }
+
+    private Object unboxed(JsonParser parser, DeserializationContext context) {
+      Class<?> item = handledType().componentType();
+      ValueDeserializer<?> reader =
+          new Checked(context.findRootValueDeserializer(context.constructType(item)), owner);
+      List<Object> items = new ArrayList<>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        items.add(reader.deserialize(parser, context));
+      }
+      Object array = Array.newInstance(item, items.size());
+      for (int i = 0; i < items.size(); i++) {
+        Array.set(array, i, items.get(i));
+      }
+      return array;
     }
 
     /** An application's own deserializer asks for whole values too. */
