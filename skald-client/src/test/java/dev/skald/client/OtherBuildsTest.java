@@ -203,6 +203,24 @@ class OtherBuildsTest {
     assertThat(read(List.of(later, new Now()), Terms[].class)).containsExactly(later, new Now());
   }
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Mixed {}
+
+  record Some(int count) implements Mixed {}
+
+  enum None implements Mixed {
+    NONE
+  }
+
+  @Test
+  void anEnumMayBeOneOfAnInterfacesMembers() {
+    record Held(List<Mixed> held, None alone) {}
+    Held held = new Held(List.of(new Some(1), None.NONE), None.NONE);
+
+    assertThat(read(held, Held.class)).isEqualTo(held);
+    assertThat(read(None.NONE, Mixed.class)).isEqualTo(None.NONE);
+  }
+
   @Test
   void theHashOfATypeNeverChanges() {
     assertThat(TYPES.hashOf(Receipt.class)).isZero();

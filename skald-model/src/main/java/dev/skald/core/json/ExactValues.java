@@ -49,6 +49,9 @@ final class ExactValues extends ValueDeserializerModifier {
           Currency.class,
           Date.class);
 
+  /** A field of this type is written without the tag that an enum's interface may ask for. */
+  private record Untagged(@Nullable Object value) {}
+
   private ExactValues() {}
 
   static JacksonModule module() {
@@ -183,7 +186,9 @@ final class ExactValues extends ValueDeserializerModifier {
       } else if (value instanceof Long || value instanceof Integer) {
         return token == JsonToken.VALUE_NUMBER_INT;
       }
-      try (JsonParser own = AnswerJson.parser(Json.writeAnswer(value))) {
+      try (JsonParser own = AnswerJson.parser(Json.writeAnswer(new Untagged(value)))) {
+        own.nextToken();
+        own.nextName();
         JsonToken written = own.nextToken();
         if (written == token && own.getString().equals(text)) {
           return true;
