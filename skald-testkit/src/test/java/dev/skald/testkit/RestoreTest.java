@@ -955,6 +955,32 @@ class RestoreTest {
     assertThat(stalled()).contains("forget its key");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNextLeaderGoesOnWithARelease(boolean doubtIsForgotten) throws IOException {
+    restore(backUp(), Duration.ZERO);
+    int presses = 400; // Their calls take the release several ticks.
+    for (int i = 0; i < presses; i++) {
+      byte[] press = Json.write(new Door.Press("p" + i));
+      cluster.ask(cluster.node(0), Request.call("door", "d" + i, "press", press, "k"));
+    }
+    cluster.time().runFor(5000);
+    assertThat(keys).isEmpty();
+
+    List<Request> commands = new ArrayList<>(List.of(new Request.ReleaseCalls(0)));
+    if (doubtIsForgotten) {
+      commands.add(new Request.EndRecovery(0, 0, true));
+    }
+    commands.forEach(
+        command -> assertThat(cluster.ask(cluster.node(0), command).status()).isEqualTo(200));
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    cluster.time().runFor(60_000);
+
+    assertThat(new HashSet<>(keys).size()).isEqualTo(2 * presses);
+    assertThat(stalled()).doesNotContain("held since a restore");
+  }
+
   @Test
   void aSecondRestoreKeepsTheDoubtOfTheFirst() throws IOException {
     ask(Request.start("buy", "slow", Json.write(true), 0));

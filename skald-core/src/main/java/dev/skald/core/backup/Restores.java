@@ -141,6 +141,11 @@ public final class Restores {
     return state.releasedAt == NOT_YET;
   }
 
+  /** Whether it has ever held its calls, and no longer does. */
+  public boolean wasReleased() {
+    return state.releasedAt != 0 && !holdsCalls();
+  }
+
   public long releasedAt() {
     return state.releasedAt;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a restored shard through its recovery. Releasing its calls makes those that were held due.
- * Should the leader change before that is through, the rest come due by themselves a little later.
+ * No row says how far that has got, so every later leader looks through the stalled list once.
  */
 final class CallRelease {
   private static final int ROWS_PER_TICK = 256;
@@ -28,12 +28,15 @@ final class CallRelease {
   CallRelease(Context context, Consumer<StalledWork.Item> retry) {
     this.context = context;
     this.retry = retry;
+    if (context.restores.wasReleased()) {
+      walk = newWalk();
+    }
   }
 
   Response release() {
     JsonObject answer = new JsonObject().number("released", context.restores.holdsCalls() ? 1 : 0);
     context.restores.release(context.now());
-    walk = new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryIfHeld);
+    walk = newWalk();
     describe(answer::number);
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
@@ -78,6 +81,10 @@ final class CallRelease {
     if (walk != null && walk.advance()) {
       walk = null;
     }
+  }
+
+  private TableWalk newWalk() {
+    return new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryIfHeld);
   }
 
   private void retryIfHeld(Key key) {
