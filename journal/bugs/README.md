@@ -291,6 +291,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [After a restore, the call after one that was listed as too old went out under a forgotten key](call-after-too-old-repeat-is-sent.md)
 - [A repeat got new keys if the old cluster had replaced a secret of format 2](restore-misses-replaced-secret.md)
 - [A restored cluster that had split filled its heap](restore-of-split-cluster-fills-heap.md)
+- [Released calls stayed held for two minutes after a change of leader](release-dies-with-its-leader.md)
 
 ## Repeats and order
 
@@ -464,6 +465,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A node that returned after `assume-lost` undid the writes confirmed since](returned-node-drops-later-writes.md)
 - [A node closed idle connections before its load balancer did](idle-close-races-balancer.md)
 - [Five wrong assumptions about pods](wrong-assumptions-about-pods.md)
+- [Stopping all nodes together closed waiting clients' connections with no answer](stop-of-all-cuts-waiting-clients.md)
 
 ## Commands and the console
 

@@ -63,6 +63,9 @@ final class Node {
 
   private static final Duration DRAIN = Duration.ofSeconds(2);
 
+  /** How long it has to write the 503s of the requests that outlast the drain. */
+  private static final Duration LAST_ANSWERS = Duration.ofMillis(500);
+
   final NodeConfig config;
   final App app;
   final Guard guard;
@@ -312,7 +315,10 @@ final class Node {
       await(NOTICE, () -> System.nanoTime() - noticeEnd >= 0);
     }
     server.drain();
-    await(DRAIN, () -> server.drained());
+    if (!await(DRAIN, server::drained)) {
+      server.giveUp();
+      await(LAST_ANSWERS, server::drained);
+    }
     LOG.info("{} is stopping", config.name());
   }
 

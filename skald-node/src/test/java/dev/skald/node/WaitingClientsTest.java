@@ -89,6 +89,20 @@ class WaitingClientsTest {
   }
 
   @Test
+  void aRequestThatOutlastsTheStopGets503() throws Exception {
+    node = Skald.embedded(APP, dir, 0);
+    try (Socket unfinished = send("PUT", "1", 2)) {
+      awaitWaiting(1);
+
+      node.close();
+
+      assertThat(unfinished.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .startsWith("HTTP/1.1 503");
+    }
+  }
+
+  @Test
   void anIdleConnectionIsClosedAfterTheConfiguredTime() throws Exception {
     ClusterSetup.onLoopback(1, 9000).write(dir);
     Path file = ClusterSetup.configFile(dir, 0);
@@ -102,10 +116,14 @@ class WaitingClientsTest {
   }
 
   private Socket send(String method, String body) throws IOException {
+    return send(method, body, body.length());
+  }
+
+  private Socket send(String method, String body, int announcedLength) throws IOException {
     Socket socket = new Socket(LOOPBACK, node.uri().getPort());
     String head =
         "%s /v1/sagas/w/a HTTP/1.1\r\nAuthorization: Bearer %s\r\nPrefer: wait=60\r\nContent-Length: %s\r\n\r\n"
-            .formatted(method, node.token(), body.length());
+            .formatted(method, node.token(), announcedLength);
     socket.getOutputStream().write((head + body).getBytes(UTF_8));
     return socket;
   }

@@ -13,6 +13,9 @@ final class Connection {
 
     /** The node is about to stop, and the client should send new requests elsewhere. */
     default void drain() {}
+
+    /** The node can wait no longer for an answer to the open request. */
+    default void giveUp() {}
   }
 
   final Channel channel;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,8 +175,16 @@ final class Connections {
 
   void drain() {
     draining = true;
+    tellHandlers(Connection.Handler::drain);
+  }
+
+  void giveUp() {
+    tellHandlers(Connection.Handler::giveUp);
+  }
+
+  private void tellHandlers(Consumer<Connection.Handler> news) {
     for (Connection client : List.copyOf(open)) {
-      List.copyOf(client.handlers).forEach(Connection.Handler::drain);
+      List.copyOf(client.handlers).forEach(news);
     }
   }
 

@@ -155,6 +155,11 @@ final class Exchange implements Consumer<Answer>, Runnable {
     }
   }
 
+  void giveUp() {
+    keepAlive = false;
+    reject(new Rejection(503, "This node is stopping, and the request's outcome is unknown"));
+  }
+
   private boolean hurried() {
     return gone || connections.draining;
   }
@@ -262,6 +267,9 @@ final class Exchange implements Consumer<Answer>, Runnable {
   /** Takes the answer, which is written at the end of the round. */
   @Override
   public void accept(Answer given) {
+    if (answered) {
+      return; // It came after the node gave up.
+    }
     Answer answer =
         connections.hasRoomForAnswer(client, given.body().length, held)
             ? given

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,17 @@ public final class HttpServer {
     if (open != null) {
       open.close();
     }
+    onEveryLoop(Connections::drain);
+  }
+
+  /** Answers the HTTP requests that are still open with 503, since their outcome is unknown. */
+  public void giveUp() {
+    onEveryLoop(Connections::giveUp);
+  }
+
+  private void onEveryLoop(Consumer<Connections> work) {
     perLoop.stream()
-        .map(each -> each.loop.submit(each::drain))
+        .map(each -> each.loop.submit(() -> work.accept(each)))
         .toList()
         .forEach(told -> told.awaitUninterruptibly(1000));
   }

@@ -108,6 +108,13 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void giveUp() {
+    if (current != null) {
+      current.giveUp();
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     stop();
   }

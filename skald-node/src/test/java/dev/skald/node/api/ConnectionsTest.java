@@ -203,6 +203,25 @@ class ConnectionsTest extends ApiFixture {
     }
   }
 
+  @Test
+  void requestsThatOutlastTheDrainGet503() throws IOException {
+    start(ROOMY, null);
+    gate = new CompletableFuture<>();
+    try (Wire running = new Wire(port).send(Wire.request(CALL, CLIENT, "1"));
+        Wire arriving = new Wire(port).send(HEAD + "Content-Length: 2\r\n\r\n1")) {
+      eventually(() -> assertThat(server.openRequests()).isEqualTo(2));
+      eventually(() -> assertThat(seen).hasSize(1));
+      server.drain();
+      server.giveUp();
+      gate.complete(null);
+
+      assertThat(running.read().status()).isEqualTo(503);
+      assertThat(running.closedByServer()).isTrue();
+      assertThat(arriving.read().status()).isEqualTo(503);
+      eventually(() -> assertThat(server.drained()).isTrue());
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
   void httpsServesBothVersionsWithTheNodesOwnCertificate(HttpClient.Version version)

@@ -63,6 +63,18 @@ class Http2Test extends ApiFixture {
   }
 
   @Test
+  void aRequestThatOutlastsTheDrainIsAnswered() throws IOException {
+    gate = new CompletableFuture<>();
+    int open = read(CLIENT);
+    await().until(() -> seen.size() == 1);
+    server.drain();
+    server.giveUp();
+
+    assertThat(next(HEADERS).stream).isEqualTo(open);
+    await().until(server::drained);
+  }
+
+  @Test
   void aClientWithATokenMayCancelAnyNumberOfRequests() throws IOException {
     gate = new CompletableFuture<>();
     for (int i = 0; i < 500; i++) {
