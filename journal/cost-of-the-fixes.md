@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost
 
-Each fix was kept whatever it cost, and few were timed by themselves. So we timed them together against 0.2.0 (d5b40d9), twice, with [the sweep in the manual](../docs/performance.md#030-against-020).
+Each fix was kept whatever it cost, and few were timed by themselves. So we timed them together against 0.2.0 (d5b40d9), twice, with `skald bench checkout --sweep 5000,15000,20000,25000,30000 --cpus 0-3:4-7:8-11 --audit-one-in 20 --seed 1`.
 Each time the two builds took turns for three runs each, 0.2.0 first, on a fresh machine of 32 cores that ran nothing else. No run was thrown away. Every audit passed, and the share
 that finished was 100%, to three digits, at every rate.
 
@@ -63,7 +63,7 @@ The tail at 5,000 a second is nearly back. The highest rate is still 15,000, aga
 
 ## A host's death, on idle cores
 
-d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the command in [Performance](../docs/performance.md#030-against-020). Every audit held, and every run missed some target, which is given in brackets.
+d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the command in [Performance](../docs/performance.md#a-hosts-death). Every audit held, and every run missed some target, which is given in brackets.
 
 | | 0.2.0 | 29882244 |
 | --- | --- | --- |
