@@ -124,7 +124,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
+            <!-- A node's limits on inlining. Without them, C2 of JDK 25.0.3 has crashed in Shard.endRound. -->
+            <argLine>--enable-native-access=ALL-UNNAMED -XX:InlineSmallCode=1000 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=9 ${test.jvm}</argLine>
             <forkCount>${test.forks}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
