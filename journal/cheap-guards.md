@@ -37,3 +37,12 @@ The guards' own gain is inside the spread. The quiet pair differs by 7 µs, and 
 
 The code that we aimed at lost about 55 µs. But at a fixed rate, a loop that is less busy makes smaller batches and more writes, and sockets took 18 µs of that back. So CPU at a fixed rate
 understates a saving, and the waits show it better: the median fell by a third. The look-up of [each saga's id](names-used-once.md) added about 6 µs. The estimate had also started from a machine on which 0.3.0 cost 460 to 480.
+
+## The highest rate
+
+With a p99 of at most 100 ms, alternating. A first set of six runs is left out, since the host took up to 980 s of CPU from a run, and gave 8,375, 4,567 and 9,133 for 0.3.0 against 709, 11,844 and 3,840.
+
+| build | checkouts a second | median |
+| --- | --- | --- |
+| 0.3.0 | 8,375*, 19,075, 17,492 | 17,492 |
+| 22d032c8 | 17,492*, 26,976, 22,684 | 22,684 |

@@ -75,3 +75,9 @@ found was about recovery:
   were scaled down with `--scale`, so the provider's latency was the limit: the cluster then finished 201% of its "capacity".
   Then checkouts started without waiting, when connections ran short, went uncounted: 176%. The scenario now misses its target
   unless at least a quarter of the load is refused.
+
+## On format 4
+
+An independent tester ran the outside history checker on 22d032c8 and on commits shortly before it. No rule about safety broke. Three scenarios each failed a rule about time on three crowded cores, and held when their seeds were run again,
+so overload is likely but not proved. Its rule that missed occurrences fire as one was stale: it also counted occurrences that had only waited. Judged by `dueAt()` against known outages, it held 29 times of 29.
+[These changes](history-checker-for-0.4.0.diff) bring the checker up to 0.4.0.

@@ -493,6 +493,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 ## The test kit and the simulation
 
+- [The JVM's compiler crashed in a test](compiler-crash-in-a-test.md)
 - [The test kit listed only one page of stalled work](test-kit-lists-one-page.md)
 - [An audit that came too soon](audit-before-redelivery.md)
 - [Three simulation tests that passed or failed by chance](marginal-simulation-tests.md)
