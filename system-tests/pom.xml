@@ -57,6 +57,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- The longest classes happen to come early in this order, so the forks end together. -->
+          <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <!-- These nodes live for seconds, so the optimising compiler only slows them down. -->
             <SKALD_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</SKALD_JAVA_OPTS>

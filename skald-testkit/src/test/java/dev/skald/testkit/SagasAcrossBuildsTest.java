@@ -35,13 +35,13 @@ class SagasAcrossBuildsTest {
 
   record Cents(long amount) {}
 
-  private static <T> Saga<String, T> deal(int version, Class<T> price) {
-    return Saga.of("deal", version, String.class, plan -> plan.awaitSignal("price", price, DAY));
+  private static <T> Saga<String, T> deal(int version, Class<T> price, Duration wait) {
+    return Saga.of("deal", version, String.class, plan -> plan.awaitSignal("price", price, wait));
   }
 
-  private static final Saga<String, Euros> IN_EUROS = deal(1, Euros.class);
-  private static final Saga<String, Cents> IN_CENTS = deal(2, Cents.class);
-  private static final Saga<String, Euros> STILL_IN_EUROS = deal(3, Euros.class);
+  private static final Saga<String, Euros> IN_EUROS = deal(1, Euros.class, DAY);
+  private static final Saga<String, Cents> IN_CENTS = deal(2, Cents.class, DAY);
+  private static final Saga<String, Euros> STILL_IN_EUROS = deal(3, Euros.class, DAY);
 
   /** Notes how each of its messages to a saga fared. */
   record Desk(List<String> heard) {
@@ -186,25 +186,29 @@ class SagasAcrossBuildsTest {
 
   @Test
   void aSignalThatNoBuildCanJudgeDoesNotKeepItsSagaFromTimingOut() {
-    List<String> sent = new ArrayList<>();
+    // Short, because no time can be skipped while the signals lie in an inbox.
+    Duration wait = Duration.ofMinutes(10);
+    Saga<String, Euros> inEuros = deal(1, Euros.class, wait);
+    List<String> waited = new ArrayList<>();
     Sim.explore(
         3,
-        () -> withPlans(IN_EUROS),
+        () -> withPlans(inEuros),
         sim -> {
-          IntStream.range(0, SAGAS).forEach(i -> sim.start(IN_EUROS, "d" + i, ""));
-          sim.deploy(withPlans(IN_EUROS, IN_CENTS)).nextNode();
+          IntStream.range(0, SAGAS).forEach(i -> sim.start(inEuros, "d" + i, ""));
+          sim.deploy(withPlans(inEuros, deal(2, Cents.class, wait))).nextNode();
           sim.advance(Duration.ofSeconds(10));
           List<String> desks = priceAll(sim, 2);
-          sent.addAll(desks);
-          sim.upgrade(withPlans(IN_EUROS));
-          sim.advance(DAY.plusHours(1));
+          sim.upgrade(withPlans(inEuros));
+          sim.advance(wait.minusMinutes(2));
+          desks.stream().filter(desk -> heard(sim, desk).isEmpty()).forEach(waited::add);
+          sim.advance(Duration.ofHours(1));
 
           assertThat(sim.stalled()).isEmpty();
           for (String desk : desks) {
             assertThat(heard(sim, desk)).containsExactly("refused");
           }
         });
-    assertThat(sent).isNotEmpty();
+    assertThat(waited).isNotEmpty();
   }
 
   /** Leaves a deal of version 3 with a build that lacks it, and has a desk signal it. */
