@@ -13,3 +13,7 @@ States and collections' values therefore end with a space, the `Seal`, which eve
 **Cost.** One byte for each state and entry.
 
 **Test.** `MigrationsTest.aFieldThatIsNamedLikeTheTagIsOnlyData` and `aMigratedRecordIsNotReadByABuildWithoutTheMigration`.
+
+**Ended sagas.** A saga's result is shown without its type, so the tag was still stripped from old ones. The row says which format ended it: format 1 kept no times, and only
+format 3 kept the plan's version. Format 1 had no tags and format 3 escaped the application's key, so both now give the right answer. Format 2 did neither. Asking whether some record of
+today's build fits the JSON would be a guess, so such a result is refused, and the refusal quotes it. The test is `SagaEngineTest.anOldResultKeepsItsOwnVersionKeyOrIsRefused`.

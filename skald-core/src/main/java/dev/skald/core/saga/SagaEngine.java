@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
 public final class SagaEngine {
+  private static final String AMBIGUOUS =
+      "the saga completed, but format 2 did not store whether \"@version\" is part of its result";
 
   private static final Response COMPLETED =
       Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
@@ -171,6 +173,9 @@ public final class SagaEngine {
   private Response describe(SagaRow saga, ResultCode ifRunning) {
     if (saga.status == SagaRow.Status.COMPLETED && saga.result.length == 0 && !saga.purged) {
       return COMPLETED;
+    } else if (saga.resultIsAmbiguous) {
+      return Response.problem(
+          ResultCode.GONE, AMBIGUOUS + ": " + new String(Stored.json(saga.result), UTF_8));
     }
     return new Response(
         saga.ended() ? ResultCode.OK : ifRunning,
@@ -178,6 +183,9 @@ public final class SagaEngine {
   }
 
   private JsonObject describe(SagaRow saga, JsonObject json) {
+    if (saga.resultIsAmbiguous) {
+      return json.text("status", saga.status.label).text("reason", AMBIGUOUS);
+    }
     json.text("status", saga.status.label).json("result", Stored.json(saga.result));
     json.text("typeHash", AnswerTypes.text(saga.result.length == 0 ? 0 : saga.resultHash));
     if (saga.purged) {
@@ -290,6 +298,7 @@ public final class SagaEngine {
       saga.purged = true;
       saga.reason = "";
       saga.result = Bytes.EMPTY;
+      saga.resultIsAmbiguous = false;
       saga.journal = Head.NONE;
       String sender = Entry.client(request.caller());
       store.record(

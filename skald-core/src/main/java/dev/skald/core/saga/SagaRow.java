@@ -3,6 +3,7 @@ package dev.skald.core.saga;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
+import dev.skald.core.legacy.OldResult;
 import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
@@ -73,6 +74,9 @@ final class SagaRow implements Row {
 
   /** The hash of its result's type, for the Java client. */
   long resultHash;
+
+  /** See {@link OldResult}. */
+  boolean resultIsAmbiguous;
 
   /** Whether it has ended, and its reason, result and journal have since been removed. */
   boolean purged;
@@ -262,7 +266,8 @@ final class SagaRow implements Row {
       endedVersion = in.varint();
       return this;
     } else if (ended()) {
-      if (in.remaining() > 0) { // Format 1 kept no times.
+      boolean hasTimes = in.remaining() > 0; // From format 2.
+      if (hasTimes) {
         startedAt = in.varlong();
         phaseAt = startedAt + in.varlong();
         purged = in.remaining() > 0 && in.bool();
@@ -270,7 +275,10 @@ final class SagaRow implements Row {
       if (in.remaining() > 0) {
         readMeanings(in);
       }
-      endedVersion = in.remaining() > 0 ? in.varint() : 0;
+      endedVersion = in.remaining() > 0 ? in.varint() : 0; // From format 3.
+      OldResult old = OldResult.of(result, endedVersion != 0 ? 3 : hasTimes ? 2 : 1);
+      result = old.stored();
+      resultIsAmbiguous = old.ambiguous();
       return this;
     }
     nonce = in.i64();

@@ -27,6 +27,7 @@ import dev.skald.core.context.LoneShard;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -35,11 +36,18 @@ import dev.skald.core.port.Observer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One saga that holds two seats and then pays, with the test as its objects and its service. */
 public class SagaEngineTest {
@@ -184,6 +192,45 @@ public class SagaEngineTest {
     assertThatThrownBy(this::start).hasMessageContaining("calls to bank");
     assertThatThrownBy(this::status).hasMessageContaining("there is no saga");
     assertThat(sent()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | {"@version":3,"a":1}        | {"@version":3,"a":1}
+          1 | {"@version":3}              | {"@version":3}
+          2 | {"a":1}                     | {"a":1}
+          2 | {"@version":0,"a":1}        | {"@version":0,"a":1}
+          2 | {"@version":3,"a":1}        |
+          3 | {"@version":3,"a":1}        | {"a":1}
+          3 | {"\\u0040version":3,"a":1} | {"@version":3,"a":1}
+          """)
+  void anOldResultKeepsItsOwnVersionKeyOrIsRefused(
+      int format, String stored, @Nullable String shown) throws Failure {
+    Output row = new Output(64).i64(Long.MAX_VALUE - 1).u8(3).i64(7);
+    Head.NONE.writeTo(row);
+    row.string("").string("").string(stored).varint(0);
+    if (format >= 2) {
+      row.varint(1000).varint(5);
+    }
+    if (format == 3) {
+      row.bool(false).i64(8).varint(1);
+    }
+    context.rows.put(Key.of(Table.SAGA.key(SAGA)), new Row.Raw(row.toBytes()));
+    assertThat(sent()).isEmpty();
+
+    List<Response> answers = new ArrayList<>();
+    sagas.status(SAGA, 0, 0, answers::add);
+
+    var answer = Json.tree(answers.getFirst().body());
+    if (shown == null) {
+      assertThat(answers.getFirst().status()).isEqualTo(410);
+      assertThat(answer.path("detail").asString()).contains("completed", stored);
+    } else {
+      assertThat(answer.path("result")).hasToString(shown);
+    }
   }
 
   private void start() throws Failure {
