@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** An application: its object types, sagas and services. Each method returns a new one. */
+/**
+ * An application: its object types, sagas, services and webhooks. Each method returns a new one.
+ */
 public record App(
     String name,
     List<ObjectType<?>> objects,
     List<Saga<?, ?>> sagas,
     List<Service<?>> services,
     List<RecordMigration<?>> migrations,
-    List<Conversion<?, ?>> conversions) {
+    List<Conversion<?, ?>> conversions,
+    List<Webhook<?>> webhooks) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
@@ -19,10 +22,14 @@ public record App(
     services = List.copyOf(services);
     migrations = List.copyOf(migrations);
     conversions = List.copyOf(conversions);
+    webhooks = List.copyOf(webhooks);
+    if (webhooks.stream().map(Webhook::name).distinct().count() < webhooks.size()) {
+      throw new IllegalArgumentException("Two webhooks have the same name");
+    }
   }
 
   public static App named(String name) {
-    return new App(name, List.of(), List.of(), List.of(), List.of(), List.of());
+    return new App(name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -31,16 +38,17 @@ public record App(
   }
 
   public App object(ObjectType<?> type) {
-    return new App(name, with(objects, type), sagas, services, migrations, conversions);
+    return new App(name, with(objects, type), sagas, services, migrations, conversions, webhooks);
   }
 
   /** Adds a saga. Of several versions, clients start the highest that every node has. */
   public App saga(Saga<?, ?> saga) {
-    return new App(name, objects, with(sagas, saga), services, migrations, conversions);
+    return new App(name, objects, with(sagas, saga), services, migrations, conversions, webhooks);
   }
 
   public App service(Service<?> service) {
-    return new App(name, objects, sagas, with(services, service), migrations, conversions);
+    return new App(
+        name, objects, sagas, with(services, service), migrations, conversions, webhooks);
   }
 
   /**
@@ -57,7 +65,8 @@ public record App(
         sagas,
         services,
         with(migrations, new RecordMigration<>(type, from, change)),
-        conversions);
+        conversions,
+        webhooks);
   }
 
   /**
@@ -77,7 +86,23 @@ public record App(
         sagas,
         services,
         migrations,
-        with(conversions, new Conversion<>(type, stored, to, from)));
+        with(conversions, new Conversion<>(type, stored, to, from)),
+        webhooks);
+  }
+
+  /**
+   * Adds the route {@code POST /v1/webhooks/ROUTE}, which takes a signature in place of a token.
+   *
+   * @param bodyType reads the JSON, whose other fields are ignored; {@code byte[]} takes any body
+   * @param mapping says what an event becomes. It must give the same for a repeat of the event.
+   */
+  public <E> App webhook(
+      String route,
+      WebhookVerifier verifier,
+      Class<E> bodyType,
+      Function<? super E, Delivery> mapping) {
+    Webhook<E> added = new Webhook<>(route, verifier, bodyType, mapping);
+    return new App(name, objects, sagas, services, migrations, conversions, with(webhooks, added));
   }
 
   private static <T> List<T> with(List<T> list, T last) {

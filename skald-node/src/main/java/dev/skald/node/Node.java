@@ -23,6 +23,7 @@ import dev.skald.node.peer.Transport;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
+import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -146,10 +147,14 @@ final class Node {
             observer);
     NodeViews views = new NodeViews(this);
     peerQueries = new PeerQueries(transport, views::answer);
+    Webhooks webhooks = new Webhooks(app, config.retention(), Webhooks.TIMEOUT);
+    cleanUp.push(webhooks::close);
     server =
         new HttpServer(
             httpShares(clientLoops),
-            r -> new Api(r, coreOn(r), views, clusterMap::topology, guard, metrics.requests()),
+            r ->
+                new Api(
+                    r, coreOn(r), views, clusterMap::topology, guard, webhooks, metrics.requests()),
             clientTls,
             HttpServer.Limits.of(
                 http.maxConnections(), config.memory().requests(), http.idleTimeout()));

@@ -92,7 +92,12 @@ class BoundariesTest {
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
-            "java..", "javax.net.ssl", "org.jspecify..", "dev.skald.api", "dev.skald.tidewell")
+            "java..",
+            "javax.crypto..",
+            "javax.net.ssl",
+            "org.jspecify..",
+            "dev.skald.api",
+            "dev.skald.tidewell")
         .check(SKALD);
   }
 

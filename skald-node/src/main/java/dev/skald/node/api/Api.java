@@ -32,6 +32,7 @@ import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.monitor.RequestMeters.Kind;
 import dev.skald.node.security.Caller;
 import dev.skald.node.security.Scope;
+import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
@@ -85,6 +86,7 @@ public final class Api implements Router {
       Views views,
       Supplier<Topology> topology,
       Guard guard,
+      Webhooks webhooks,
       RequestMeters meters) {
     this.loop = loop;
     this.core = core;
@@ -103,6 +105,7 @@ public final class Api implements Router {
     add(GET, "v1/objects/*/*/journal", READ, this::journal);
     add(GET, "v1/sagas/*/*/journal", READ, this::journal);
     add(POST, "v1/sagas/*/*/signals/*", SIGNAL, this::signal);
+    add(POST, "v1/webhooks/*", ANYONE, in -> webhook(webhooks, in));
     add(
         POST,
         "v1/sagas/*/*/cancel",
@@ -321,6 +324,15 @@ public final class Api implements Router {
   private Action signal(Incoming in) {
     return askWithBody(
         body -> new Request.Signal(in.address(2), in.segment(5), body, in.caller.name()));
+  }
+
+  private Action webhook(Webhooks webhooks, Incoming in) throws Rejection {
+    return webhooks
+        .named(in.segment(2))
+        .serve(
+            in.head.headers(),
+            loop,
+            (request, done) -> core.submit(List.of(request), all -> done.accept(all.getFirst())));
   }
 
   private Action resolve(Incoming in) throws Rejection {

@@ -55,6 +55,9 @@ final class Connections {
   private long roomMadeAt;
   private long usedBytes;
 
+  /** The part of {@link #usedBytes} that requests without a token hold. */
+  long anonymousBytes;
+
   /** {@code onDecided} runs once for each channel, when it is admitted or closed. */
   Connections(
       Reactor loop,
@@ -145,6 +148,11 @@ final class Connections {
    */
   boolean hasRoom(long more, long own) {
     return usedBytes + more <= limits.memory() || usedBytes - own <= limits.memory() / 2;
+  }
+
+  /** A webhook's body is read before its signature is checked, so anyone can send one. */
+  boolean hasRoomForAnonymous(long own) {
+    return anonymousBytes - own <= limits.memory() / 4;
   }
 
   /**

@@ -60,6 +60,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
   private int length;
   private long held;
   private long since;
+  private boolean anonymous;
   private boolean keepAlive;
   private boolean received;
   private boolean running;
@@ -94,6 +95,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
       checkDecoded(request);
       Router.Route found = connections.router.route(request, this::hurried);
       client.authenticated |= found.authenticated();
+      anonymous = !found.authenticated();
       checkSize(HttpUtil.getContentLength(request, 0L), found);
       String encoding = request.headers().get(CONTENT_ENCODING);
       if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
@@ -207,7 +209,8 @@ final class Exchange implements Consumer<Answer>, Runnable {
   }
 
   private void hold(int bytes) throws Rejection {
-    if (!connections.hasRoom(bytes, held)) {
+    if (!connections.hasRoom(bytes, held)
+        || (anonymous && !connections.hasRoomForAnonymous(held))) {
       throw new Rejection(429, "This node has too many requests under way");
     }
     account(bytes);
@@ -216,6 +219,9 @@ final class Exchange implements Consumer<Answer>, Runnable {
   private void account(long bytes) {
     held += bytes;
     connections.account(bytes);
+    if (anonymous) {
+      connections.anonymousBytes += bytes;
+    }
   }
 
   private void perform(Router.Action action) {

@@ -2,6 +2,7 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.App;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -10,6 +11,7 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.http.HttpServer;
 import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.security.TokenFile;
+import dev.skald.node.webhook.Webhooks;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,6 +47,7 @@ abstract class ApiFixture {
 
   volatile boolean removed;
 
+  Webhooks webhooks = new Webhooks(App.named("none"), Duration.ofDays(1), Webhooks.TIMEOUT);
   Guard guard;
   HttpServer server;
   int port;
@@ -73,7 +77,9 @@ abstract class ApiFixture {
     server =
         new HttpServer(
             loops.all,
-            loop -> new Api(loop, fake, namesItself, () -> Topology.even(1, 40), guard, meters),
+            loop ->
+                new Api(
+                    loop, fake, namesItself, () -> Topology.even(1, 40), guard, webhooks, meters),
             tls,
             limits);
     port = server.listen(new InetSocketAddress(TestLoops.LOOPBACK, 0));
@@ -82,6 +88,7 @@ abstract class ApiFixture {
   @AfterEach
   void stop() {
     loops.close();
+    webhooks.close();
   }
 
   Wire.Reply ask(String line, String token, String body, String... headers) throws IOException {

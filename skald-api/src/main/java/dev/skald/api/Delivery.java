@@ -1,0 +1,66 @@
+package dev.skald.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** What a webhook's event becomes. Deliveries are values, which a test can compare. */
+public sealed interface Delivery {
+  /** Gives a saga a signal. The saga takes each signal once, so a repeat has no effect. */
+  static Delivery signal(Saga<?, ?> saga, String id, String name, @Nullable Object value) {
+    return new Signal(saga, id, name, value);
+  }
+
+  /**
+   * Sends an {@link Exposed} event to the object with that key, once for each {@code eventId}.
+   *
+   * @param eventId the provider's name for the event, which its repeats have too
+   * @param created when the provider made the event, and not when it sent this copy. An event so
+   *     old that its id may have been forgotten is turned away.
+   */
+  static Delivery call(Event<?> message, String key, String eventId, Instant created) {
+    return new Call(message, key, eventId, created);
+  }
+
+  /** The same for a command, whose result the provider is not shown. */
+  static Delivery call(Command<?, ?> message, String key, String eventId, Instant created) {
+    return new Call(message, key, eventId, created);
+  }
+
+  /** Acknowledges the event, and does nothing. */
+  static Delivery ignore() {
+    return new Ignore();
+  }
+
+  /**
+   * Makes {@code fallback} if this delivery is turned down for good: its handler refuses, or its
+   * saga can no longer take the signal.
+   */
+  default Delivery orElse(Delivery fallback) {
+    return new OrElse(this, fallback);
+  }
+
+  /** Made by {@link #signal}. */
+  record Signal(Saga<?, ?> saga, String id, String name, @Nullable Object value)
+      implements Delivery {
+    public Signal {
+      requireNonNull(id, "The saga's id is null");
+    }
+  }
+
+  /** Made by {@code call}. */
+  record Call(Message<?> message, String key, String eventId, Instant created) implements Delivery {
+    public Call {
+      requireNonNull(key, "The object's key is null");
+      requireNonNull(eventId, "The event's id is null");
+      requireNonNull(created, "The event's time is null");
+    }
+  }
+
+  /** Made by {@link #ignore}. */
+  record Ignore() implements Delivery {}
+
+  /** Made by {@link #orElse}. */
+  record OrElse(Delivery first, Delivery fallback) implements Delivery {}
+}

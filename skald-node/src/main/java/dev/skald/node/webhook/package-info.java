@@ -1,0 +1,2 @@
+/** The routes of docs/webhooks.md. */
+package dev.skald.node.webhook;

@@ -1,0 +1,206 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.skald.api.App;
+import dev.skald.api.Delivery;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.api.WebhookVerifier;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.node.http.HttpServer.Limits;
+import dev.skald.node.webhook.Webhooks;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a webhook asks of the core, and what it tells the provider. */
+class WebhookRoutesTest extends ApiFixture {
+  record Till(long cents) {
+    @Exposed
+    record Add(long cents) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return new Till(till.cents + cents);
+      }
+    }
+
+    record Empty() implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return new Till(0);
+      }
+    }
+  }
+
+  record Notice(String kind) {}
+
+  private static final Saga<String, Long> SALE =
+      Saga.of(
+          "sale", String.class, plan -> plan.awaitSignal("paid", Long.class, Duration.ofDays(1)));
+  private static final WebhookVerifier SEVEN =
+      (header, body, now) -> Integer.parseInt(header.apply("Signature")) == 7;
+
+  private final CountDownLatch blocked = new CountDownLatch(1);
+  private final CountDownLatch released = new CountDownLatch(1);
+  private final CountDownLatch interrupted = new CountDownLatch(1);
+  private final App app =
+      App.named("shop")
+          .object("till", new Till(0))
+          .saga(SALE)
+          .webhook("psp", SEVEN, Notice.class, notice -> map(notice.kind()))
+          .webhook("raw", SEVEN, byte[].class, body -> map(new String(body, UTF_8)));
+
+  private Delivery map(String kind) {
+    Instant now = Instant.now();
+    return switch (kind) {
+      case "signal" -> Delivery.signal(SALE, "s1", "paid", 5L);
+      case "call" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(21)));
+      case "old" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(22)));
+      case "ignore" -> Delivery.ignore();
+      case "signal-call" -> map("signal").orElse(map("call"));
+      case "signal-old" -> map("signal").orElse(map("old"));
+      case "signal-ignore" -> map("signal").orElse(map("ignore"));
+      case "call-ignore" -> map("call").orElse(map("ignore"));
+      case "old-ignore" -> map("old").orElse(map("ignore"));
+      case "closed" -> Delivery.call(new Till.Empty(), "t1", "e1", now);
+      case "no-id" -> Delivery.call(new Till.Add(5), "t1", "", now);
+      case "wrong-signal" -> Delivery.signal(SALE, "s1", "payed", 5L);
+      case "wrong-type" -> Delivery.signal(SALE, "s1", "paid", "5");
+      case "block" -> block();
+      default -> throw new AssertionError("a secret");
+    };
+  }
+
+  private Delivery block() {
+    blocked.countDown();
+    try {
+      released.await();
+    } catch (InterruptedException e) {
+      interrupted.countDown();
+    }
+    return map("call");
+  }
+
+  private void serve(Duration timeout) throws IOException {
+    webhooks = new Webhooks(app, Duration.ofDays(1), timeout);
+    start(Limits.of(100, 2 << 20), null);
+  }
+
+  private Wire.Reply post(String webhook, String body) throws IOException {
+    return ask("POST /v1/webhooks/" + webhook, "", body, "signature: 7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "signal, OK, 200, 1",
+    "signal, NOT_FOUND, 404, 1",
+    "signal, CONFLICT, 409, 1",
+    "call, REFUSED, 422, 1",
+    "ignore, OK, 200, 0",
+    "old, OK, 410, 0",
+    "old-ignore, OK, 410, 0",
+    "signal-old, OK, 200, 1",
+    "signal-old, CONFLICT, 410, 1",
+    "signal-ignore, CONFLICT, 200, 1",
+    "signal-call, OK, 200, 1",
+    "signal-call, UNKNOWN, 503, 1",
+    "signal-call, BUSY, 429, 1",
+    "signal-call, GONE, 410, 1",
+    "signal-call, NOT_FOUND, 404, 1",
+    "call-ignore, REFUSED, 200, 1",
+    "call-ignore, CONFLICT, 409, 1",
+    "closed, OK, 500, 0",
+    "no-id, OK, 500, 0",
+    "wrong-signal, OK, 500, 0",
+    "wrong-type, OK, 500, 0",
+    "throw, OK, 500, 0"
+  })
+  void anEventIsAcknowledgedOnlyIfItWasTakenOrIgnored(
+      String kind, ResultCode result, int status, int requests) throws IOException {
+    serve(Duration.ofMinutes(2));
+    core = request -> result.succeeded() ? ok("\"a secret\"") : Response.problem(result, "no");
+
+    Wire.Reply reply = post("psp", "{\"kind\": \"" + kind + "\", \"added\": [{}]}");
+
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(reply.body()).doesNotContain("secret");
+    assertThat(seen).hasSize(requests);
+  }
+
+  @Test
+  void aFallbackGoesUnderTheEventsKeyAndTheWebhooksName() throws IOException {
+    serve(Duration.ofMinutes(2));
+    core =
+        r -> r instanceof Request.Call ? ok("null") : Response.problem(ResultCode.CONFLICT, "no");
+
+    assertThat(post("raw", "signal-call").body()).isEqualTo("{\"outcome\":\"delivered\"}");
+
+    Request.Call call = (Request.Call) seen.getLast();
+    assertThat(call.idempotencyKey()).isEqualTo("webhook:raw:add:e1");
+    assertThat(call.caller()).isEqualTo("webhook:raw");
+    assertThat(call.address()).hasToString("till/t1");
+  }
+
+  @Test
+  void aBadRequestNeverReachesTheCore() throws IOException {
+    serve(Duration.ofMinutes(2));
+    String line = "POST /v1/webhooks/raw";
+
+    assertThat(ask(line, "", "call", "Signature: 8").status()).isEqualTo(401);
+    assertThat(ask(line, "", "call", "Signature: 7", "Signature: 7").status()).isEqualTo(401);
+    assertThat(ask(line, ADMIN, "call").status()).isEqualTo(401);
+    assertThat(ask("POST /v1/webhooks/psp", "", "{").status()).isEqualTo(401);
+    assertThat(post("psp", "{").status()).isEqualTo(400);
+    assertThat(post("psp", "null").status()).isEqualTo(400);
+    assertThat(post("other", "call").status()).isEqualTo(404);
+    assertThat(post("raw", "x".repeat(Request.MAX_BODY + 1)).status()).isEqualTo(413);
+    assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void codeThatHangsIsInterruptedAndItsResultIsDropped() throws Exception {
+    serve(Duration.ofMillis(200));
+    do { // On a crowded machine, the time may be up before the code has begun.
+      assertThat(post("raw", "block").status()).isEqualTo(503);
+    } while (blocked.getCount() > 0);
+
+    interrupted.await();
+    assertThat(ask("GET /health", "", "").status()).isEqualTo(200);
+    assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void requestsWithoutATokenLeaveTheLoopAndMostMemoryToClients() throws Exception {
+    serve(Duration.ofMinutes(2));
+    String large = "{\"kind\": \"block\"}" + " ".repeat(600_000);
+    try (Wire slow = new Wire(port)) {
+      slow.send(Wire.request("POST /v1/webhooks/psp", "", large, "Signature: 7"));
+      blocked.await();
+
+      assertThat(post("raw", "call").status()).isEqualTo(429);
+      assertThat(ask("POST /v1/objects/till/t1/add", CLIENT, "{}").status()).isEqualTo(200);
+      assertThat(ask("GET /health", "", "").status()).isEqualTo(200);
+
+      released.countDown();
+      assertThat(slow.read().status()).isEqualTo(200);
+    }
+    assertThat(post("raw", "call").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aRouteIsDeclaredOnce() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> app.webhook("psp", SEVEN, Notice.class, notice -> Delivery.ignore()));
+  }
+}
