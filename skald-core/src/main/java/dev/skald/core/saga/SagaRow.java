@@ -3,7 +3,6 @@ package dev.skald.core.saga;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
-import dev.skald.core.legacy.OldResult;
 import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;

@@ -1,4 +1,4 @@
-package dev.skald.core.legacy;
+package dev.skald.core.saga;
 
 import dev.skald.core.legacyjson.OldHeader;
 import dev.skald.core.value.Stored;
@@ -12,8 +12,8 @@ import dev.skald.core.wire.Bytes;
  * @param stored in today's format
  * @param ambiguous whether it is unknown if its first key belongs to it
  */
-public record OldResult(byte[] stored, boolean ambiguous) {
-  public static OldResult of(byte[] json, int format) {
+record OldResult(byte[] stored, boolean ambiguous) {
+  static OldResult of(byte[] json, int format) {
     if (json.length == 0) {
       return new OldResult(json, false);
     }
