@@ -463,6 +463,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`skald found` founded a cluster again after every volume was lost](found-again-after-total-loss.md)
 - [A node with an old disk ignored its only live peer, and the whole cluster stayed down](old-disk-ignores-its-only-peer.md)
 - [A node that returned after `assume-lost` undid the writes confirmed since](returned-node-drops-later-writes.md)
+- [A learner kept commits that `assume-lost` had given up](learner-keeps-lost-commits.md)
 - [A node closed idle connections before its load balancer did](idle-close-races-balancer.md)
 - [Five wrong assumptions about pods](wrong-assumptions-about-pods.md)
 - [Stopping all nodes together closed waiting clients' connections with no answer](stop-of-all-cuts-waiting-clients.md)

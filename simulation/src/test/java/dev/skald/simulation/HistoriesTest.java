@@ -115,6 +115,36 @@ class HistoriesTest {
   }
 
   @Test
+  void aCopyThatWasMadeForAMoveIsMadeAgain() {
+    Stage.play(
+        new Layout(4, 1, 1, new Settings(Stage.RETENTION, 4 << 10, 8)),
+        stage -> {
+          Node newcomer = stage.cluster.node(3);
+          Order move = new Order(0, 0, List.of(3, 1, 2));
+          stage.append("t", 1, 3);
+          Node lost =
+              lose(
+                  stage,
+                  () -> {
+                    // The move can't end while a member is down, so the newcomer stays a learner.
+                    stage.leader(0).host().carryOut(move);
+                    stage.append("t", 4, 6);
+                  });
+          stage.append("t", 7, 8);
+
+          stage.await(
+              () -> {
+                stage.leader(0).host().carryOut(move);
+                return stage.leader(0).equals(newcomer);
+              });
+
+          assertThat(stage.marks("t")).containsExactly(1, 2, 3, 7, 8);
+          lost.start();
+          stage.finish();
+        });
+  }
+
+  @Test
   void anEmptyDiskHasNothingToSetAside() {
     Stage.play(
         1,

@@ -127,9 +127,8 @@ final class Replicas {
       List.copyOf(unclaimed).forEach(this::dropIfElsewhere);
     }
     for (ShardSupervisor supervisor : all) {
-      int shard = supervisor.spec().id();
-      if (supervisor.uninvited() && !env.topology().shardOf(shard).isOn(env.node())) {
-        drop(shard);
+      if (supervisor.uninvited()) {
+        drop(supervisor.spec().id());
       }
     }
   }

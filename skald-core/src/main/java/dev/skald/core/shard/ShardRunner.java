@@ -94,7 +94,9 @@ public final class ShardRunner {
   public boolean receive(int node, Frames.Kind kind, int target, Input frame) {
     ShardSupervisor supervisor = replicas.get(target);
     boolean forAnyReplica = kind == Frames.Kind.REPLICATION || kind == Frames.Kind.MOVE_POLL;
-    if (supervisor == null || (!forAnyReplica && !supervisor.spec().isOn(env.node()))) {
+    if (supervisor == null
+        || supervisor.uninvited()
+        || (!forAnyReplica && !supervisor.spec().isOn(env.node()))) {
       turnAway(node, kind, target, frame);
       return false;
     }

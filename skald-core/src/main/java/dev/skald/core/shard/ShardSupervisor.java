@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Counters;
 import dev.skald.core.context.Environment;
@@ -58,6 +59,9 @@ final class ShardSupervisor {
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
 
+  /** The node's history when the replica was opened. */
+  private final History openedIn;
+
   private ShardSpec spec;
   private @Nullable Shard shard;
 
@@ -83,7 +87,7 @@ final class ShardSupervisor {
     this.loop = loop;
     log = storage.openLog(spec.id(), loop);
     store = storage.openStore(spec.id(), loop);
-
+    openedIn = env.clusterMap().history();
     invitedAt = loop.millis();
   }
 
@@ -114,10 +118,15 @@ final class ShardSupervisor {
     invitedAt = loop.millis();
   }
 
-  /** Whether it is a learner that no leader wants any more. */
+  /**
+   * Whether it is a learner that no leader wants any more. An invitation also ends with its
+   * history, since nobody asks a learner what it holds before commits are given up.
+   */
   boolean uninvited() {
     return !spec().isOn(env.node())
-        && loop.millis() - invitedAt > INVITATION_MILLIS
+        && (loop.millis() - invitedAt > INVITATION_MILLIS
+            || !openedIn.equals(env.clusterMap().history()))
+        && !env.topology().shardOf(spec.id()).isOn(env.node())
         && !test(open -> open.reconfiguration().pledged());
   }
 
