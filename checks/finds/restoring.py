@@ -1,6 +1,7 @@
 """A provider that keeps a ledger, and an operator's steps around a restore."""
 import json
 import os
+import re
 import tempfile
 import threading
 import time
@@ -63,14 +64,29 @@ def stalled_calls(c, key=None):
     return [row for row in c.listing("stalled") if "call" in row and key in (None, row["key"])]
 
 
-def resolve(c, row, *finding):
-    """Gives the command's exit code and output. It waits out an earlier leader's attempt, if it is told to."""
+def resolve(c, row, *finding, still_true=True):
+    """Gives the command's exit code and output. It waits out an earlier leader's attempt, if it is told to.
+    If it is told to look again, it confirms a finding that is still true."""
+    after = []
     for _ in range(15):
-        rc, said = skald("resolve", f"{row['type']}/{row['key']}", row["call"], *finding, "--dir", c.dir)
+        rc, said = skald("resolve", f"{row['type']}/{row['key']}", row["call"], *finding, *after, "--dir", c.dir)
+        if still_true and "--after-attempt" in said:
+            after = ["--after-attempt", re.search(r"--after-attempt (\d+)", said)[1]]
+            continue
         if "may still be sent" not in said:
             break
         time.sleep(1)
     return rc, said
+
+
+def record(c, row, finding):
+    """Resolves a call over HTTP, with a finding that a second look would not change. Gives the status."""
+    path = f"/v1/admin/resolve/{row['type']}/{row['key']}/{row['call']}"
+    once = {"Idempotency-Key": os.urandom(9).hex()}
+    status, answer = c.ask("POST", path, finding, once)
+    if status == 409 and "afterAttempt" in answer:
+        status, _ = c.ask("POST", path, finding | {"afterAttempt": answer["afterAttempt"]}, once)
+    return status
 
 
 def earlier_release(commit):

@@ -7,7 +7,7 @@ import time
 from harness import CHECKOUT, Cluster, need, until, verdict
 from shoppers import PROVIDER, Market, Payments
 from operating import QUICK_JVM, add_nodes, copy_of, errors, kill_all, overview, release, restore, run
-from restoring import stalled_calls
+from restoring import record, stalled_calls
 
 old = release(os.environ["FROM"]) if os.environ.get("FROM") else CHECKOUT
 payments = Payments()
@@ -32,6 +32,6 @@ run(c, "release-calls")
 if old != CHECKOUT:  # Its calls that were not yet stored are listed, and none of them was made.
     run(c, "end-recovery", "--all")
     for row in stalled_calls(c):
-        c.ask("POST", f"/v1/admin/resolve/checkout/{row['key']}/{row['call']}", {"applied": False, "repeat": True})
+        record(c, row, {"applied": False, "repeat": True})
 wrong = market.audit() + errors(c)
 verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")

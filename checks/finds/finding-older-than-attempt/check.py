@@ -26,7 +26,7 @@ listed = until(lambda: stalled_calls(c), 20)
 need(listed, "the charge was not listed")
 mended.set()
 need(under_way.wait(20) and not provider.ledger, "no attempt is under way")
-print(resolve(c, listed[0], "--not-applied")[1])
+print(resolve(c, listed[0], "--not-applied", still_true=False)[1])
 time.sleep(2)
 status = c.saga("checkout/17")
 verdict(

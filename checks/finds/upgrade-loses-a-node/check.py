@@ -4,7 +4,7 @@ import os
 import time
 from harness import Cluster, need, until, verdict
 from operating import QUICK_JVM, data, describe, errors, kill_all, release, run, running, steady
-from restoring import stalled_calls
+from restoring import record, stalled_calls
 from shoppers import PROVIDER, Market, Payments
 
 payments = Payments()
@@ -27,6 +27,6 @@ if not (until(lambda: os.path.isdir(data(c, 2) + "/set-aside-1"), 40) and c.wait
 run(c, "release-calls")
 run(c, "end-recovery", "--all")
 for row in stalled_calls(c):
-    c.ask("POST", f"/v1/admin/resolve/checkout/{row['key']}/{row['call']}", {"applied": False, "repeat": True})
+    record(c, row, {"applied": False, "repeat": True})
 wrong = market.audit(30) + errors(c)
 verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")

@@ -11,6 +11,7 @@ import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,12 +83,13 @@ class GeneratedActionsTest {
     byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
     for (JsonNode row : client.askOk(new Request.ListStalled(shard, "", 1000)).path("stalled")) {
       if (row.path("reason").asString().contains("under another key")) {
-        client.askOk(
+        Request finding =
             Request.resolve(
                 row.path("type").asString(),
                 row.path("key").asString(),
                 row.path("call").asString(),
-                repeat));
+                repeat);
+        assertThat(SecondLook.resolve(client::ask, finding).status()).isEqualTo(200);
       }
     }
   }

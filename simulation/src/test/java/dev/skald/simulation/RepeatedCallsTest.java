@@ -35,6 +35,7 @@ import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.SecondLook;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -1107,7 +1108,7 @@ class RepeatedCallsTest {
     String oldKey = keys().getLast();
     answers(200);
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
-    recordAtSecondLook(Map.of("applied", false, "newKey", true));
+    recordAtSecondLook("sale", "s", Map.of("applied", false, "newKey", true));
     pass(1);
     assertThat(status()).isEqualTo("compensated");
     assertThat(keys().getLast()).isNotEqualTo(oldKey);
@@ -1135,7 +1136,7 @@ class RepeatedCallsTest {
   void aResolutionWaitsForTheAttemptUnderWayAndAllowsNoOther(int fourth) {
     beginFourthAttempt(fourth);
 
-    recordAtSecondLook(Map.of("applied", false));
+    recordAtSecondLook("sale", "s", Map.of("applied", false));
     pass(60);
     assertThat(status()).isEqualTo("compensated");
     assertThat(seen).hasSize(4);
@@ -1167,7 +1168,7 @@ class RepeatedCallsTest {
 
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(429);
     pass(30);
-    recordAtSecondLook(Map.of("applied", false));
+    recordAtSecondLook("sale", "s", Map.of("applied", false));
     assertThat(seen).hasSize(4);
   }
 
@@ -1189,7 +1190,7 @@ class RepeatedCallsTest {
     assertThat(early.status()).isEqualTo(409);
     assertThat(early.body()).asString(UTF_8).contains("earlier leader");
     pass(timeoutSeconds);
-    recordAtSecondLook(finding);
+    recordAtSecondLook("sale", "s", finding);
   }
 
   @Test
@@ -1224,7 +1225,7 @@ class RepeatedCallsTest {
     pass(1);
     restartOn(shop().service(Service.of("bank", Bank.class, bank)));
 
-    assertThat(resolve("clerk", "c", Map.of("applied", false)).status()).isEqualTo(200);
+    recordAtSecondLook("clerk", "c", Map.of("applied", false));
   }
 
   private void beginFourthAttempt(int answer) {
@@ -1332,7 +1333,7 @@ class RepeatedCallsTest {
     pass(60);
 
     assertThat(statuses).containsExactly(409);
-    assertThat(resolve("clerk", "c", finding).status()).isEqualTo(200);
+    recordAtSecondLook("clerk", "c", finding);
   }
 
   @Test
@@ -1424,9 +1425,10 @@ class RepeatedCallsTest {
   }
 
   /** The first finding may be older than an attempt, and only stops the call. */
-  private void recordAtSecondLook(Map<String, ?> finding) {
-    assertThat(resolve("sale", "s", finding).body()).asString(UTF_8).contains("is now stopped");
-    assertThat(resolve("sale", "s", finding).status()).isEqualTo(200);
+  private void recordAtSecondLook(String type, String key, Map<String, ?> finding) {
+    String call = stalled().findValue("call").asString();
+    Request first = Request.resolve(type, key, call, Json.write(finding));
+    client.askOk(SecondLook.confirming(first, cluster.ask(cluster.node(0), first)));
   }
 
   private Response resolve(String type, String key, Map<String, ?> finding) {

@@ -19,6 +19,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.SecondLook;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -222,7 +223,7 @@ class EndedAttemptTest {
 
   private ResultCode resolve(boolean applied) {
     byte[] finding = Json.write(Map.of("applied", applied, "repeat", !applied));
-    return ask(Request.resolve("order", "o", key, finding)).code();
+    return SecondLook.resolve(this::ask, Request.resolve("order", "o", key, finding)).code();
   }
 
   private JsonNode stalled() {

@@ -12,6 +12,7 @@ import dev.skald.testkit.Clumsy.Mistake;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.SecondLook;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,13 +106,13 @@ class MistakesTest {
     String call = stalled().path(0).path("call").asString();
 
     byte[] word = "{\"applied\": false}".getBytes(UTF_8);
-    assertThat(ask(Request.resolve("clumsy", "c", call, word)).status())
-        .as("stops it")
-        .isEqualTo(409);
+    Request finding = Request.resolve("clumsy", "c", call, word);
+    Response stopped = ask(finding);
+    assertThat(stopped.status()).as("stops it").isEqualTo(409);
 
     Network.Trap answers = cluster.network().trap(frame -> frame.kind() == Frames.Kind.RESPONSE);
     cluster.time().afterMillis(500, answers::open);
-    Response answer = ask(Request.resolve("clumsy", "c", call, word));
+    Response answer = ask(SecondLook.confirming(finding, stopped));
 
     assertThat(stalled()).isEmpty();
     assertThat(answer.status()).isEqualTo(503);

@@ -18,6 +18,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.SecondLook;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,7 +136,8 @@ class RepeatedCommandsTest {
   void aResolveSucceedsAgainOnlyWithTheSameFinding() {
     String call = listed("call");
     Request again =
-        new Request.Resolve(ADA, call, Json.write(Map.of("applied", false, "newKey", true)));
+        new Request.Resolve(
+            ADA, call, Json.write(Map.of("applied", false, "newKey", true, "afterAttempt", 1)));
     assertThat(ask(again).status()).isEqualTo(200);
     restart();
     assertThat(ask(again).status()).isEqualTo(200);
@@ -148,13 +150,15 @@ class RepeatedCommandsTest {
   @Test
   void aRepeatIsMadeOnceForEachIdempotencyKey() {
     String call = listed("call");
-    byte[] repeat = Json.write(Map.of("applied", false, "repeat", true));
+    byte[] repeat = Json.write(Map.of("applied", false, "repeat", true, "afterAttempt", 1));
     assertThat(ask(new Request.Resolve(ADA, call, repeat, "first")).status()).isEqualTo(200);
     restart();
     assertThat(ask(new Request.Resolve(ADA, call, repeat, "first")).status()).isEqualTo(200);
     assertThat(attempts).hasValue(2);
 
-    assertThat(ask(new Request.Resolve(ADA, call, repeat, "second")).status()).isEqualTo(200);
+    Request second = new Request.Resolve(ADA, call, repeat, "second");
+    assertThat(ask(second).status()).as("the repeat was the second attempt").isEqualTo(409);
+    assertThat(SecondLook.resolve(this::ask, second).status()).isEqualTo(200);
     assertThat(attempts).hasValue(3);
   }
 

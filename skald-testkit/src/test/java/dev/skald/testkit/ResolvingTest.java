@@ -16,6 +16,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.SecondLook;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,7 +64,6 @@ class ResolvingTest {
     assertThat(resolve("repeat").status()).isEqualTo(200);
     assertThat(keys).containsOnly(first);
 
-    assertThat(resolve("newKey").status()).isEqualTo(409);
     assertThat(resolve("newKey").status()).isEqualTo(200);
     assertThat(keys.getLast()).isNotEqualTo(first).isEqualTo(call());
   }
@@ -71,15 +71,31 @@ class ResolvingTest {
   @Test
   void aFindingThatAnAttemptMayHaveOvertakenIsNotRecorded() {
     stall(KeyPolicy.DEFAULT);
-    Map<String, Boolean> notApplied = Map.of("applied", false);
-    assertThat(resolve(notApplied).body()).asString(UTF_8).contains("look the key up again");
+    Request notApplied = finding(Map.of("applied", false));
+    Response stopped = ask(notApplied);
+    assertThat(stopped.body()).asString(UTF_8).contains("look the key up again");
+    assertThat(ask(notApplied).status()).as("a copy").isEqualTo(409);
     ask(new Request.Retry(SALE));
-    assertThat(resolve(notApplied).status()).as("after one more attempt").isEqualTo(409);
+    stopped = ask(SecondLook.confirming(notApplied, stopped));
+    assertThat(stopped.status()).as("after one more attempt").isEqualTo(409);
 
     keys.clear();
     pass(Duration.ofMinutes(5));
     assertThat(keys).isEmpty();
-    assertThat(resolve(notApplied).status()).isEqualTo(200);
+    assertThat(ask(SecondLook.confirming(notApplied, stopped)).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneForACallThatHasStoppedByItself(boolean repeat) {
+    stall(KeyPolicy.DEFAULT);
+    Request notApplied = finding(Map.of("applied", false, "repeat", repeat));
+    pass(LIFETIME);
+
+    Response stopped = ask(notApplied);
+    assertThat(stopped.status()).isEqualTo(409);
+    assertThat(stalled().toString()).contains("forget its key");
+    assertThat(ask(SecondLook.confirming(notApplied, stopped)).status()).isEqualTo(200);
   }
 
   @Test
@@ -189,11 +205,15 @@ class ResolvingTest {
   }
 
   private Response resolve(String again) {
-    return resolve(Map.of("applied", false, again, true));
+    return SecondLook.resolve(this::ask, finding(Map.of("applied", false, again, true)));
   }
 
   private Response resolve(Map<String, ?> finding) {
-    return ask(new Request.Resolve(SALE, call(), Json.write(finding)));
+    return ask(finding(finding));
+  }
+
+  private Request finding(Map<String, ?> body) {
+    return new Request.Resolve(SALE, call(), Json.write(body));
   }
 
   private Response ask(Request request) {

@@ -37,6 +37,7 @@ import dev.skald.core.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
 import dev.skald.testkit.storage.Exports;
 import dev.skald.testkit.storage.SimStorage;
@@ -546,7 +547,8 @@ class RestoreTest {
   }
 
   private JsonNode ask(Request request) {
-    JsonNode answer = Json.tree(cluster.ask(cluster.node(0), request).body());
+    JsonNode answer =
+        Json.tree(SecondLook.resolve(sent -> cluster.ask(cluster.node(0), sent), request).body());
     cluster.time().runFor(1000);
     return answer;
   }

@@ -22,6 +22,7 @@ import dev.skald.core.request.Request;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
@@ -532,7 +533,8 @@ class RestoredChainsTest {
   }
 
   private JsonNode ask(Request request) {
-    JsonNode answer = Json.tree(cluster.ask(cluster.node(0), request).body());
+    JsonNode answer =
+        Json.tree(SecondLook.resolve(sent -> cluster.ask(cluster.node(0), sent), request).body());
     cluster.time().runFor(1000);
     return answer;
   }

@@ -10,6 +10,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
@@ -142,7 +143,10 @@ class RestoredLedgerTest {
                 row.path("key").asString(),
                 row.path("call").asString(),
                 Json.write(finding));
-        resolved += cluster.ask(cluster.node(0), request).status() == 200 ? 1 : 0;
+        resolved +=
+            SecondLook.resolve(sent -> cluster.ask(cluster.node(0), sent), request).status() == 200
+                ? 1
+                : 0;
       }
     }
     return listed.size();

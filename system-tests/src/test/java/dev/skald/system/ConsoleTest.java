@@ -274,12 +274,11 @@ class ConsoleTest {
 
     List<String> shown = rows.locator("a").allTextContents();
     rows.nth(3).hover();
-    String[] gone = shown.get(1).split("/", -1);
     String call = rows.nth(1).getByText(Pattern.compile("^call ")).textContent().substring(5);
-    while (Cli.run("resolve", gone[0] + "/" + gone[1], call, "--not-applied", "--dir", dir).exit()
-        != 0) {
-      Thread.sleep(50);
-    }
+    String owner = shown.get(1);
+    String stopped = Cli.run("resolve", owner, call, "--not-applied", "--dir", dir).err();
+    String last = stopped.replaceFirst("(?s).*--after-attempt (\\d+).*", "$1");
+    Cli.succeed("resolve", owner, call, "--not-applied", "--after-attempt", last, "--dir", dir);
     assertThat(rows.nth(1)).hasAttribute("inert", "");
     assertThat(rows.locator("a").allTextContents()).startsWith(shown.toArray(String[]::new));
 
@@ -578,7 +577,7 @@ class ConsoleTest {
       undo.getByText("Resolve").click();
       assertThat(offered()).hasCount(3);
       assertThat(offered()).containsText(new String[] {"carried it out", "same key", "new key"});
-      record("under the same key");
+      recordAtSecondLook("under the same key");
       assertThat(part(".timeline li", "made again under the same key")).containsText(key);
       awaitRefreshes();
       undo.getByText("Resolve").click();

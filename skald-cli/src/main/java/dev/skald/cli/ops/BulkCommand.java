@@ -48,6 +48,7 @@ final class BulkCommand extends ClusterCommand {
           "result",
           "repeat",
           "newKey",
+          "afterAttempt",
           "what",
           "body",
           "reason",
@@ -101,7 +102,7 @@ final class BulkCommand extends ClusterCommand {
       names = "--file",
       paramLabel = "FILE",
       description =
-          "For resolve: lines of {\"type\", \"key\", \"call\", \"applied\", \"result\"?, \"repeat\"?}.")
+          "For resolve: lines of {\"type\", \"key\", \"call\", \"applied\", \"result\"?, \"repeat\"?, \"afterAttempt\"?}.")
   private @Nullable Path file;
 
   @Option(names = "--yes", description = "Do it.")
@@ -208,7 +209,7 @@ final class BulkCommand extends ClusterCommand {
                 line.get("call").asString(),
                 ((ObjectNode) line)
                     .deepCopy()
-                    .retain("applied", "result", "repeat", "newKey")
+                    .retain("applied", "result", "repeat", "newKey", "afterAttempt")
                     .toString()));
       } catch (BadJsonException | IllegalArgumentException e) {
         throw new IllegalArgumentException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
@@ -232,6 +233,9 @@ final class BulkCommand extends ClusterCommand {
           !applied || !line.path(again).asBoolean(false),
           "\"" + again + "\" is only for a call that was not applied");
     }
+    require(
+        !line.hasNonNull("afterAttempt") || line.get("afterAttempt").isInt(),
+        "\"afterAttempt\" must be a whole number");
     require(
         applied || !line.hasNonNull("result"), "\"result\" is only for a call that was applied");
   }

@@ -59,6 +59,13 @@ final class ResolveCommand extends ClusterCommand {
   private boolean newKey;
 
   @Option(
+      names = "--after-attempt",
+      paramLabel = "N",
+      description =
+          "With --not-applied: you looked after this command had stopped the call and told you N.")
+  private @Nullable Integer afterAttempt;
+
+  @Option(
       names = "--result",
       paramLabel = "JSON",
       description = "What the applied call returned, such as '\"ch_17\"'.")
@@ -78,6 +85,9 @@ final class ResolveCommand extends ClusterCommand {
     }
     if (newKey) {
       outcome.put("newKey", true);
+    }
+    if (afterAttempt != null) {
+      outcome.put("afterAttempt", afterAttempt);
     }
     if (result != null) {
       try {

@@ -343,17 +343,19 @@ class OpsTest {
             "false,'Repeat':true",
             "false,'repeat':'true'",
             "true,'repeat':true",
+            "false,'afterAttempt':'7'",
             "false,'result':1")) {
       Files.writeString(file, (good + bad.replace("'no'", outcome)).replace('\'', '"'));
       assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err()).contains("line 3");
     }
     assertThat(requests).isEmpty();
 
-    Files.writeString(file, (good + bad.replace("'no'", "false")).replace('\'', '"'));
+    Files.writeString(
+        file, (good + bad.replace("'no'", "false,'afterAttempt':7")).replace('\'', '"'));
     assertThat(run("bulk", "resolve", "--file=" + file, "--yes").out()).contains("2 of 2");
     assertThat(requests)
         .containsExactlyInAnyOrder(
             "POST /v1/admin/resolve/t/1/k1 {\"applied\":true,\"result\":\"ch\"}",
-            "POST /v1/admin/resolve/t/2/k2 {\"applied\":false}");
+            "POST /v1/admin/resolve/t/2/k2 {\"applied\":false,\"afterAttempt\":7}");
   }
 }

@@ -16,6 +16,8 @@ import dev.skald.core.wire.Output;
  * @param trail what may have been sent under its present key, and the hand-overs before that
  * @param leftOpen whether an attempt may have gone on unseen though the counts don't show it. The
  *     call stores it.
+ * @param earlierAttempts those before the last hand-over or repeat, where {@code attempts} starts
+ *     anew
  */
 public record History(
     long firstAt,
@@ -25,8 +27,9 @@ public record History(
     int newKeys,
     String lastFailure,
     Trail trail,
-    boolean leftOpen) {
-  static final History NONE = new History(0, 0, 0, 0, 0, "", Trail.NONE, false);
+    boolean leftOpen,
+    int earlierAttempts) {
+  static final History NONE = new History(0, 0, 0, 0, 0, "", Trail.NONE, false, 0);
 
   static History read(Input in, byte[] actionBody) {
     return new History(
@@ -37,12 +40,19 @@ public record History(
         in.varint(),
         in.string(),
         Trail.read(in, actionBody),
-        false);
+        false,
+        in.varint());
   }
 
   void writeTo(Output out, byte[] actionBody) {
     out.varint(firstAt).varint(failures).varint(attempts).varint(attemptsGranted).varint(newKeys);
     trail.writeTo(out.string(lastFailure), actionBody);
+    out.varint(earlierAttempts);
+  }
+
+  /** The number of the last attempt that was begun. No number is used twice in a call. */
+  int allAttempts() {
+    return earlierAttempts + attempts;
   }
 
   int weight() {
@@ -62,57 +72,121 @@ public record History(
   /** With one more attempt begun. {@code date} is that of the first that may have been made. */
   History begun(long date) {
     return new History(
-        date, failures, attempts + 1, attemptsGranted, newKeys, lastFailure, trail, leftOpen);
+        date,
+        failures,
+        attempts + 1,
+        attemptsGranted,
+        newKeys,
+        lastFailure,
+        trail,
+        leftOpen,
+        earlierAttempts);
   }
 
   /** Takes back the count of an attempt of which nothing could run. */
   History notBegun() {
     return new History(
-        firstAt, failures, attempts - 1, attemptsGranted, newKeys, lastFailure, trail, leftOpen);
+        firstAt,
+        failures,
+        attempts - 1,
+        attemptsGranted,
+        newKeys,
+        lastFailure,
+        trail,
+        leftOpen,
+        earlierAttempts);
   }
 
   History withLeftOpen() {
     return new History(
-        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, trail, true);
+        firstAt,
+        failures,
+        attempts,
+        attemptsGranted,
+        newKeys,
+        lastFailure,
+        trail,
+        true,
+        earlierAttempts);
   }
 
   History dated(long date) {
     return new History(
-        date, failures, attempts, attemptsGranted, newKeys, lastFailure, trail, leftOpen);
+        date,
+        failures,
+        attempts,
+        attemptsGranted,
+        newKeys,
+        lastFailure,
+        trail,
+        leftOpen,
+        earlierAttempts);
   }
 
   History with(Trail changed) {
     return new History(
-        firstAt, failures, attempts, attemptsGranted, newKeys, lastFailure, changed, leftOpen);
+        firstAt,
+        failures,
+        attempts,
+        attemptsGranted,
+        newKeys,
+        lastFailure,
+        changed,
+        leftOpen,
+        earlierAttempts);
   }
 
   History failed(String reason) {
     return new History(
-        firstAt, failures + 1, attempts, attemptsGranted, newKeys, reason, trail, leftOpen);
+        firstAt,
+        failures + 1,
+        attempts,
+        attemptsGranted,
+        newKeys,
+        reason,
+        trail,
+        leftOpen,
+        earlierAttempts);
   }
 
   /** It is now known that no attempt was applied. */
   History neverApplied() {
     return new History(
-        0, failures, attempts, attemptsGranted, newKeys, lastFailure, trail.unapplied(), false);
+        0,
+        failures,
+        attempts,
+        attemptsGranted,
+        newKeys,
+        lastFailure,
+        trail.unapplied(),
+        false,
+        earlierAttempts);
   }
 
   History grantedOneMore() {
     return new History(
-        firstAt, failures, attempts, attempts + 1, newKeys, lastFailure, trail, leftOpen);
+        firstAt,
+        failures,
+        attempts,
+        attempts + 1,
+        newKeys,
+        lastFailure,
+        trail,
+        leftOpen,
+        earlierAttempts);
   }
 
   /** The next action has a key of its own, so nothing has been tried under it. */
   History handedTo(Successor next) {
-    return new History(0, 0, 0, 0, newKeys, "", trail.handedTo(next), false);
+    return new History(0, 0, 0, 0, newKeys, "", trail.handedTo(next), false, allAttempts());
   }
 
   /** As if nothing had been tried, but under the same key. */
   History afresh() {
-    return new History(0, 0, 0, 0, newKeys, "", trail.unapplied(), false);
+    return new History(0, 0, 0, 0, newKeys, "", trail.unapplied(), false, allAttempts());
   }
 
   History underNewKey() {
-    return new History(0, 0, 0, 0, newKeys + 1, "", trail.unapplied(), false);
+    return new History(0, 0, 0, 0, newKeys + 1, "", trail.unapplied(), false, allAttempts());
   }
 }

@@ -15,7 +15,8 @@ final class OldHistory {
     int failures = in.varint();
     if (in.remaining() == 0) { // Format 1 ends here.
       int attempts = firstAt == 0 ? 0 : failures + 1;
-      return new History(firstAt, failures, attempts, 0, 0, "", trailOf(List.of(), firstAt), false);
+      return new History(
+          firstAt, failures, attempts, 0, 0, "", trailOf(List.of(), firstAt), false, 0);
     }
     return new History(
         firstAt,
@@ -25,7 +26,8 @@ final class OldHistory {
         in.varint(),
         in.string(),
         trailOf(in.list(item -> request(item, actionBody)), firstAt),
-        false);
+        false,
+        0);
   }
 
   private static SavedRequest request(Input in, byte[] actionBody) {

@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.api.Retry;
 import dev.skald.core.backup.Restores;
@@ -27,11 +28,10 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Does what an operator asks of a stalled call. */
 final class Resolutions {
@@ -40,12 +40,14 @@ final class Resolutions {
    *
    * @param repeat whether a call that was not applied is to be made again, under the same key
    * @param newKey whether it is to be made again under a new one
+   * @param afterAttempt the attempt after which the call had been stopped when they looked
    */
   private record Finding(
       boolean applied,
       @Nullable JsonNode result,
       @Nullable Boolean repeat,
-      @Nullable Boolean newKey) {
+      @Nullable Boolean newKey,
+      @Nullable Integer afterAttempt) {
     Choice choice() throws Failure {
       Choice unapplied =
           Boolean.TRUE.equals(newKey)
@@ -63,7 +65,7 @@ final class Resolutions {
    *
    * @param result what an applied call returned, as it is stored
    */
-  private record Resolution(Choice choice, byte[] result) {
+  private record Resolution(Choice choice, byte[] result, int afterAttempt) {
     boolean applied() {
       return choice == Choice.APPLIED;
     }
@@ -89,13 +91,6 @@ final class Resolutions {
   /** How long a call is stopped, for an operator to look it up with no attempt in between. */
   private static final long STOP_MILLIS = 600_000;
 
-  private static final String LOOK_AGAIN =
-      "nothing was recorded, since the call was still being retried, and an attempt may have been applied after you looked. It is now stopped for %d minutes: look the key up again, and then resolve it"
-          .formatted(STOP_MILLIS / 60_000);
-
-  /** One bulk command's worth. A call whose stop is forgotten is just stopped again. */
-  private static final int MOST_STOPS = 100_000;
-
   private final Context context;
   private final KeyAges ages;
   private final Outcomes outcomes;
@@ -106,9 +101,6 @@ final class Resolutions {
 
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
-
-  /** The attempts that each stopped call had had, by its idempotency key. */
-  private final SequencedMap<String, Integer> stops = new LinkedHashMap<>();
 
   Resolutions(Context context, KeyAges ages, Outcomes outcomes, RunnerInquiries inquiries) {
     this.context = context;
@@ -145,15 +137,23 @@ final class Resolutions {
     }
     Call call = calls.get(row);
     calls.remove(row);
-    String title = call.title() + ": ";
-    String reason = item.reason();
     outcomes.list(
         calls,
         CallQueue.FAILING,
         0, // Ahead of every other failing call.
         queue == CallQueue.PARKED ? call.with(call.history().grantedOneMore()) : call,
-        reason.startsWith(title) ? reason.substring(title.length()) : reason,
+        reasonOf(call, item),
         listener);
+  }
+
+  private static String reasonOf(Call call, StalledWork.Item listed) {
+    String title = call.title() + ": ";
+    String reason = listed.reason();
+    return reason.startsWith(title) ? reason.substring(title.length()) : reason;
+  }
+
+  private StalledWork.@Nullable Item listingOf(Call call) {
+    return context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
   }
 
   /**
@@ -193,8 +193,7 @@ final class Resolutions {
           ResultCode.CONFLICT,
           "nothing was recorded, since " + obstacle + ". Then look the key up again");
     }
-    StalledWork.Item item =
-        context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
+    StalledWork.Item item = listingOf(call);
     Key row = item == null ? null : new Key(item.work());
     if (row == null
         || calls.get(row).history().trail().handOvers() != call.history().trail().handOvers()) {
@@ -219,44 +218,41 @@ final class Resolutions {
       waiting
           .computeIfAbsent(row, unused -> new ArrayList<>())
           .add(new Waiter(resolution, answer, until));
-    } else if (mustLookAgain(calls, row, resolution, false)) {
-      stop(calls, row, listener);
-      answer.accept(Response.problem(ResultCode.CONFLICT, LOOK_AGAIN));
+    } else if (isOutdated(resolution, calls.get(row))) {
+      answer.accept(stop(calls, row, listener));
     } else {
       record(calls, row, resolution, listener);
       answer.accept(DONE);
     }
   }
 
-  /**
-   * Whether an attempt may have been applied since the operator looked. A repeat under the same key
-   * can't be harmed by that.
-   */
-  private boolean mustLookAgain(
-      ServiceQueue calls, Key row, Resolution resolution, boolean justTried) {
-    Call call = calls.get(row);
-    if (resolution.applied() || resolution.choice == Choice.REPEAT || !call.history().inDoubt()) {
-      return false;
-    }
-    boolean stands =
-        ServiceQueue.queueOf(row) == CallQueue.PARKED
-            || context.restores.holdsCalls()
-            || ages.mayBeForgotten(calls.name, call)
-            || Objects.equals(stops.get(call.idempotencyKey()), call.history().attempts());
-    return justTried || !stands;
+  /** Whether an attempt may have been applied since the operator looked. */
+  private static boolean isOutdated(Resolution resolution, Call call) {
+    return !resolution.applied()
+        && call.history().inDoubt()
+        && resolution.afterAttempt != call.history().allAttempts();
   }
 
-  private void stop(ServiceQueue calls, Key row, Calls.Listener listener) {
+  /**
+   * Stops a call of which no attempt can still send, and tells the number of its last one. Nothing
+   * else tells that number, so a look-up that names it began after the attempt had ended.
+   */
+  private Response stop(ServiceQueue calls, Key row, Calls.Listener listener) {
     Call call = calls.get(row);
-    stops.putLast(call.idempotencyKey(), call.history().attempts());
-    if (stops.size() > MOST_STOPS) {
-      stops.pollFirstEntry();
-    }
     if (ServiceQueue.queueOf(row) != CallQueue.PARKED) {
       long due = Math.max(calls.due(row), context.time.after(STOP_MILLIS));
+      String reason = reasonOf(call, requireNonNull(listingOf(call)));
       calls.remove(row);
-      outcomes.list(calls, CallQueue.FAILING, due, call, call.history().lastFailure(), listener);
+      outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
     }
+    int last = call.history().allAttempts();
+    Response problem =
+        Response.problem(
+            ResultCode.CONFLICT,
+            "nothing was recorded, since an attempt may have been applied after you looked. The call is stopped for at least %d minutes: look the key up again, and then resolve it with --after-attempt %d"
+                .formatted(STOP_MILLIS / 60_000, last));
+    ObjectNode document = (ObjectNode) Json.tree(problem.body());
+    return new Response(problem.code(), Json.write(document.put("afterAttempt", last)));
   }
 
   /** Whether a request that outlives its attempt could yet make the finding false. */
@@ -315,11 +311,10 @@ final class Resolutions {
     Resolution settled =
         ending instanceof Ending.Applied applied
             ? new Resolution(
-                Choice.APPLIED, Choice.needsResult(call) ? applied.result() : Bytes.EMPTY)
-            : new Resolution(Choice.NOT_APPLIED, Bytes.EMPTY);
+                Choice.APPLIED, Choice.needsResult(call) ? applied.result() : Bytes.EMPTY, 0)
+            : new Resolution(Choice.NOT_APPLIED, Bytes.EMPTY, 0);
     for (Waiter waiter : waiters) {
-      StalledWork.Item item =
-          context.stalledWork.find(call.owner(), StalledWork.Kind.CALL, call.idempotencyKey());
+      StalledWork.Item item = listingOf(call);
       if (item != null) {
         ServiceQueue calls = flight.home().calls();
         Key row = new Key(item.work());
@@ -327,12 +322,12 @@ final class Resolutions {
             mayBeOvertaken(call, waiter.resolution)
                 ? STILL_OPEN
                 : waiter.resolution.choice.whyNot(context, calls.name, calls.get(row), listener);
-        if (obstacle == null && mustLookAgain(calls, row, waiter.resolution, true)) {
-          stop(calls, row, listener);
-          obstacle = LOOK_AGAIN;
-        }
         if (obstacle != null) {
           waiter.answer.accept(Response.problem(ResultCode.CONFLICT, obstacle));
+          continue;
+        }
+        if (isOutdated(waiter.resolution, calls.get(row))) {
+          waiter.answer.accept(stop(calls, row, listener));
           continue;
         }
         settled = waiter.resolution;
@@ -381,7 +376,7 @@ final class Resolutions {
       throw new Failure(ResultCode.CONFLICT, obstacle);
     }
     if (choice != Choice.APPLIED || !Choice.needsResult(call)) {
-      return new Resolution(choice, Bytes.EMPTY);
+      return new Resolution(choice, Bytes.EMPTY, requireNonNullElse(finding.afterAttempt(), 0));
     }
     Codec<Object> codec =
         new ActionCode(context.env.catalog(), service, call).model().resultCodec();
@@ -389,7 +384,7 @@ final class Resolutions {
     byte[] result = Json.write(exact == null ? finding.result() : exact.get("result"));
     try {
       return new Resolution(
-          choice, context.user.parse(reader, codec, result, Call.MAX_RESULT).json());
+          choice, context.user.parse(reader, codec, result, Call.MAX_RESULT).json(), 0);
     } catch (Failure unfit) {
       if (unfit.code() != ResultCode.INVALID) {
         throw unfit;
@@ -423,7 +418,6 @@ final class Resolutions {
     Call call = calls.get(row);
     calls.remove(row);
     outcomes.forget(call, true);
-    stops.remove(call.idempotencyKey());
     listener.resolved(call, resolution.choice.findingOn(call));
     if (resolution.applied()) {
       listener.applied(calls.name, call, resolution.result);

@@ -24,9 +24,12 @@ const NOT_APPLIED = {
   newKey: { applied: false, newKey: true },
 };
 
+const LOOK_AGAIN = "Nothing was recorded, since an attempt may have been applied after you looked. "
+  + "The call is stopped: look the key up again, and then record what you find.";
+
 /** The result is passed on as it was typed, so that a long number keeps its digits. */
-function bodyOf(outcome, result) {
-  if (outcome !== "applied") return JSON.stringify(NOT_APPLIED[outcome]);
+function bodyOf(outcome, result, afterAttempt) {
+  if (outcome !== "applied") return JSON.stringify({ ...NOT_APPLIED[outcome], afterAttempt });
   if (needs.hidden) return '{"applied":true}';
   try {
     JSON.parse(result);
@@ -89,7 +92,7 @@ function ask(row) {
     if (!form.elements.outcome.value) return show(problem, "Choose what you found.");
     form.elements.record.disabled = true;
     try {
-      const body = bodyOf(form.elements.outcome.value, form.elements.result.value);
+      const body = bodyOf(form.elements.outcome.value, form.elements.result.value, use.afterAttempt);
       await request("POST", ["admin", "resolve", type, key, call], {}, body, newIdempotencyKey());
       toast(`Recorded the outcome for ${owner}.`);
       if (showing()) dialog.close();
@@ -98,7 +101,8 @@ function ask(row) {
         ? ". It has been settled, so this or another answer may have been recorded."
         : use.inDoubt && !failure.unknown ? " Your earlier answer may have been recorded." : "";
       use.inDoubt ||= failure.unknown;
-      if (showing()) show(problem, failure.message + earlier);
+      use.afterAttempt = failure.problem?.afterAttempt ?? use.afterAttempt;
+      if (showing()) show(problem, (failure.problem?.afterAttempt ? LOOK_AGAIN : failure.message) + earlier);
       else toast(`${owner}: ${failure.message}${earlier}`);
     } finally {
       if (current === use) form.elements.record.disabled = false;
