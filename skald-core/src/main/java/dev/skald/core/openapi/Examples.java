@@ -51,7 +51,7 @@ final class Examples {
         yield item.isNull() ? NODES.arrayNode() : NODES.arrayNode().add(item);
       }
       case "null" -> NODES.nullNode();
-      default -> NODES.objectNode();
+      default -> fields(schema);
     };
   }
 
@@ -59,12 +59,16 @@ final class Examples {
     if (!open.add(reference)) {
       return NODES.nullNode();
     }
-    JsonNode schema = components.path(reference.substring(Schemas.PREFIX.length()));
+    JsonNode example = fields(components.path(reference.substring(Schemas.PREFIX.length())));
+    open.remove(reference);
+    return example;
+  }
+
+  private JsonNode fields(JsonNode schema) {
     ObjectNode example = NODES.objectNode();
     for (JsonNode name : schema.path("required")) {
       example.set(name.asString(), of(schema.path("properties").path(name.asString())));
     }
-    open.remove(reference);
     return example;
   }
 }

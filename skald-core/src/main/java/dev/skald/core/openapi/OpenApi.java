@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.App;
 import dev.skald.api.Plan;
 import dev.skald.api.Saga;
+import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
@@ -13,12 +14,15 @@ import dev.skald.core.model.SagaModel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,16 +31,21 @@ public final class OpenApi {
   private final ObjectNode document = common();
   private final Schemas schemas = new Schemas(document.withObject("/components/schemas"));
   private final Examples examples = new Examples(document.withObject("/components/schemas"));
+  private final ArrayNode batchEntries = JsonNodeFactory.instance.arrayNode();
+  private final AnswerTypes types;
 
-  private OpenApi() {}
+  private OpenApi(AnswerTypes types) {
+    this.types = types;
+  }
 
   /** The description, as JSON. */
   public static byte[] of(App app) {
     Catalog catalog = new Catalog(app);
-    OpenApi api = new OpenApi();
+    OpenApi api = new OpenApi(catalog.answerTypes());
     api.document.withObjectProperty("info").put("title", app.name());
     catalog.objects().forEach(api::describeObject);
     catalog.sagas().stream().map(SagaModel::saga).forEach(api::describeSaga);
+    api.describeBatch();
     return Json.write(api.document);
   }
 
@@ -47,20 +56,52 @@ public final class OpenApi {
   }
 
   private void describeObject(ObjectModel object) {
-    String path = "/v1/objects/" + object.name() + "/{key}";
-    ObjectNode answer = Schemas.typed("object");
-    answer.putObject("properties").set("state", schemas.of(object.stateType()));
-    answer.withObjectProperty("properties").set("typeHash", reference("schemas", "TypeHash"));
-    answer.putArray("required").add("state");
-    new Operation("get", path, object.name(), "get", "Read the state")
+    String name = object.name();
+    String path = "/v1/objects/" + name + "/{key}";
+    ObjectNode answer = record("state");
+    fields(answer)
+        .set("state", schemas.of(object.stateType()))
+        .set("written", described("boolean", "False if it was never written, or was deleted."))
+        .set("typeHash", reference("schemas", "TypeHash"));
+    new Operation("get", path, name, "get", "Read the state")
         .answers(200, "The state, which is the initial one if it was never written.", answer)
+        .hashes(object.stateType())
         .finish();
-    journal(path, object.name());
+    journal(path, name);
+    new Operation("get", path + "/schedules", name, "schedules", "List the schedules")
+        .parameters("cursor", "limit")
+        .answers(200, "A page of schedules.", reference("schemas", "SchedulePage"))
+        .finish();
+    new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
+        .parameters("prefix", "state", "cursor", "limit")
+        .answers(200, "A page of objects, in no useful order.", pageOf(object))
+        .finish();
+    new Operation("get", "/v1/changes/" + name, name, "changes", "Follow the changes")
+        .parameters("feedCursor", "limit")
+        .answers(200, "One shard's next changes.", reference("schemas", "ChangePage"))
+        .failsAs("410", "CursorGone")
+        .finish();
     for (Handler handler : object.handlers()) {
       if (handler.exposed()) {
         describeHandler(path + "/" + handler.name(), handler);
+        batchEntries.add(batchEntry(handler));
       }
     }
+  }
+
+  private ObjectNode pageOf(ObjectModel object) {
+    ObjectNode row = record("key", "number");
+    fields(row)
+        .set("key", Schemas.typed("string"))
+        .set("number", schemas.of(long.class).put("description", "Of its last journal entry."))
+        .set("state", schemas.of(object.stateType()))
+        .set("error", described("string", "Why this build can't read the state."));
+    ObjectNode page = record("objects", "unavailable", "next");
+    fields(page)
+        .set("objects", Schemas.typed("array").set("items", row))
+        .set("unavailable", reference("schemas", "UnavailableShards"))
+        .set("next", reference("schemas", "NextCursor"));
+    return page;
   }
 
   private void describeHandler(String path, Handler handler) {
@@ -68,17 +109,51 @@ public final class OpenApi {
     Operation call =
         new Operation("post", path, handler.owner(), "call." + name, "Call " + name)
             .takes(handler.type())
-            .fails(422);
+            .parameters("after", "traceparent", "tracestate")
+            .fails(412, 422);
     JavaType result = handler.resultType();
     if (result == null) {
-      call.answers(200, "The effect is durable.", JsonNodeFactory.instance.objectNode());
+      call.answers(200, "The effect is durable.", Schemas.typed("object").put("maxProperties", 0));
     } else {
-      call.answers(200, "The handler's result.", schemas.of(result));
+      call.answers(200, "The handler's result.", schemas.of(result)).hashes(result);
+      call.node
+          .withObject("/responses/200/headers/Skald-Type-Hash")
+          .set("schema", reference("schemas", "TypeHash"));
     }
     if (handler.kind() != Handler.Kind.QUERY) {
       call.header("idempotencyKey", "Idempotency-Key: " + name + "-1").fails(409, 410);
     }
     call.finish();
+  }
+
+  private ObjectNode batchEntry(Handler handler) {
+    ObjectNode entry = record("type", "key", "handler", "body").put("additionalProperties", false);
+    fields(entry)
+        .set("type", only(handler.owner()))
+        .set("handler", only(handler.name()))
+        .set("body", schemas.of(handler.type()));
+    for (String name : List.of("key", "idempotencyKey", "after", "traceparent", "tracestate")) {
+      fields(entry).set(name, Schemas.typed("string"));
+    }
+    return entry;
+  }
+
+  private void describeBatch() {
+    if (batchEntries.isEmpty()) {
+      return;
+    }
+    ObjectNode calls = Schemas.typed("array").put("maxItems", 1000);
+    calls.putObject("items").set("anyOf", batchEntries);
+    Operation batch =
+        new Operation("post", "/v1/batch", "batch", "send", "Make calls, each object's in order")
+            .takes(calls)
+            .parameters("traceparent", "tracestate")
+            .answers(200, "An entry for each call.", reference("schemas", "BatchAnswers"));
+    batch
+        .node
+        .withObject("/responses/200/headers/Retry-After")
+        .set("schema", described("integer", "Seconds to wait, if an entry has the status 429."));
+    batch.finish();
   }
 
   private void describeSaga(Saga<?, ?> saga) {
@@ -89,13 +164,18 @@ public final class OpenApi {
       new Operation("put", path, name, "start", "Start the saga, once for each id: " + steps)
           .takes(saga.inputType())
           .header("prefer", "Prefer: wait=10")
+          .parameters("traceparent", "tracestate")
           .answers(200, "The saga has ended.", reference("schemas", "SagaStatus"))
           .answers(202, "The start is durable.", reference("schemas", "SagaStatus"))
           .fails(409, 410)
           .finish();
     }
-    aboutSaga("get", path, name, "get", "Read the saga's status").finish();
+    aboutSaga("get", path, name, "get", "Read the saga's status").parameters("prefer").finish();
     journal(path, name);
+    new Operation("get", "/v1/sagas/" + name, name, "list", "Scan the sagas")
+        .parameters("prefix", "status", "from", "to", "cursor", "limit")
+        .answers(200, "A page of sagas, in no useful order.", reference("schemas", "SagaPage"))
+        .finish();
     if (!saga.exposed()) {
       return;
     }
@@ -119,8 +199,7 @@ public final class OpenApi {
 
   private void journal(String path, String type) {
     new Operation("get", path + "/journal", type, "journal", "Page through the journal")
-        .parameter("cursor")
-        .parameter("limit")
+        .parameters("cursor", "limit")
         .answers(200, "Entries, newest first.", reference("schemas", "JournalPage"))
         .finish();
   }
@@ -133,27 +212,40 @@ public final class OpenApi {
     Operation(String method, String path, String type, String id, String summary) {
       node = document.withObjectProperty("paths").withObjectProperty(path).putObject(method);
       node.put("operationId", type + "." + id).put("summary", summary).putArray("tags").add(type);
-      parameter(path.contains("{key}") ? "key" : "id");
+      Stream.of("key", "id")
+          .filter(name -> path.contains("{" + name + "}"))
+          .forEach(this::parameters);
       String example = path.replace("{key}", "a").replace("{id}", "a");
       curl.add("curl -X " + method.toUpperCase(Locale.ROOT) + " \"$SKALD_URL" + example + "\"");
       curl.add("-H \"Authorization: Bearer $SKALD_TOKEN\"");
     }
 
-    Operation parameter(String name) {
-      node.withArrayProperty("parameters").add(reference("parameters", name));
+    Operation parameters(String... names) {
+      for (String name : names) {
+        node.withArrayProperty("parameters").add(reference("parameters", name));
+      }
       return this;
     }
 
     Operation header(String parameter, String example) {
       curl.add("-H " + quoted(example));
-      return parameter(parameter);
+      return parameters(parameter);
     }
 
     Operation takes(Class<?> type) {
-      ObjectNode schema = schemas.of(type);
+      return takes(schemas.of(type));
+    }
+
+    Operation takes(ObjectNode schema) {
       JsonNode example = examples.of(schema);
       content(node.putObject("requestBody").put("required", true), schema).set("example", example);
       curl.add("-H 'Content-Type: application/json' -d " + quoted(example.toString()));
+      return fails(413);
+    }
+
+    /** States the hash that this build's answers carry, so that a client can tell another's. */
+    Operation hashes(Type answer) {
+      node.put("x-skald-type-hash", AnswerTypes.text(types.hashOf(answer)));
       return this;
     }
 
@@ -165,15 +257,40 @@ public final class OpenApi {
 
     Operation fails(int... statuses) {
       for (int status : statuses) {
-        node.withObjectProperty("responses").set("" + status, reference("responses", "E" + status));
+        failsAs("" + status, "E" + status);
       }
       return this;
     }
 
+    Operation failsAs(String status, String response) {
+      node.withObjectProperty("responses").set(status, reference("responses", response));
+      return this;
+    }
+
     void finish() {
-      fails(400, 401, 403, 429, 500, 503);
+      fails(400, 401, 403, 429, 500, 503).failsAs("default", "Error");
       node.put("description", "```sh\n" + String.join(" \\\n  ", curl) + "\n```");
     }
+  }
+
+  private static ObjectNode record(String... required) {
+    ObjectNode schema = Schemas.typed("object");
+    Stream.of(required).forEach(schema.putArray("required")::add);
+    return schema;
+  }
+
+  private static ObjectNode fields(ObjectNode record) {
+    return record.withObjectProperty("properties");
+  }
+
+  private static ObjectNode only(String value) {
+    ObjectNode schema = Schemas.typed("string");
+    schema.putArray("enum").add(value);
+    return schema;
+  }
+
+  private static ObjectNode described(String type, String description) {
+    return Schemas.typed(type).put("description", description);
   }
 
   private static ObjectNode content(ObjectNode parent, ObjectNode schema) {

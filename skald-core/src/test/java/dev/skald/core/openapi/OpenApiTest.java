@@ -116,6 +116,17 @@ class OpenApiTest {
   void describesOnlyWhatClientsMayCall() {
     assertThat(api.findValuesAsString("operationId"))
         .containsExactlyInAnyOrder(
+            "health",
+            "token",
+            "routes",
+            "openapi",
+            "stream",
+            "batch.send",
+            "shelf.list",
+            "shelf.changes",
+            "shelf.schedules",
+            "loan.list",
+            "audit.list",
             "shelf.get",
             "shelf.journal",
             "shelf.call.put",
@@ -142,6 +153,21 @@ class OpenApiTest {
         .isEqualTo("int64");
     assertThat(schemas.at("/OpenApiTest.Pair-2/properties/first/$ref").asString()).endsWith("Tree");
     assertThat(schemas.at("/OpenApiTest.Tree/required")).hasToString("[\"label\",\"children\"]");
+  }
+
+  @Test
+  void aSagaCanBeAwaitedAndShowsItsDecision() {
+    assertThat(api.path("paths").path("/v1/sagas/loan/{id}").at("/get/parameters").toString())
+        .contains("parameters/prefer");
+    assertThat(api.at("/components/schemas/SagaStatus/properties").has("decided")).isTrue();
+  }
+
+  @Test
+  void aBatchTakesEachExposedHandler() {
+    JsonNode entries = api.path("paths").path("/v1/batch").findPath("anyOf");
+    assertThat(
+            entries.valueStream().map(entry -> entry.at("/properties/handler/enum/0").asString()))
+        .containsExactlyInAnyOrder("put", "list");
   }
 
   @Test
