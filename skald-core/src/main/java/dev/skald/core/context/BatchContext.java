@@ -12,6 +12,8 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Prefetch;
+import dev.skald.core.state.Recorder;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
 import dev.skald.core.wire.Output;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What any code needs in order to add to a leader's batches: the shard's rows, its time and the
@@ -41,12 +44,17 @@ public sealed class BatchContext permits TurnContext {
   public final Names names;
   public final Restores restores;
 
+  /** Each kind of resident work spills its oldest once its image would be larger than this. */
+  public final int mostResidentBytes;
+
   private final CommittedState state;
   private final LongSupplier retentionMillis;
 
   private final LastSeen lastSeen;
   private Retention retention;
+  private final List<Recorder<?>> recorders = new ArrayList<>();
   private final List<Runnable> beforeSplit = new ArrayList<>();
+  private boolean splitting;
 
   /**
    * One replica, as a leader finds it.
@@ -67,6 +75,7 @@ public sealed class BatchContext permits TurnContext {
   public BatchContext(Replica replica) {
     loop = replica.loop();
     settings = replica.settings();
+    mostResidentBytes = Math.min(settings.checkpointBytes() / 4, 3 << 20);
     state = replica.state();
     rows = new Rows(state, replica.format());
     shard = Placement.get(rows, replica.shard());
@@ -135,6 +144,18 @@ public sealed class BatchContext permits TurnContext {
     return Prefetch.start(loop, state, work, needs);
   }
 
+  /** Takes over one kind of resident work, and logs its transitions. Call it once for each kind. */
+  public <T extends Resident> T resident(Resident.Kind kind, Supplier<T> empty) {
+    Recorder<T> recorder = rows.record(kind, empty, mostResidentBytes / 16, loop.checksReplays());
+    recorders.add(recorder);
+    return recorder.work();
+  }
+
+  /** Logs images of resident work in the place of records that have grown old. */
+  public void noteResidentWork() {
+    recorders.forEach(recorder -> recorder.tick(loop.millis()));
+  }
+
   public DueQueue newQueue(Output prefix) {
     return new DueQueue(rows, prefix, settings.queueWindow());
   }
@@ -149,16 +170,23 @@ public sealed class BatchContext permits TurnContext {
     batch.afterEventualCommit(output);
   }
 
-  /** Has {@code task} add to the last batch before a split, after the last turn. */
+  /** Has {@code task} end every batch that may be the last before a split. Both halves start with all resident work, so it must spill whatever belongs to only one. */
   public void beforeSplit(Runnable task) {
     beforeSplit.add(task);
   }
 
   /** Makes the open batch the last before a split. No turn may run after this. */
   public void prepareSplit() {
-    beforeSplit.forEach(Runnable::run);
+    splitting = true;
     sweep.prepare();
     batch.await();
+  }
+
+  /** Must come before the open batch is sealed and its outputs are taken. */
+  public void endBatch() {
+    if (splitting) {
+      beforeSplit.forEach(Runnable::run);
+    }
   }
 
   /** Whether the batch has room, and the slice has time, for another turn. */

@@ -221,6 +221,7 @@ public final class Leader {
 
   /** Closes the open batch. The one before it must have committed, and its outputs been sent. */
   public byte[] seal() {
+    context.endBatch();
     holdOutputs();
     byte[] batch = context.rows.seal(context.passed());
     context.cuts.sealed();
@@ -233,7 +234,7 @@ public final class Leader {
     return context.time.takeCheck();
   }
 
-  /** Whether the open batch changes any row. */
+  /** Whether the open batch changes anything. */
   public boolean hasChanges() {
     return context.rows.weight() > 0;
   }
@@ -262,6 +263,7 @@ public final class Leader {
     cutRequests.tick();
     context.noteRetention();
     context.noteRunning();
+    context.noteResidentWork();
     context.lineage.servesIn(context.env.clusterMap().history());
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);

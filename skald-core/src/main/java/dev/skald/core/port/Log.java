@@ -23,7 +23,7 @@ public interface Log {
   Entry FOUNDING_ENTRY = new Entry(1, 1, 0, Bytes.EMPTY);
 
   /** The most bytes in an entry's payload. */
-  int MAX_PAYLOAD = 16 << 20;
+  int MAX_PAYLOAD = 28 << 20;
 
   /** An entry, with the term of the one before it. */
   record Entry(long index, int term, int previousTerm, byte[] payload) {}

@@ -85,4 +85,9 @@ public interface Loop extends Executor {
 
   /** Runs blocking code off the loop, and interrupts it at the time-out. */
   <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis);
+
+  /** Whether leaders prove that their records replay to their own state, as simulated ones do. */
+  default boolean checksReplays() {
+    return false;
+  }
 }

@@ -1,6 +1,5 @@
 package dev.skald.core.state;
 
-import dev.skald.core.port.Log;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
@@ -9,16 +8,17 @@ import dev.skald.core.wire.Output;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * A log entry's payload: the format's version, the batch's number, a time that had passed, a
- * checksum (from version 2 on), and then the length of its changes and the changes themselves, as
- * one LZ4 block. A change is an operation, a key and, unless it deletes, a value. The version
- * covers the encoding of every row too.
+ * checksum, flags, the changes to rows after their length, and then the sections of {@link
+ * RecordStreams}. A change is an operation, a key and, unless it deletes, a value. The version
+ * covers the encoding of every row and record too.
+ *
+ * <p>Before version 4, the checksum is followed by the length of the changes and by the changes as
+ * one LZ4 block. Version 1 has no checksum.
  */
 final class BatchFormat {
   static final int PUT = 0;
@@ -28,14 +28,17 @@ final class BatchFormat {
 
   static final int DELETE = 2;
 
+  private static final int FIRST_WITH_CHECKSUM = 2;
+  private static final int FIRST_WITH_RECORDS = 4;
+
+  /** A flag: some of the shard's rows are still of an earlier format. */
+  private static final int MIGRATING = 1;
+
+  /** A flag: it changes {@link Table#BACKUP}. */
+  private static final int FOR_FOLLOWERS = 2;
+
   /** LZ4 needs at least a byte for this many. */
   private static final int MOST_EXPANSION = 255;
-
-  private static final int FIRST_WITH_CHECKSUM = 2;
-
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
 
   /** Starts a batch, and is also the value of the {@link Table#META} row. */
   record Header(int format, long number, long time) {
@@ -48,31 +51,66 @@ final class BatchFormat {
       return new Header(version, in.varlong(), in.varlong());
     }
 
-    /** Reads the start of a batch, and leaves {@code in} at the length of its changes. */
-    static Header readOfBatch(Input in) {
-      int start = in.position();
-      Header header = read(in);
-      in.skip(in.array()[start] >= FIRST_WITH_CHECKSUM ? Integer.BYTES : 0);
-      return header;
-    }
-
     Output writeTo(Output out) {
       return out.u8(format).varint(number).varint(time);
+    }
+
+    private Header inFormat(int other) {
+      return new Header(other, number, time);
+    }
+  }
+
+  /** A batch's parts. Unless it is {@code forFollowers}, it leaves {@link Table#BACKUP} alone. */
+  record Batch(Header header, boolean forFollowers, Input changes, Input sections) {
+    /** Gives a copy of each change that it makes to one table, in order. */
+    void forEachIn(Table table, Consumer<ChangeIndex.Change> visitor) {
+      byte[] bytes = changes.array();
+      for (Input in = changes.duplicate(); in.remaining() > 0; ) {
+        int start = in.position();
+        int operation = in.u8();
+        if ((bytes[skipChange(operation, in.varint(), in)] & 0xFF) == table.id()) {
+          visitor.accept(ChangeIndex.Change.at(Arrays.copyOfRange(bytes, start, in.position()), 0));
+        }
+      }
     }
   }
 
   private BatchFormat() {}
 
-  /** Makes a batch, in {@code scratch} first. */
-  static byte[] pack(Header header, Output changes, Output scratch) {
-    int room = COMPRESSOR.maxCompressedLength(changes.size());
-    int checksumAt = header.writeTo(scratch.clear()).size();
-    int start = scratch.i32(0).varint(changes.size()).size();
-    byte[] buffer = scratch.reserve(room).array();
-    int length = COMPRESSOR.compress(changes.array(), 0, changes.size(), buffer, start, room);
-    byte[] batch = Arrays.copyOf(buffer, start + length);
+  /** Makes a batch in {@code scratch}, to which the two writers add their parts. */
+  static byte[] write(
+      Header header,
+      boolean forFollowers,
+      Consumer<Output> changes,
+      Consumer<Output> sections,
+      Output scratch) {
+    boolean migrating = header.format < FIRST_WITH_RECORDS;
+    Output out = (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(scratch.clear());
+    int checksumAt = out.size();
+    out.i32(0).u8((migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0));
+    int changesAt = out.i32(0).size();
+    changes.accept(out);
+    Bytes.setInt(out.array(), changesAt - Integer.BYTES, out.size() - changesAt);
+    sections.accept(out);
+    byte[] batch = out.toBytes();
     Bytes.setInt(batch, checksumAt, checksum(batch, checksumAt));
     return batch;
+  }
+
+  static Batch read(byte[] batch) {
+    Input in = new Input(batch);
+    Header header = Header.read(in);
+    in.skip(header.format >= FIRST_WITH_CHECKSUM ? Integer.BYTES : 0);
+    if (header.format < FIRST_WITH_RECORDS) {
+      return new Batch(header, true, new Input(unpack(in)), new Input(Bytes.EMPTY));
+    }
+    int flags = in.u8();
+    int changesAt = in.skip(in.i32());
+    return new Batch(
+        (flags & MIGRATING) == 0 ? header : header.inFormat(Format.unmigrated()),
+        (flags & FOR_FOLLOWERS) != 0,
+        new Input(batch, changesAt, in.position()),
+        in);
   }
 
   /** Covers all of the batch but the four bytes at {@code checksumAt}. */
@@ -83,42 +121,15 @@ final class BatchFormat {
     return (int) crc.getValue();
   }
 
-  /**
-   * The length of a batch's changes. {@code in} is after its header. It may be far beyond {@link
-   * Log#MAX_PAYLOAD}, which limits only the packed batch.
-   */
-  static int changesLength(Input in) {
-    int length = in.varint();
-    if (length > (long) MOST_EXPANSION * in.remaining()) {
-      throw new MalformedException("a batch is too long");
-    }
-    return length;
-  }
-
   /** Throws MalformedException unless the batch is as its leader sealed it. */
   static void check(byte[] batch) {
-    Input packed = new Input(batch);
-    Header.read(packed);
-    int checksumAt = packed.position();
-    if (batch[0] < FIRST_WITH_CHECKSUM) {
-      new ChangeIndex(0, 0).add(batch, 0, batch.length);
-    } else if (packed.i32() != checksum(batch, checksumAt)) {
+    Input in = new Input(batch);
+    int format = Header.read(in).format;
+    int checksumAt = in.position();
+    if (format < FIRST_WITH_CHECKSUM) {
+      read(batch).forEachIn(Table.META, unused -> {});
+    } else if (in.i32() != checksum(batch, checksumAt)) {
       throw new MalformedException("a batch fails its checksum");
-    }
-  }
-
-  /** Gives a copy of each change that a batch makes to one table, in order. */
-  static void forEachIn(byte[] batch, Table table, Consumer<ChangeIndex.Change> visitor) {
-    Input packed = new Input(batch);
-    Header.readOfBatch(packed);
-    byte[] changes = new byte[changesLength(packed)];
-    unpack(batch, packed, changes, 0, changes.length);
-    for (Input in = new Input(changes); in.remaining() > 0; ) {
-      int start = in.position();
-      int operation = in.u8();
-      if ((changes[skipChange(operation, in.varint(), in)] & 0xFF) == table.id()) {
-        visitor.accept(ChangeIndex.Change.at(Arrays.copyOfRange(changes, start, in.position()), 0));
-      }
     }
   }
 
@@ -134,13 +145,21 @@ final class BatchFormat {
     return keyAt;
   }
 
-  /** Unpacks the rest of a batch, which must be {@code length} bytes of changes, at {@code at}. */
-  static void unpack(byte[] batch, Input rest, byte[] into, int at, int length) {
+  private static byte[] unpack(Input in) {
+    int length = in.varint();
+    if (length > (long) MOST_EXPANSION * in.remaining()) {
+      throw new MalformedException("a batch is too long");
+    }
+    byte[] changes = new byte[length];
     try {
-      if (DECOMPRESSOR.decompress(batch, rest.position(), rest.remaining(), into, at, length)
-          != length) {
+      int unpacked =
+          LZ4Factory.fastestInstance()
+              .safeDecompressor()
+              .decompress(in.array(), in.position(), in.remaining(), changes, 0, length);
+      if (unpacked != length) {
         throw new MalformedException("a batch is shorter than it says");
       }
+      return changes;
     } catch (LZ4Exception garbled) {
       throw new MalformedException("a batch can't be decompressed: " + garbled.getMessage());
     }

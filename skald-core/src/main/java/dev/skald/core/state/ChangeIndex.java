@@ -64,8 +64,13 @@ final class ChangeIndex {
   private int[] hashes;
   private int used;
 
-  ChangeIndex(int expectedRows, long expectedBytes) {
-    slabs = new Slabs(expectedBytes);
+  // How far it has come: in all, and as a place in a slab.
+  private long indexedBytes;
+  private int nextSlab;
+  private int nextOffset;
+
+  ChangeIndex(Slabs slabs, int expectedRows) {
+    this.slabs = slabs;
     int capacity = Integer.highestOneBit(Math.max(32, expectedRows)) * 4;
     slots = new long[capacity];
     hashes = new int[capacity];
@@ -75,17 +80,26 @@ final class ChangeIndex {
     return used;
   }
 
-  /** Takes the next batch, which lies in {@code bytes} from {@code from} up to {@code to}. */
-  void add(byte[] bytes, int from, int to) {
-    Input packed = new Input(bytes, from, to);
-    BatchFormat.Header.readOfBatch(packed);
-    int length = BatchFormat.changesLength(packed);
-    int start = slabs.claim(length);
-    byte[] slab = slabs.get(slabs.last());
-    BatchFormat.unpack(bytes, packed, slab, start, length);
-    Input in = new Input(slab, start, start + length);
-    long slabBits = USED | (long) slabs.last() << SLAB_SHIFT;
+  /** Takes in all that has been added to the slabs, and breathes between small groups of changes. */
+  void catchUp(Runnable breathe) {
+    while (indexedBytes < slabs.bytes()) {
+      int end = slabs.length(nextSlab);
+      if (nextOffset == end) {
+        nextSlab++;
+        nextOffset = 0;
+      } else {
+        add(new Input(slabs.get(nextSlab), nextOffset, end), breathe);
+        indexedBytes += end - nextOffset;
+        nextOffset = end;
+      }
+    }
+  }
+
+  private void add(Input in, Runnable breathe) {
+    byte[] slab = in.array();
+    long slabBits = USED | (long) nextSlab << SLAB_SHIFT;
     while (in.remaining() > 0) {
+      breathe.run();
       int count = readGroup(slab, in);
       for (int i = 0; i < count; i++) {
         int offset = group[i * 4];

@@ -21,6 +21,7 @@ public final class CommittedState {
   private static final int MOST_DELETED_STRETCHES = 64;
 
   private final Store store;
+  private final RecordStreams streams;
   private final ReadAhead ahead = new ReadAhead();
   private Generation active = new Generation();
 
@@ -34,6 +35,7 @@ public final class CommittedState {
 
   public CommittedState(Store store) {
     this.store = store;
+    streams = new RecordStreams(store);
     applied = store.position();
     checkpointed = applied.index();
     byte[] meta = store.get(META.bytes());
@@ -58,8 +60,8 @@ public final class CommittedState {
   /** Applies the next log entry, which is a batch unless it is empty. */
   public void apply(Position position, byte[] batch) {
     if (batch.length > 0) {
-      Input in = new Input(batch);
-      BatchFormat.Header header = BatchFormat.Header.readOfBatch(in);
+      BatchFormat.Batch parts = BatchFormat.read(batch);
+      BatchFormat.Header header = parts.header();
       if (header.number() != last.number() + 1) {
         throw new IllegalStateException(
             "Batch "
@@ -70,7 +72,8 @@ public final class CommittedState {
                 + last.number());
       }
       last = header;
-      active.add(batch, BatchFormat.changesLength(in));
+      active.add(parts);
+      streams.add(parts.sections());
     }
     applied = position;
   }
@@ -126,12 +129,14 @@ public final class CommittedState {
     Generation saving = active;
     Position position = applied;
     byte[] meta = last.writeTo(Table.META.key()).raw(membership).toBytes();
+    Store.Changes resident = streams.takeChanges();
     Store.Changes rows = saving.changes();
     checkpointing.addFirst(saving);
     active = saving.next();
     Store.Changes changes =
         visitor -> {
           visitor.visit(meta, 0, 1, 1, meta.length - 1);
+          resident.forEachInKeyOrder(visitor);
           rows.forEachInKeyOrder(visitor);
         };
     store.checkpoint(
@@ -159,6 +164,10 @@ public final class CommittedState {
     byte[] kept = ahead.take(key);
     byte[] stored = kept != null ? kept : store.get(key.bytes());
     return stored == null ? null : new Input(stored);
+  }
+
+  RecordStreams streams() {
+    return streams;
   }
 
   Store store() {

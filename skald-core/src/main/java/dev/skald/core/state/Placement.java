@@ -3,6 +3,7 @@ package dev.skald.core.state;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,9 @@ public record Placement(ShardSpec spec, int floor, List<Long> founders) implemen
 
   /** The row that a batch writes, if any. */
   public static @Nullable Placement in(byte[] batch) {
-    ChangeIndex changes = new ChangeIndex(0, 0);
-    changes.add(batch, 0, batch.length);
-    ChangeIndex.Change change = changes.find(KEY);
-    Input written = change == null ? null : change.value();
+    List<ChangeIndex.Change> changes = new ArrayList<>();
+    BatchFormat.read(batch).forEachIn(Table.PLACEMENT, changes::add);
+    Input written = changes.isEmpty() ? null : changes.getLast().value();
     return written == null ? null : read(written);
   }
 

@@ -9,6 +9,7 @@ import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ public final class Rows {
   /** The most heap for committed rows that stay objects. */
   private static final int MOST_KEPT_BYTES = 8 << 20;
 
+  /** Once a batch has this much of images, any others wait for the next. */
+  private static final int IMAGE_BYTES = 1 << 20;
+
   private static final int MOST_TO_EXPLORE = 64;
 
   private final CommittedState committed;
@@ -54,6 +59,8 @@ public final class Rows {
 
   private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
+  private Recorder<?>[] recorders = {};
+  private boolean forFollowers;
   private List<Slot> open = new ArrayList<>();
   private List<Slot> sealed = new ArrayList<>();
   private long batch;
@@ -103,7 +110,11 @@ public final class Rows {
 
   /** Roughly the bytes of the open batch, or 0 if it is empty. */
   public long weight() {
-    return weight;
+    long all = weight;
+    for (Recorder<?> recorder : recorders) {
+      all += recorder.weight();
+    }
+    return all;
   }
 
   /**
@@ -111,7 +122,36 @@ public final class Rows {
    * and yet each further change to it adds next to nothing.
    */
   public long weightBesideHeaviest() {
-    return weight - heaviest;
+    return weight() - heaviest;
+  }
+
+  /** Rebuilds one kind of the committed resident work. Changes to it are not logged. */
+  public <T extends Resident> T replay(Resident.Kind kind, Supplier<T> empty) {
+    T work = empty.get();
+    try {
+      work.replayAll(streams().records(kind));
+    } catch (MalformedException unreadable) {
+      throw new IllegalStateException("The records of " + kind + " can't be read", unreadable);
+    }
+    return work;
+  }
+
+  /**
+   * Rebuilds one kind of resident work, and logs its transitions in these batches from now on.
+   *
+   * @param leastBytes how many bytes of records are too few to be worth an image
+   * @param checked whether to replay each batch, and have every replay compare itself with this
+   */
+  public <T extends Resident> Recorder<T> record(
+      Resident.Kind kind, Supplier<T> empty, int leastBytes, boolean checked) {
+    Recorder<T> recorder = new Recorder<>(this, kind, empty, leastBytes, checked);
+    recorders = Arrays.copyOf(recorders, recorders.length + 1);
+    recorders[recorders.length - 1] = recorder;
+    return recorder;
+  }
+
+  RecordStreams streams() {
+    return committed.streams();
   }
 
   @SuppressWarnings("unchecked") // Each table holds one class of row.
@@ -184,6 +224,7 @@ public final class Rows {
       slot.inserted = inserted;
       slot.weight = 0;
       open.add(slot);
+      forFollowers |= key.table() == Table.BACKUP.id();
     }
     int rowWeight =
         CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.encodedSize(rowBuffer));
@@ -310,10 +351,9 @@ public final class Rows {
    * time} has certainly passed.
    */
   public byte[] seal(long time) {
-    Output out = batchBuffer.clear();
-    for (int i = 0; i < open.size(); i++) {
-      write(open.get(i), out);
-    }
+    BatchFormat.Header header = new BatchFormat.Header(format(), batch, time);
+    byte[] entry = BatchFormat.write(header, forFollowers, this::writeChanges, this::writeRecords, batchBuffer);
+    batch++;
 
     seals++;
     List<Slot> spare = sealed;
@@ -321,7 +361,21 @@ public final class Rows {
     open = spare;
     weight = 0;
     heaviest = 0;
-    return BatchFormat.pack(new BatchFormat.Header(format(), batch++, time), out, rowBuffer);
+    forFollowers = false;
+    return entry;
+  }
+
+  private void writeChanges(Output out) {
+    for (int i = 0; i < open.size(); i++) {
+      write(open.get(i), out);
+    }
+  }
+
+  private void writeRecords(Output out) {
+    int images = 0;
+    for (Recorder<?> recorder : recorders) {
+      images += recorder.seal(out, images < IMAGE_BYTES);
+    }
   }
 
   private void write(Slot slot, Output out) {

@@ -1,5 +1,7 @@
 package dev.skald.core.state;
 
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,31 +13,37 @@ final class Slabs {
   /** Just under a power of two, so that with its header it fills whole regions of the heap. */
   private static final int LARGEST = (4 << 20) - 64;
 
-  private final List<byte[]> slabs = new ArrayList<>();
+  private final List<Output> slabs = new ArrayList<>();
   private int nextSize;
-  private int used;
+  private long bytes;
 
-  /** {@code expectedBytes} is a guess at how much will be claimed in all. */
+  /** {@code expectedBytes} is a guess at how much will be added in all. */
   Slabs(long expectedBytes) {
     nextSize = Math.clamp(expectedBytes, 1024, LARGEST);
   }
 
-  /** Claims room at the end of the last slab, and returns its offset there. */
-  int claim(int length) {
-    if (slabs.isEmpty() || length > slabs.getLast().length - used) {
-      slabs.add(new byte[Math.max(length, nextSize)]);
+  /** Copies what {@code in} has left into one slab. */
+  void add(Input in) {
+    int length = in.remaining();
+    if (slabs.isEmpty() || length > slabs.getLast().array().length - slabs.getLast().size()) {
+      slabs.add(new Output(Math.max(length, nextSize)));
       nextSize = Math.min(4 * nextSize, LARGEST);
-      used = 0;
     }
-    used += length;
-    return used - length;
+    slabs.getLast().raw(in.array(), in.position(), length);
+    bytes += length;
   }
 
-  int last() {
-    return slabs.size() - 1;
+  /** How much has been added. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** How much of that slab is filled. */
+  int length(int slab) {
+    return slabs.get(slab).size();
   }
 
   byte[] get(int slab) {
-    return slabs.get(slab);
+    return slabs.get(slab).array();
   }
 }

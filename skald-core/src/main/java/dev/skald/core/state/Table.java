@@ -6,7 +6,7 @@ import dev.skald.core.wire.Output;
 
 /** Every kind of row, by the first byte of its key. These numbers are part of the stored format. */
 public enum Table {
-  /** The last batch's number and time. */
+  /** The last batch's number and time, and then the records of each kind of {@link Resident}. */
   META(0),
   /** One batch's journal entries, by retention and batch number. */
   JOURNAL(Store.JOURNAL_TABLE),

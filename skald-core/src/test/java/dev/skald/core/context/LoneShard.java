@@ -82,6 +82,7 @@ public final class LoneShard implements Loop {
   }
 
   public void commit(BatchContext leader) {
+    leader.endBatch();
     List<Runnable> outputs = leader.batch.takeOutputs();
     state.apply(new Position(1, state.applied() + 1), leader.rows.seal(leader.passed()));
     leader.rows.committed();
@@ -114,6 +115,11 @@ public final class LoneShard implements Loop {
   @Override
   public long wallMillis() {
     return millis;
+  }
+
+  @Override
+  public boolean checksReplays() {
+    return true;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.skald.core.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.wire.Input;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
@@ -85,7 +86,11 @@ class MigrationTest {
   }
 
   private static byte[] asOldRelease(byte[] batch) {
-    batch[0] = (byte) Format.unmigrated();
+    Input header = new Input(batch, 1, batch.length);
+    header.varlong();
+    header.varlong();
+    header.i32();
+    batch[header.position()] |= 1; // The flag that says its rows are of an earlier format.
     return batch;
   }
 

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * For {@code bin/fuzz}: takes bytes as a packed batch, and as a batch's changes. They are
+ * For {@code bin/fuzz}: takes bytes as a batch, and as a batch's changes. They are
  * malformed, or give the same rows as a plain map does.
  */
 public final class BatchFuzz {
@@ -26,16 +26,16 @@ public final class BatchFuzz {
 
   public static void fuzzerTestOneInput(byte[] bytes) {
     assertThat(indexed(bytes)).doesNotHaveDuplicates();
-    Output changes = new Output(bytes.length).raw(bytes);
-    byte[] batch =
-        BatchFormat.pack(new BatchFormat.Header(Format.newest(), 1, 0), changes, new Output(64));
+    byte[] batch = BatchFormat.write(new BatchFormat.Header(Format.newest(), 1, 0), true, out -> out.raw(bytes), out -> {}, new Output(64));
     assertThat(indexed(batch)).isEqualTo(expected(new Input(bytes)));
   }
 
   private static List<String> indexed(byte[] batch) {
-    ChangeIndex index = new ChangeIndex(0, 0);
+    Slabs slabs = new Slabs(0);
+ ChangeIndex index = new ChangeIndex(slabs, 0);
     try {
-      index.add(batch, 0, batch.length);
+      slabs.add(BatchFormat.read(batch).changes());
+ index.catchUp(() -> {});
     } catch (MalformedException expected) {
       return List.of("malformed");
     }

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 
 class RowsTest {
@@ -236,9 +237,9 @@ class RowsTest {
       value[0] = (byte) i;
       changes.u8(BatchFormat.PUT).bytes(key(i).bytes()).bytes(value);
     }
-    state.apply(
-        new Position(1, 1),
-        BatchFormat.pack(new BatchFormat.Header(2, 1, 0), changes, new Output(64)));
+    Output batch = new BatchFormat.Header(2, 1, 0).writeTo(new Output(64)).i32(0).varint(changes.size());
+    batch.raw(LZ4Factory.fastestInstance().fastCompressor().compress(changes.toBytes()));
+    state.apply(new Position(1, 1), batch.toBytes());
 
     for (int i = 0; i < 40; i++) {
       assertThat(new Rows(state).require(key(i), Row.Raw::read).bytes()[0]).isEqualTo((byte) i);

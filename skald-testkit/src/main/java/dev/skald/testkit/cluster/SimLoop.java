@@ -176,6 +176,11 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public boolean checksReplays() {
+    return true;
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }
