@@ -63,6 +63,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
+  public boolean checksReplays() {
+    return loop.checksReplays();
+  }
+
+  @Override
   public boolean heapWasFull() {
     return loop.heapWasFull();
   }
