@@ -170,7 +170,10 @@ public sealed class BatchContext permits TurnContext {
     batch.afterEventualCommit(output);
   }
 
-  /** Has {@code task} end every batch that may be the last before a split. Both halves start with all resident work, so it must spill whatever belongs to only one. */
+  /**
+   * Has {@code task} end every batch that may be the last before a split. Both halves start with
+   * all resident work, so it must spill whatever belongs to only one.
+   */
   public void beforeSplit(Runnable task) {
     beforeSplit.add(task);
   }

@@ -108,7 +108,12 @@ public final class Scheduler {
     for (int i = 0; i < offered; i++) {
       Entry entry = entries.get(i);
       Task task = entry.task;
-      if (task == null || !isReady(entry, task)) {
+      if (task == null) {
+        continue;
+      }
+      if (!isReady(entry, task)) {
+        // Nobody waits for such work, so what this round's turns give it is left to the next.
+        entry.task = task.workClass().deferrable() ? null : entry.task;
         continue;
       }
       if (entry.hadSlice && task.workClass().deferrable()) {

@@ -85,7 +85,8 @@ final class BatchFormat {
       Consumer<Output> sections,
       Output scratch) {
     boolean migrating = header.format < FIRST_WITH_RECORDS;
-    Output out = (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(scratch.clear());
+    Output out =
+        (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(scratch.clear());
     int checksumAt = out.size();
     out.i32(0).u8((migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0));
     int changesAt = out.i32(0).size();

@@ -80,7 +80,9 @@ final class ChangeIndex {
     return used;
   }
 
-  /** Takes in all that has been added to the slabs, and breathes between small groups of changes. */
+  /**
+   * Takes in all that has been added to the slabs, and breathes between small groups of changes.
+   */
   void catchUp(Runnable breathe) {
     while (indexedBytes < slabs.bytes()) {
       int end = slabs.length(nextSlab);

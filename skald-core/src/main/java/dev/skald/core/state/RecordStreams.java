@@ -24,7 +24,8 @@ final class RecordStreams {
 
   RecordStreams(Store store) {
     for (int kind = 0; kind < rows.length; kind++) {
-      Output row = rows[kind] = Table.META.key().u8(kind);
+      Output row = Table.META.key().u8(kind);
+      rows[kind] = row;
       byte[] stored = store.get(row.toBytes());
       if (stored == null) {
         row.varint(0);

@@ -9,8 +9,8 @@ import dev.skald.core.wire.Output;
  *
  * <p>Each transition is one method of a subclass, which writes its {@link #record} and makes its
  * change. {@link #replay} decodes a record and calls that same method. So a transition runs no
- * application code, touches no row, reads no clock and draws no random number. What need not outlast
- * the leader may hang beside the objects, and is left out of the records.
+ * application code, touches no row, reads no clock and draws no random number. What need not
+ * outlast the leader may hang beside the objects, and is left out of the records.
  */
 public abstract class Resident {
   /** Holds a hash of the leader's image, which a replay that has come this far must have too. */
@@ -85,7 +85,8 @@ public abstract class Resident {
 
   private Output image() {
     Output open = records;
-    Output image = records = new Output(256);
+    Output image = new Output(256);
+    records = image;
     recordImage();
     records = open;
     return image;

@@ -352,7 +352,9 @@ public final class Rows {
    */
   public byte[] seal(long time) {
     BatchFormat.Header header = new BatchFormat.Header(format(), batch, time);
-    byte[] entry = BatchFormat.write(header, forFollowers, this::writeChanges, this::writeRecords, batchBuffer);
+    byte[] entry =
+        BatchFormat.write(
+            header, forFollowers, this::writeChanges, this::writeRecords, batchBuffer);
     batch++;
 
     seals++;

@@ -2,7 +2,6 @@ package dev.skald.core.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Input;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
@@ -12,7 +11,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
+import dev.skald.core.wire.Input;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * For {@code bin/fuzz}: takes bytes as a batch, and as a batch's changes. They are
- * malformed, or give the same rows as a plain map does.
+ * For {@code bin/fuzz}: takes bytes as a batch, and as a batch's changes. They are malformed, or
+ * give the same rows as a plain map does.
  */
 public final class BatchFuzz {
   private static final HexFormat HEX = HexFormat.of();
@@ -26,16 +26,22 @@ public final class BatchFuzz {
 
   public static void fuzzerTestOneInput(byte[] bytes) {
     assertThat(indexed(bytes)).doesNotHaveDuplicates();
-    byte[] batch = BatchFormat.write(new BatchFormat.Header(Format.newest(), 1, 0), true, out -> out.raw(bytes), out -> {}, new Output(64));
+    byte[] batch =
+        BatchFormat.write(
+            new BatchFormat.Header(Format.newest(), 1, 0),
+            true,
+            out -> out.raw(bytes),
+            out -> {},
+            new Output(64));
     assertThat(indexed(batch)).isEqualTo(expected(new Input(bytes)));
   }
 
   private static List<String> indexed(byte[] batch) {
     Slabs slabs = new Slabs(0);
- ChangeIndex index = new ChangeIndex(slabs, 0);
+    ChangeIndex index = new ChangeIndex(slabs, 0);
     try {
       slabs.add(BatchFormat.read(batch).changes());
- index.catchUp(() -> {});
+      index.catchUp(() -> {});
     } catch (MalformedException expected) {
       return List.of("malformed");
     }

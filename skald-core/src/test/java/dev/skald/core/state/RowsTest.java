@@ -237,7 +237,8 @@ class RowsTest {
       value[0] = (byte) i;
       changes.u8(BatchFormat.PUT).bytes(key(i).bytes()).bytes(value);
     }
-    Output batch = new BatchFormat.Header(2, 1, 0).writeTo(new Output(64)).i32(0).varint(changes.size());
+    Output batch =
+        new BatchFormat.Header(2, 1, 0).writeTo(new Output(64)).i32(0).varint(changes.size());
     batch.raw(LZ4Factory.fastestInstance().fastCompressor().compress(changes.toBytes()));
     state.apply(new Position(1, 1), batch.toBytes());
 

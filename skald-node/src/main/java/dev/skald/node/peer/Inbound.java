@@ -62,18 +62,20 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = (ByteBuf) message;
     try {
       heard = true;
+      boolean removed = port.transport.removed(sender);
       while (sender >= 0 && bytes.isReadable()) {
-        read(bytes);
+        read(bytes, removed);
       }
     } finally {
       bytes.release();
     }
   }
 
-  private void read(ByteBuf bytes) throws ProtocolException {
+  private void read(ByteBuf bytes, boolean removed) throws ProtocolException {
     if (frame == null) {
-      length = length << 8 | bytes.readUnsignedByte();
-      if (++filled == Integer.BYTES) {
+      boolean whole = filled == 0 && bytes.isReadable(Integer.BYTES);
+      length = whole ? bytes.readInt() : length << 8 | bytes.readUnsignedByte();
+      if (whole || ++filled == Integer.BYTES) {
         if (length <= 0 || length > Frames.MAX_BYTES) {
           throw new ProtocolException("it sent a frame of " + length + " bytes");
         }
@@ -86,7 +88,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     bytes.readBytes(frame, filled, count);
     filled += count;
     if (filled == length) {
-      if (!port.transport.removed(sender) || isHeartbeat(frame)) {
+      if (!removed || isHeartbeat(frame)) {
         port.received(sender, frame);
       }
       frame = null;
