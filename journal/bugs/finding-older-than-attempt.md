@@ -13,3 +13,4 @@ A call's very last attempt can follow the look-up. A client that never got the 4
 
 Now the 409 tells the number of the call's last attempt, and a finding is recorded only if it names that number. The count never starts anew, not at a repeat or a hand-over either.
 The list does not show it, because a number read there could be that of an attempt which had not ended. A leader keeps nothing, so the number still works if it fails after the call had stopped.
+The number was first a field of the problem document. Clients tell Skald's errors from a proxy's by their three fields, so the command took that for a stranger's answer. It now ends the `detail`.

@@ -33,7 +33,7 @@ key = c.once(other, "GET", "/v1/admin/stalled")[1]["stalled"][0]["call"]
 def say_not_applied(node):
     answer = c.once(node, "POST", "/v1/admin/resolve/order/17/" + key, {"applied": False}, timeout=20)
     print(answer)
-    return 200 if "afterAttempt" in str(answer[1]) else answer[0]  # That would say that the call has stopped.
+    return 200 if "--after-attempt" in str(answer[1]) else answer[0]  # That would say that the call has stopped.
 
 
 answers = [say_not_applied(other)]

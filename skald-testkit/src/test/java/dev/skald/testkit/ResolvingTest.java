@@ -10,6 +10,7 @@ import dev.skald.api.KeyPolicy;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.core.json.Json;
+import dev.skald.core.json.ProblemDocument;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -74,6 +75,7 @@ class ResolvingTest {
     Request notApplied = finding(Map.of("applied", false));
     Response stopped = ask(notApplied);
     assertThat(stopped.body()).asString(UTF_8).contains("look the key up again");
+    assertThat(ProblemDocument.describes(Json.tree(stopped.body()), 409)).isTrue();
     assertThat(ask(notApplied).status()).as("a copy").isEqualTo(409);
     ask(new Request.Retry(SALE));
     stopped = ask(SecondLook.confirming(notApplied, stopped));

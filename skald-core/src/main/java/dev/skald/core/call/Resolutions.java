@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Does what an operator asks of a stalled call. */
 final class Resolutions {
@@ -246,13 +245,10 @@ final class Resolutions {
       outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
     }
     int last = call.history().allAttempts();
-    Response problem =
-        Response.problem(
-            ResultCode.CONFLICT,
-            "nothing was recorded, since an attempt may have been applied after you looked. The call is stopped for at least %d minutes: look the key up again, and then resolve it with --after-attempt %d"
-                .formatted(STOP_MILLIS / 60_000, last));
-    ObjectNode document = (ObjectNode) Json.tree(problem.body());
-    return new Response(problem.code(), Json.write(document.put("afterAttempt", last)));
+    return Response.problem(
+        ResultCode.CONFLICT,
+        "nothing was recorded, since an attempt may have been applied after you looked. The call is stopped for at least %d minutes: look the key up again, and then resolve it with --after-attempt %d"
+            .formatted(STOP_MILLIS / 60_000, last));
   }
 
   /** Whether a request that outlives its attempt could yet make the finding false. */

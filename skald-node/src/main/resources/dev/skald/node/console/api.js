@@ -52,7 +52,7 @@ export async function request(method, segments, query = {}, sent = undefined, he
   if (response.ok) return body;
   // An error in another form is a proxy's, which can't know what became of the request.
   throw body?.status === response.status && body.title && body.detail
-    ? Object.assign(failure(method, response.status, body.detail), { problem: body })
+    ? failure(method, response.status, body.detail)
     : failure(method, 502, `Something other than a node answered ${response.status}.`);
 }
 

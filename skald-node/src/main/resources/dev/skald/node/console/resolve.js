@@ -101,8 +101,9 @@ function ask(row) {
         ? ". It has been settled, so this or another answer may have been recorded."
         : use.inDoubt && !failure.unknown ? " Your earlier answer may have been recorded." : "";
       use.inDoubt ||= failure.unknown;
-      use.afterAttempt = failure.problem?.afterAttempt ?? use.afterAttempt;
-      if (showing()) show(problem, (failure.problem?.afterAttempt ? LOOK_AGAIN : failure.message) + earlier);
+      const stopped = failure.status === 409 && / --after-attempt (\d+)$/.exec(failure.message);
+      if (stopped) use.afterAttempt = Number(stopped[1]);
+      if (showing()) show(problem, (stopped ? LOOK_AGAIN : failure.message) + earlier);
       else toast(`${owner}: ${failure.message}${earlier}`);
     } finally {
       if (current === use) form.elements.record.disabled = false;

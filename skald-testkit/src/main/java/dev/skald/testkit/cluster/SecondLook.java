@@ -4,26 +4,29 @@ import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An operator who is told to look a call up again, and finds the same. */
 public final class SecondLook {
+  private static final String OPTION = " --after-attempt ";
+
   private SecondLook() {}
 
   /** Sends a finding, and confirms it if the answer asks for that. */
   public static Response resolve(Function<Request, Response> ask, Request finding) {
     Response answer = ask.apply(finding);
-    return Json.tree(answer.body()).has("afterAttempt")
-        ? ask.apply(confirming(finding, answer))
-        : answer;
+    return detail(answer).contains(OPTION) ? ask.apply(confirming(finding, answer)) : answer;
   }
 
   /** The finding with the attempt that the answer to it has named. */
   public static Request confirming(Request finding, Response answer) {
     Request.Resolve first = (Request.Resolve) finding;
-    JsonNode attempt = Json.tree(answer.body()).required("afterAttempt");
-    byte[] body = Json.write(((ObjectNode) Json.tree(first.body())).set("afterAttempt", attempt));
+    int attempt = Integer.parseInt(detail(answer).split(OPTION, 2)[1]);
+    byte[] body = Json.write(((ObjectNode) Json.tree(first.body())).put("afterAttempt", attempt));
     return new Request.Resolve(first.address(), first.callKey(), body, first.idempotencyKey());
+  }
+
+  private static String detail(Response answer) {
+    return Json.tree(answer.body()).path("detail").asString("");
   }
 }
