@@ -25,6 +25,7 @@
     <module>tidewell</module>
     <module>skald-verify</module>
     <module>skald-dist</module>
+    <module>skald-kafka</module>
     <module>simulation</module>
     <module>system-tests</module>
   </modules>

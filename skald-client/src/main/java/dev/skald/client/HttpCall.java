@@ -73,6 +73,12 @@ public record HttpCall(
     return new HttpCall(method, path, body, idempotencyKey, wait, hash, trace);
   }
 
+  /** Has the request go first to the node that leads that object. */
+  public HttpCall near(String type, String key) {
+    int near = new Address(type, key).hash();
+    return new HttpCall(method, path, body, idempotencyKey, hold, near, trace);
+  }
+
   HttpCall within(TraceContext caller) {
     return new HttpCall(method, path, body, idempotencyKey, hold, hash, caller);
   }

@@ -1,0 +1,27 @@
+package dev.skald.client;
+
+import dev.skald.api.App;
+import dev.skald.core.json.AnswerTypes;
+import dev.skald.core.model.Catalog;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts sagas on a transport's streams, for a program that lacks the application's classes. */
+public final class SagaStarter {
+  private final AnswerTypes noTypes = new Catalog(App.named("untyped")).answerTypes();
+  private final Transport transport;
+  private final Budget budget;
+  private final Requests requests;
+
+  public SagaStarter(Transport transport, ClientOptions options) {
+    this.transport = transport;
+    budget = new Budget(options);
+    requests = new Requests(transport, budget);
+  }
+
+  /** As {@link AsyncClient#start}, with the input as JSON. */
+  public CompletableFuture<SagaStatus> start(String type, String id, byte[] input) {
+    return new SagaRun(transport, requests, budget, noTypes, type, id, input, Duration.ZERO)
+        .begin();
+  }
+}

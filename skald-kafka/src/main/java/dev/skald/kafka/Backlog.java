@@ -1,0 +1,124 @@
+package dev.skald.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's records, from the oldest that is not settled, while it is assigned to this task.
+ * Only the task's thread uses the queue. Lanes mark its entries.
+ */
+final class Backlog {
+  /** About what a record's objects take, beside its value. */
+  private static final int OVERHEAD = 1024;
+
+  /** A record is settled once it is durable, in Skald or in the dead-letter topic. */
+  final class Entry {
+    final SinkRecord record;
+    private final int size;
+    private volatile @Nullable Future<?> stored;
+    private volatile @Nullable String obstacle;
+
+    private Entry(SinkRecord record, int size) {
+      this.record = record;
+      this.size = size;
+    }
+
+    void applied() {
+      stored = CompletableFuture.completedFuture(null);
+    }
+
+    void rejected(DataException reason) {
+      if (deadLetters == null) {
+        stuck(
+            reason.getMessage()
+                + ". To pass over bad records, set errors.tolerance to all"
+                + " and name a topic in errors.deadletterqueue.topic.name");
+      } else {
+        stored = deadLetters.report(record, reason);
+      }
+    }
+
+    /** The task will fail for this reason, once all before this record are settled. */
+    void stuck(String reason) {
+      obstacle = reason;
+    }
+
+    boolean isStuck() {
+      return obstacle != null;
+    }
+
+    boolean isRevoked() {
+      return revoked;
+    }
+
+    private boolean settled() {
+      Future<?> write = stored;
+      if (write == null || !write.isDone()) {
+        return false;
+      }
+      if (write.state() != Future.State.SUCCESS) {
+        stuck("It could not be written to the dead-letter topic: " + write.exceptionNow());
+        return false;
+      }
+      return true;
+    }
+  }
+
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final @Nullable ErrantRecordReporter deadLetters;
+  private volatile boolean revoked;
+  private long bytes;
+
+  Backlog(@Nullable ErrantRecordReporter deadLetters) {
+    this.deadLetters = deadLetters;
+  }
+
+  Entry add(SinkRecord record, int valueBytes) {
+    Entry entry = new Entry(record, valueBytes + OVERHEAD);
+    entries.add(entry);
+    bytes += entry.size;
+    return entry;
+  }
+
+  /** Drops the settled records at the front, and returns the bytes of the rest. */
+  long trim() {
+    while (!entries.isEmpty() && entries.getFirst().settled()) {
+      bytes -= entries.removeFirst().size;
+    }
+    return bytes;
+  }
+
+  /** Where another task would have to begin, given that this one has read up to {@code read}. */
+  OffsetAndMetadata resumeAt(OffsetAndMetadata read) {
+    return entries.isEmpty()
+        ? read
+        : new OffsetAndMetadata(entries.getFirst().record.originalKafkaOffset());
+  }
+
+  /** Only the oldest record fails the task, so an operator who skips it skips nothing else. */
+  void failIfStuck() {
+    Entry oldest = entries.peekFirst();
+    if (oldest != null && oldest.isStuck()) {
+      SinkRecord record = oldest.record;
+      throw new ConnectException(
+          "Stopped at offset %s of %s-%s. %s"
+              .formatted(
+                  record.originalKafkaOffset(),
+                  record.originalTopic(),
+                  record.originalKafkaPartition(),
+                  oldest.obstacle));
+    }
+  }
+
+  void revoke() {
+    revoked = true;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.skald.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.header.Header;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads records as messages, whichever converters made them. */
+final class MessageReader {
+  /** The node applies its own limits. This one only keeps a value from spoiling a whole batch. */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(100).build())
+          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .build();
+
+  private final List<String> handlers;
+  private final JsonConverter structured = new JsonConverter();
+
+  MessageReader(List<String> handlers) {
+    this.handlers = handlers;
+    structured.configure(
+        Map.of(
+            "schemas.enable",
+            false,
+            "decimal.format",
+            "numeric",
+            "replace.null.with.default",
+            false),
+        false);
+  }
+
+  /** Throws DataException, with the reason, if the record is bad. */
+  Message read(SinkRecord record) {
+    String key = text("The record's key", record.key());
+    try {
+      Address.checkKey("The record's key", key);
+    } catch (IllegalArgumentException e) {
+      throw new DataException(e.getMessage());
+    }
+    return new Message(key, handler(record), body(record));
+  }
+
+  private String handler(SinkRecord record) {
+    if (handlers.isEmpty()) {
+      return "";
+    }
+    Header header = record.headers().lastWithName(SinkConfig.HANDLER);
+    if (header == null && handlers.size() == 1) {
+      return handlers.getFirst();
+    }
+    String what = "The header " + SinkConfig.HANDLER;
+    String handler = text(what, header == null ? null : header.value());
+    if (!handlers.contains(handler)) {
+      throw new DataException(what + " must be one of " + handlers);
+    }
+    return handler;
+  }
+
+  private byte[] body(SinkRecord record) {
+    byte[] json =
+        switch (record.value()) {
+          case null -> throw new DataException("The record has no value");
+          case byte[] bytes -> bytes;
+          case String text -> text.getBytes(UTF_8);
+          default ->
+              structured.fromConnectData(record.topic(), record.valueSchema(), record.value());
+        };
+    if (json.length > Json.MAX_BYTES) {
+      throw new DataException("The record's value has over " + Json.MAX_BYTES + " bytes");
+    }
+    try (JsonParser parser =
+        PARSERS.createParser(ObjectReadContext.empty(), text("The record's value", json))) {
+      if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
+        throw new DataException("The record's value must be exactly one JSON value");
+      }
+    } catch (JacksonException e) {
+      throw new DataException("The record's value is not valid JSON: " + e.getOriginalMessage());
+    }
+    return json;
+  }
+
+  private static String text(String what, @Nullable Object value) {
+    try {
+      return switch (value) {
+        case null -> throw new DataException(what + " is missing");
+        case String text -> text;
+        case byte[] bytes -> UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        case Integer number -> number.toString();
+        case Long number -> number.toString();
+        default -> throw new DataException(what + " must be text or a whole number");
+      };
+    } catch (CharacterCodingException e) {
+      throw new DataException(what + " is not UTF-8");
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.skald.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Calls objects through /v1/batch. The client's own batching would not do, since it lets later
+ * calls pass one that has failed, which a replay could then apply out of order.
+ */
+final class ObjectTarget implements Target {
+  private final Transport transport;
+  private final String type;
+
+  ObjectTarget(Transport transport, String type) {
+    this.transport = transport;
+    this.type = type;
+  }
+
+  @Override
+  public List<Outcome> send(List<Delivery> batch) throws ExecutionException, InterruptedException {
+    HttpCall call = HttpCall.of("POST", "v1", "batch").withBody(encode(batch));
+    JsonNode answers = transport.send(call.near(type, batch.getFirst().message().key())).get();
+    if (!answers.isArray() || answers.size() != batch.size()) {
+      return Collections.nCopies(
+          batch.size(), new Outcome(502, "The answer to a batch does not match its calls"));
+    }
+    return answers.valueStream().map(ObjectTarget::outcome).toList();
+  }
+
+  private static Outcome outcome(JsonNode answer) {
+    int status = answer.path("status").asInt(502);
+    return status == 200
+        ? Outcome.APPLIED
+        : new Outcome(status, answer.path("body").path("detail").asString(""));
+  }
+
+  private byte[] encode(List<Delivery> batch) {
+    ByteArrayBuilder out = new ByteArrayBuilder(256 * batch.size());
+    // A batch goes on after a 403, so each call also names the one that it must follow.
+    Map<String, String> latest = new HashMap<>();
+    for (Delivery delivery : batch) {
+      Message message = delivery.message();
+      out.write(latest.isEmpty() ? '[' : ',');
+      out.write("{\"body\":".getBytes(UTF_8));
+      out.write(message.body());
+      field(out, "type", type);
+      field(out, "key", message.key());
+      field(out, "handler", message.handler());
+      String idempotencyKey = idempotencyKey(delivery);
+      field(out, "idempotencyKey", idempotencyKey);
+      String after = latest.put(message.key(), idempotencyKey);
+      if (after != null) {
+        field(out, "after", after);
+      }
+      out.write('}');
+    }
+    out.write(']');
+    return out.toByteArray();
+  }
+
+  /**
+   * Clusters store these, so their form must never change. The timestamp tells a record from one at
+   * the same offset of a topic that was deleted, or that is in another Kafka cluster.
+   */
+  private static String idempotencyKey(Delivery delivery) {
+    SinkRecord record = delivery.entry().record;
+    return "kafka:"
+        + record.originalTopic()
+        + ":"
+        + record.originalKafkaPartition()
+        + ":"
+        + record.originalKafkaOffset()
+        + ":"
+        + record.timestamp()
+        + ":"
+        + delivery.message().handler();
+  }
+
+  private static void field(ByteArrayBuilder out, String name, String value) {
+    out.write((",\"" + name + "\":\"").getBytes(UTF_8));
+    out.write(JsonStringEncoder.getInstance().quoteAsUTF8(value));
+    out.write('"');
+  }
+}

@@ -1,0 +1,36 @@
+package dev.skald.kafka;
+
+import dev.skald.client.SkaldException;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/** What one attempt came to, as an HTTP status and its explanation. */
+record Outcome(int status, String detail) {
+  static final Outcome APPLIED = new Outcome(200, "");
+
+  static Outcome of(ExecutionException failure) {
+    if (failure.getCause() instanceof SkaldException e) {
+      return new Outcome(e.status(), String.valueOf(e.getMessage()));
+    }
+    throw new ConnectException(failure.getCause());
+  }
+
+  boolean applied() {
+    return status / 100 == 2;
+  }
+
+  /** Whether the record itself is at fault, so that every repeat would be turned away too. */
+  boolean rejected() {
+    return status == 400 || status == 409 || status == 410 || status == 413 || status == 422;
+  }
+
+  /** Whether the trouble should pass without an operator. */
+  boolean passing() {
+    return status == 408 || status == 429 || status == 502 || status == 503;
+  }
+
+  @Override
+  public String toString() {
+    return status + ": " + detail;
+  }
+}

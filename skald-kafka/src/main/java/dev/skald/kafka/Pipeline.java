@@ -1,0 +1,156 @@
+package dev.skald.kafka;
+
+import dev.skald.client.ClientOptions;
+import dev.skald.client.SagaStarter;
+import dev.skald.client.Transport;
+import dev.skald.core.json.Json;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Shares a task's records among lanes by their keys, and knows how far each partition is done. */
+final class Pipeline implements AutoCloseable {
+  private static final int LANES = 4;
+
+  private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
+
+  /** Partitions with an unreadable record and nowhere to put it. Nothing after it is sent. */
+  private final Set<TopicPartition> halted = new HashSet<>();
+
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final Semaphore progress = new Semaphore(0);
+  private final @Nullable ErrantRecordReporter deadLetters;
+  private final MessageReader reader;
+  private final Transport transport;
+  private final int bufferBytes;
+  private volatile @Nullable Throwable crash;
+
+  Pipeline(SinkConfig config, @Nullable ErrantRecordReporter deadLetters, InstantSource clock) {
+    this.deadLetters = deadLetters;
+    reader = new MessageReader(config.getList(SinkConfig.HANDLER));
+    bufferBytes = config.getInt(SinkConfig.BUFFER);
+    ClientOptions options = config.options();
+    transport = new Transport(options);
+    Target target =
+        config.startsSagas()
+            ? new SagaTarget(new SagaStarter(transport, options), config.getString(SinkConfig.SAGA))
+            : new ObjectTarget(transport, config.getString(ClusterConfig.OBJECT));
+    ReplayGuard guard = new ReplayGuard(transport, config, clock);
+    Thread.Builder builder =
+        Thread.ofPlatform()
+            .daemon()
+            .name("skald-sink-", 1)
+            .uncaughtExceptionHandler((thread, e) -> crash = e);
+    for (int i = 0; i < LANES; i++) {
+      Lane lane = new Lane(target, guard, progress::release);
+      lanes.add(lane);
+      threads.add(builder.start(lane::run));
+    }
+  }
+
+  void add(SinkRecord record) {
+    TopicPartition partition =
+        new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    if (halted.contains(partition)) {
+      return;
+    }
+    Backlog backlog = backlogs.computeIfAbsent(partition, unused -> new Backlog(deadLetters));
+    try {
+      Message message = reader.read(record);
+      lanes
+          .get(Math.floorMod(message.key().hashCode(), LANES))
+          .add(new Delivery(backlog.add(record, message.body().length), message));
+    } catch (DataException bad) {
+      Backlog.Entry entry = backlog.add(record, sizeOfBad(record));
+      entry.rejected(bad);
+      if (entry.isStuck()) {
+        halted.add(partition);
+      }
+    }
+  }
+
+  private static int sizeOfBad(SinkRecord record) {
+    return switch (record.value()) {
+      case null -> 0;
+      case byte[] bytes -> bytes.length;
+      case String text -> text.length();
+      default -> Json.MAX_BYTES;
+    };
+  }
+
+  /** Returns whether there is room for more records. Throws if the task can't go on. */
+  boolean awaitRoom(Duration patience) {
+    return await(
+        patience,
+        () -> {
+          long bytes = trim();
+          if (crash != null) {
+            throw new ConnectException("A record could not be delivered", crash);
+          }
+          backlogs.values().forEach(Backlog::failIfStuck);
+          return bytes < bufferBytes;
+        });
+  }
+
+  /** The offsets that are safe to commit, after a wait for the records that are under way. */
+  Map<TopicPartition, OffsetAndMetadata> settled(
+      Map<TopicPartition, OffsetAndMetadata> read, Duration patience) {
+    await(patience, () -> trim() == 0);
+    Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);
+    backlogs.forEach(
+        (partition, backlog) ->
+            safe.computeIfPresent(partition, (unused, end) -> backlog.resumeAt(end)));
+    return safe;
+  }
+
+  void revoke(TopicPartition partition) {
+    halted.remove(partition);
+    Backlog backlog = backlogs.remove(partition);
+    if (backlog != null) {
+      backlog.revoke();
+    }
+  }
+
+  private long trim() {
+    return backlogs.values().stream().mapToLong(Backlog::trim).sum();
+  }
+
+  private boolean await(Duration patience, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    try {
+      progress.drainPermits();
+      while (!condition.getAsBoolean()) {
+        if (System.nanoTime() - deadline >= 0) {
+          return false;
+        }
+        progress.tryAcquire(20, TimeUnit.MILLISECONDS); // A dead letter's write gives no signal.
+      }
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+    transport.close();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.skald.kafka;
+
+import dev.skald.client.SagaStarter;
+import dev.skald.client.SkaldException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+
+/** Starts sagas, whose ids are the records' keys. */
+final class SagaTarget implements Target {
+  private static final Outcome BEHIND = new Outcome(429, "An earlier record has the same key");
+
+  private final SagaStarter starter;
+  private final String type;
+
+  SagaTarget(SagaStarter starter, String type) {
+    this.starter = starter;
+    this.type = type;
+  }
+
+  @Override
+  public List<Outcome> send(List<Delivery> batch) throws InterruptedException {
+    // Starts race each other, so only the first with each id goes.
+    Map<String, Future<?>> starts = new HashMap<>();
+    for (Delivery delivery : batch) {
+      Message message = delivery.message();
+      starts.computeIfAbsent(message.key(), id -> starter.start(type, id, message.body()));
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Delivery delivery : batch) {
+      Future<?> start = starts.remove(delivery.message().key());
+      outcomes.add(start == null ? BEHIND : outcome(start));
+    }
+    return outcomes;
+  }
+
+  private static Outcome outcome(Future<?> start) throws InterruptedException {
+    try {
+      start.get();
+      return Outcome.APPLIED;
+    } catch (ExecutionException failure) {
+      Outcome outcome = Outcome.of(failure);
+      // As after a proxy's 400. A saga that may yet start must not become a dead letter.
+      boolean inDoubt =
+          failure.getCause() instanceof SkaldException e && e.outcomeUnknown() && !e.alreadyRan();
+      return inDoubt ? new Outcome(503, outcome.detail()) : outcome;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.skald.kafka;
+
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigException;
+
+/** The sink's settings. */
+final class SinkConfig extends ClusterConfig {
+  static final String HANDLER = "skald.handler";
+  static final String SAGA = "skald.saga";
+  static final String RETENTION = "skald.retention.ms";
+  static final String REPLAY_UNTIL = "skald.allow.replay.until";
+  static final String BUFFER = "skald.buffer.bytes";
+  static final String ISOLATION = "consumer.override.isolation.level";
+
+  static final ConfigDef DEFINITION =
+      common()
+          .define(
+              OBJECT,
+              ConfigDef.Type.STRING,
+              "",
+              Importance.HIGH,
+              "The type of the objects to call.")
+          .define(
+              HANDLER,
+              ConfigDef.Type.LIST,
+              "",
+              Importance.HIGH,
+              "The handler to call, or several, of which a record's header skald.handler names one.")
+          .define(
+              SAGA, ConfigDef.Type.STRING, "", Importance.HIGH, "The type of the sagas to start.")
+          .define(
+              RETENTION,
+              ConfigDef.Type.LONG,
+              Duration.ofDays(1).toMillis(),
+              ConfigDef.Range.atLeast(1000),
+              Importance.LOW,
+              "How far back the cluster has its idempotency keys. Its own retention counts if shorter.")
+          .define(
+              REPLAY_UNTIL,
+              ConfigDef.Type.STRING,
+              Instant.EPOCH.toString(),
+              Importance.LOW,
+              "Until this time, records of any age are applied, even if that is for a second time.")
+          .define(
+              BUFFER,
+              ConfigDef.Type.INT,
+              16 << 20,
+              ConfigDef.Range.atLeast(1),
+              Importance.LOW,
+              "A task takes no more records while those that it holds have this many bytes.");
+
+  final Instant replayUntil;
+
+  SinkConfig(Map<String, String> settings) {
+    super(DEFINITION, settings);
+    if (getString(OBJECT).isEmpty() != startsSagas()
+        || getList(HANDLER).isEmpty() != startsSagas()) {
+      throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));
+    }
+    if (!"read_committed".equals(settings.get(ISOLATION))) {
+      throw new ConfigException(
+          "Set " + ISOLATION + " to read_committed, or aborted transactions would be applied");
+    }
+    try {
+      replayUntil = Instant.parse(getString(REPLAY_UNTIL));
+    } catch (DateTimeException e) {
+      throw new ConfigException(REPLAY_UNTIL + " must be a time such as 2030-01-31T09:00:00Z");
+    }
+  }
+
+  boolean startsSagas() {
+    return !getString(SAGA).isEmpty();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.skald.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTask;
+import org.jspecify.annotations.Nullable;
+
+/** Hands records to a {@link Pipeline}, and lets Connect commit only those that are settled. */
+public final class SkaldSinkTask extends SinkTask {
+  /** Less than the five seconds that Connect allows for a commit, and for a task to stop. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private @Nullable Pipeline pipeline;
+
+  @Override
+  public String version() {
+    return ClusterConfig.VERSION;
+  }
+
+  @Override
+  public void start(Map<String, String> settings) {
+    // Connect also has a reporter when it would only log a bad record, or fail at once.
+    boolean keepsBadRecords =
+        ClusterConfig.toleratesErrors(settings)
+            && !settings.getOrDefault("errors.deadletterqueue.topic.name", "").isBlank();
+    pipeline =
+        new Pipeline(
+            new SinkConfig(settings),
+            keepsBadRecords ? context.errantRecordReporter() : null,
+            InstantSource.system());
+  }
+
+  @Override
+  public void put(Collection<SinkRecord> records) {
+    Pipeline running = requireNonNull(pipeline);
+    context.timeout(200); // So that a stuck record fails the task even if no more arrive.
+    if (!running.awaitRoom(PATIENCE) && !records.isEmpty()) {
+      throw new RetriableException("Waiting for Skald to take earlier records");
+    }
+    records.forEach(running::add);
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> preCommit(
+      Map<TopicPartition, OffsetAndMetadata> read) {
+    return requireNonNull(pipeline).settled(read, PATIENCE);
+  }
+
+  @Override
+  public void close(Collection<TopicPartition> partitions) {
+    partitions.forEach(requireNonNull(pipeline)::revoke);
+  }
+
+  @Override
+  public void stop() {
+    if (pipeline != null) {
+      pipeline.close();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.skald.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.client.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTask;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Turns a {@link Feed} into records, whose offset is the whole set of its cursors. */
+@SuppressWarnings("NullAway.Init") // Connect calls start first.
+public final class SkaldSourceTask extends SourceTask {
+  private static final String CURSORS = "cursors";
+
+  private SourceConfig config;
+  private String type;
+  private Map<String, String> partition;
+  private @Nullable Transport transport;
+  private @Nullable Feed feed;
+
+  /** That of the last record, or empty before there is a place. */
+  private Map<String, String> offset = Map.of();
+
+  private long heartbeatAt = System.nanoTime();
+
+  @Override
+  public String version() {
+    return ClusterConfig.VERSION;
+  }
+
+  @Override
+  public void start(Map<String, String> settings) {
+    config = new SourceConfig(settings);
+    type = config.getString(ClusterConfig.OBJECT);
+    partition = Map.of("type", type);
+    transport = new Transport(config.options());
+  }
+
+  @Override
+  public @Nullable List<SourceRecord> poll() throws InterruptedException {
+    List<SourceRecord> records = feed == null ? begin(requireNonNull(transport)) : follow(feed);
+    if (records.isEmpty()) {
+      return null;
+    }
+    heartbeatAt =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(config.getInt(SourceConfig.HEARTBEAT_INTERVAL));
+    return records;
+  }
+
+  /**
+   * Opens the feed only at a place that Connect has saved. If changes went out before that, a crash
+   * would have the next task begin at a later present, and leave a gap.
+   */
+  private List<SourceRecord> begin(Transport cluster) throws InterruptedException {
+    Map<String, Object> saved = context.offsetStorageReader().offset(partition);
+    if (saved != null) {
+      if (!(saved.get(CURSORS) instanceof String cursors) || cursors.isBlank()) {
+        throw new ConnectException("The saved offset must have \"cursors\", separated by spaces");
+      }
+      feed = new Feed(cluster, type, List.of(cursors.strip().split("\\s+")));
+      offset = offsetAt(feed.place());
+      return List.of();
+    }
+    List<String> end = offset.isEmpty() ? Feed.end(cluster, type) : List.of();
+    if (end.isEmpty()) {
+      Thread.sleep(200);
+      return List.of();
+    }
+    offset = offsetAt(end);
+    return List.of(heartbeat());
+  }
+
+  private List<SourceRecord> follow(Feed changes) throws InterruptedException {
+    List<JsonNode> entries = changes.read();
+    if (entries.isEmpty() && System.nanoTime() - heartbeatAt < 0) {
+      return List.of();
+    }
+    Map<String, String> before = offset;
+    offset = offsetAt(changes.place());
+    if (entries.isEmpty()) {
+      return List.of(heartbeat());
+    }
+    String topic = config.getString(SourceConfig.TOPIC);
+    List<SourceRecord> records = new ArrayList<>(entries.size());
+    for (JsonNode entry : entries) {
+      // No cursor points inside a page, so only the last record may move the offset.
+      boolean last = records.size() == entries.size() - 1;
+      records.add(
+          record(
+              last ? offset : before,
+              topic,
+              entry.required("object").asString(),
+              entry.toString()));
+    }
+    return records;
+  }
+
+  private static Map<String, String> offsetAt(List<String> cursors) {
+    return Map.of(CURSORS, String.join(" ", cursors));
+  }
+
+  /** Connect saves an offset only with a record, and a cursor that is never renewed expires. */
+  private SourceRecord heartbeat() {
+    return record(offset, config.getString(SourceConfig.HEARTBEAT_TOPIC), type, "{}");
+  }
+
+  private SourceRecord record(Map<String, String> at, String topic, String key, String json) {
+    return new SourceRecord(
+        partition, at, topic, Schema.STRING_SCHEMA, key, Schema.STRING_SCHEMA, json);
+  }
+
+  @Override
+  public void stop() {
+    if (transport != null) {
+      transport.close();
+    }
+  }
+}

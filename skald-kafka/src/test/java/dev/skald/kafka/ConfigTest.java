@@ -1,0 +1,73 @@
+package dev.skald.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.common.config.Config;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConfigTest {
+  private static final Map<String, String> GOOD =
+      Map.of(
+          "skald.urls",
+          "http://127.0.0.1:1",
+          "skald.token",
+          "t",
+          "skald.object",
+          "tape",
+          "skald.handler",
+          "append",
+          "consumer.override.isolation.level",
+          "read_committed",
+          "topic",
+          "out");
+
+  private static List<String> errors(
+      Function<Map<String, String>, Config> validate, String change) {
+    Map<String, String> settings = new HashMap<>(GOOD);
+    String[] pair = change.split("=", 2);
+    settings.put(pair[0], pair[1]);
+    return validate.apply(settings).configValues().stream()
+        .flatMap(value -> value.errorMessages().stream())
+        .toList();
+  }
+
+  @Test
+  void goodSettingsPass() {
+    assertThat(errors(new SkaldSinkConnector()::validate, "errors.tolerance=all")).isEmpty();
+    assertThat(errors(new SkaldSourceConnector()::validate, "errors.tolerance=none")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "skald.saga=splice",
+        "skald.handler=",
+        "skald.object=",
+        "skald.urls=",
+        "skald.urls=http://node.invalid",
+        "skald.token=",
+        "skald.ca.file=/no/such/file",
+        "skald.allow.replay.until=true",
+        "consumer.override.isolation.level=read_uncommitted"
+      })
+  void aSinkIsRefusedWithTheNameOfItsBadSetting(String change) {
+    assertThat(errors(new SkaldSinkConnector()::validate, change))
+        .singleElement()
+        .asString()
+        .contains(change.split("=", 2)[0]);
+  }
+
+  @Test
+  void aSourceThatCouldDropChangesIsRefused() {
+    assertThat(errors(new SkaldSourceConnector()::validate, "errors.tolerance=all"))
+        .singleElement()
+        .asString()
+        .contains("gaps");
+  }
+}

@@ -1,0 +1,65 @@
+package dev.skald.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.client.ClientOptions;
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import dev.skald.node.Skald;
+import dev.skald.testsupport.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** One real node in this process, which a class's tests share. */
+abstract class EmbeddedNode {
+  private static Skald node;
+  private static String token;
+  private static Transport transport;
+
+  @BeforeAll
+  static void startNode(@TempDir Path dir) throws IOException {
+    node = Skald.embedded(Tape.app(), dir, Ports.freeRow());
+    token = Files.readString(dir.resolve("n1/admin.tokens")).strip();
+    transport = new Transport(ClientOptions.of(List.of(node.uri()), token));
+  }
+
+  @AfterAll
+  static void stopNode() {
+    transport.close();
+    node.close();
+  }
+
+  static Map<String, String> settings(String... more) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put("skald.urls", node.uri().toString());
+    settings.put("skald.token", token);
+    settings.put("skald.object", "tape");
+    settings.put("skald.handler", "append");
+    settings.put("consumer.override.isolation.level", "read_committed");
+    Stream.of(more).map(each -> each.split("=", 2)).forEach(each -> settings.put(each[0], each[1]));
+    return settings;
+  }
+
+  static void append(String key, long n) {
+    transport
+        .send(
+            HttpCall.object("POST", "tape", key, "append")
+                .withBody(Tape.append(n).getBytes(UTF_8))
+                .withIdempotencyKey("n" + n))
+        .join();
+  }
+
+  static Tape tape(String key) {
+    JsonNode state = transport.send(HttpCall.object("GET", "tape", key)).join().path("state");
+    return new Tape(state.path("length").asLong(), state.path("amiss").asLong());
+  }
+}

@@ -1,0 +1,171 @@
+package dev.skald.kafka;
+
+import static dev.skald.kafka.Programs.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PipelineTest extends EmbeddedNode {
+  private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
+  private static final Duration LONG = Duration.ofMinutes(2);
+
+  private final long now = System.currentTimeMillis();
+  private final AtomicLong clock = new AtomicLong(now);
+  private final CompletableFuture<Void> deadLetter = new CompletableFuture<>();
+  private final List<Pipeline> pipelines = new ArrayList<>();
+  private ErrantRecordReporter reporter = (record, reason) -> deadLetter;
+
+  @AfterEach
+  void closeAll() {
+    pipelines.forEach(Pipeline::close);
+  }
+
+  private Pipeline pipeline(String... more) {
+    pipelines.add(
+        new Pipeline(
+            new SinkConfig(settings(more)), reporter, () -> Instant.ofEpochMilli(clock.get())));
+    return pipelines.getLast();
+  }
+
+  private static SinkRecord record(long offset, Long time, String key, String value) {
+    return new SinkRecord(
+        "topic", 0, null, key, null, value, offset, time, TimestampType.CREATE_TIME);
+  }
+
+  private static long safeOffset(Pipeline pipeline, long read, Duration patience) {
+    return pipeline
+        .settled(Map.of(PARTITION, new OffsetAndMetadata(read)), patience)
+        .get(PARTITION)
+        .offset();
+  }
+
+  private static String failure(Pipeline pipeline) throws Exception {
+    try {
+      eventually("a failure", () -> !pipeline.awaitRoom(Duration.ZERO));
+    } catch (ConnectException e) {
+      return e.getMessage();
+    }
+    throw new AssertionError("The buffer is full");
+  }
+
+  @Test
+  void tasksThatRaceOverTheSameRecordsApplyEachOnceInOrder() {
+    deadLetter.complete(null);
+    List<Pipeline> rivals = List.of(pipeline(), pipeline(), pipeline());
+    for (int offset = 0, n = 0; offset < 3000; offset++) {
+      SinkRecord record =
+          record(offset, now, "raced", offset % 300 == 7 ? "{\"m\":1}" : Tape.append(n++));
+      rivals.forEach(rival -> rival.add(record));
+    }
+    rivals.forEach(rival -> assertThat(safeOffset(rival, 3000, LONG)).isEqualTo(3000));
+    assertThat(tape("raced")).isEqualTo(new Tape(2990, 0));
+  }
+
+  @Test
+  void aTopicThatIsMadeAgainHasNewRecords() {
+    for (int n = 0; n < 2; n++) {
+      Pipeline pipeline = pipeline();
+      pipeline.add(record(0, now + n, "again", Tape.append(n)));
+      assertThat(safeOffset(pipeline, 1, LONG)).isOne();
+    }
+    assertThat(tape("again")).isEqualTo(new Tape(2, 0));
+  }
+
+  @Test
+  void nothingOvertakesARecordWhoseHandlerThrowsAndAllBeforeItAreApplied() throws Exception {
+    Pipeline pipeline = pipeline("skald.handler=append,jam");
+    for (int offset = 0; offset < 12; offset++) {
+      SinkRecord record =
+          record(offset, now, "jam" + Math.min(offset, 10), offset == 10 ? "{}" : Tape.append(0));
+      record.headers().addString("skald.handler", offset == 10 ? "jam" : "append");
+      pipeline.add(record);
+    }
+    assertThat(failure(pipeline)).contains("offset 10 of topic-0", "500");
+    assertThat(safeOffset(pipeline, 12, Duration.ZERO)).isEqualTo(10);
+    assertThat(tape("jam9").length()).isOne();
+    assertThat(tape("jam10").length()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"skald.token=wrong", "skald.handler=missing"})
+  void aWrongSettingFailsTheTaskAndMakesNoDeadLetter(String setting) throws Exception {
+    deadLetter.complete(null);
+    Pipeline pipeline = pipeline(setting);
+    pipeline.add(record(0, now, "wrong", Tape.append(0)));
+    assertThat(failure(pipeline)).containsPattern("40[14]: ");
+    assertThat(safeOffset(pipeline, 1, Duration.ZERO)).isZero();
+  }
+
+  @Test
+  void aBadRecordIsNotCommittedUnlessItsDeadLetterIsWritten() throws Exception {
+    Pipeline pipeline = pipeline("skald.buffer.bytes=100");
+    pipeline.add(record(0, now, "lost", "{"));
+    assertThat(safeOffset(pipeline, 1, Duration.ZERO)).isZero();
+    assertThat(pipeline.awaitRoom(Duration.ZERO)).isFalse();
+    deadLetter.completeExceptionally(new IOException("too large"));
+    assertThat(failure(pipeline)).contains("dead-letter", "too large");
+    assertThat(safeOffset(pipeline, 1, Duration.ZERO)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{", "{\"m\":1}"})
+  void withNoDeadLetterTopicABadRecordFailsTheTask(String bad) throws Exception {
+    reporter = null;
+    Pipeline pipeline = pipeline();
+    pipeline.add(record(0, now, bad, bad));
+    pipeline.add(record(1, now, bad, Tape.append(0)));
+    assertThat(failure(pipeline)).contains("offset 0", "errors.deadletterqueue.topic.name");
+    assertThat(tape(bad).length()).isZero();
+  }
+
+  @Test
+  void theClustersRetentionCountsIfItIsShorter() throws Exception {
+    long day = Duration.ofDays(1).toMillis();
+    for (Long time : Arrays.asList(now - day, now + day, null)) {
+      Pipeline pipeline = pipeline("skald.retention.ms=" + 100 * day);
+      pipeline.add(record(0, time, "aged", Tape.append(0)));
+      assertThat(failure(pipeline)).contains("skald.allow.replay.until");
+    }
+    assertThat(tape("aged").length()).isZero();
+  }
+
+  @Test
+  void leaveToReplayRunsOut() throws Exception {
+    Pipeline pipeline = pipeline("skald.allow.replay.until=" + Instant.ofEpochMilli(now + 1));
+    pipeline.add(record(0, 1L, "replayed", Tape.append(0)));
+    assertThat(safeOffset(pipeline, 1, LONG)).isOne();
+    clock.incrementAndGet();
+    pipeline.add(record(1, 1L, "replayed", Tape.append(1)));
+    assertThat(failure(pipeline)).contains("offset 1");
+    assertThat(tape("replayed").length()).isOne();
+  }
+
+  @Test
+  void aRevokedPartitionsStuckRecordHoldsUpNothing() throws Exception {
+    Pipeline pipeline = pipeline();
+    pipeline.add(record(0, 1L, "revoked", Tape.append(5)));
+    assertThat(failure(pipeline)).contains("offset 0");
+    pipeline.revoke(PARTITION);
+    pipeline.add(record(1, now, "revoked", Tape.append(0)));
+    assertThat(safeOffset(pipeline, 2, LONG)).isEqualTo(2);
+    assertThat(tape("revoked")).isEqualTo(new Tape(1, 0));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.skald.kafka;
+
+import static dev.skald.kafka.Programs.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.json.Json;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.metrics.PluginMetrics;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The source without transactions, where Connect may save the offset of any record that it sent.
+ */
+class SkaldSourceTaskTest extends EmbeddedNode {
+  private final List<SkaldSourceTask> tasks = new ArrayList<>();
+  private Map<String, ?> saved;
+
+  private final class Context implements SourceTaskContext, OffsetStorageReader {
+    @Override
+    public OffsetStorageReader offsetStorageReader() {
+      return this;
+    }
+
+    @Override
+    public <T> Map<String, Object> offset(Map<String, T> partition) {
+      return saved == null ? null : Map.copyOf(saved);
+    }
+
+    @Override
+    public <T> Map<Map<String, T>, Map<String, Object>> offsets(
+        Collection<Map<String, T>> partitions) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Map<String, String> configs() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public PluginMetrics pluginMetrics() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  @AfterEach
+  void stopAll() {
+    tasks.forEach(SkaldSourceTask::stop);
+  }
+
+  private SkaldSourceTask task() {
+    SkaldSourceTask task = new SkaldSourceTask();
+    task.initialize(new Context());
+    task.start(settings("topic=out", "skald.heartbeat.interval.ms=1"));
+    tasks.add(task);
+    return task;
+  }
+
+  private static List<SourceRecord> poll(SkaldSourceTask task, String topic, int count)
+      throws Exception {
+    List<SourceRecord> records = new ArrayList<>();
+    eventually(
+        count + " records",
+        () -> {
+          records.addAll(Objects.requireNonNullElse(task.poll(), List.of()));
+          records.removeIf(record -> !record.topic().equals(topic));
+          return records.size() >= count;
+        });
+    return records;
+  }
+
+  private static Map<String, ?> heartbeat(SkaldSourceTask task) throws Exception {
+    return poll(task, "skald-heartbeats", 1).getLast().sourceOffset();
+  }
+
+  @Test
+  void noChangeGoesOutBeforeTheFirstPlaceIsSaved() throws Exception {
+    SkaldSourceTask task = task();
+    Map<String, ?> first = heartbeat(task);
+    append("early", Long.MAX_VALUE);
+    assertThat(task.poll()).isNull();
+    assertThat(task.poll()).isNull();
+    saved = first;
+    SourceRecord change = poll(task, "out", 1).getFirst();
+    assertThat(change.key()).isEqualTo("early");
+    assertThat(change.value()).asString().contains(Tape.append(Long.MAX_VALUE));
+  }
+
+  @Test
+  void aRestartFromAnyRecordsOffsetLeavesNoGap() throws Exception {
+    saved = heartbeat(task());
+    for (int n = 0; n < 4; n++) {
+      append("gapless", n);
+    }
+    List<SourceRecord> sent = poll(task(), "out", 4);
+    append("gapless", 4);
+    for (SourceRecord last : sent) {
+      saved = last.sourceOffset();
+      assertThat(number(poll(task(), "out", 1).getFirst())).isLessThanOrEqualTo(number(last) + 1);
+    }
+    assertThat(number(poll(task(), "out", 1).getFirst())).isEqualTo(5);
+  }
+
+  @Test
+  void anIdleFeedRenewsItsPlace() throws Exception {
+    SkaldSourceTask task = task();
+    saved = heartbeat(task);
+    eventually("a later place", () -> !heartbeat(task).equals(saved));
+  }
+
+  @Test
+  void aCursorThatTheClusterRefusesFailsTheTask() {
+    saved = Map.of("cursors", "AAAA");
+    assertThatThrownBy(() -> poll(task(), "out", 1))
+        .isInstanceOf(ConnectException.class)
+        .hasMessageContaining("cursor");
+  }
+
+  private static long number(SourceRecord record) {
+    return Json.tree(record.value().toString().getBytes(UTF_8)).path("number").asLong();
+  }
+}
