@@ -112,6 +112,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | --- | --- |
 | [The launcher](launcher.md) | A running node's jars must never be rewritten, so every build is a new copy. |
 | [Alerts](alerts.md) | Alerts must watch unfinished work, and must be tested like code. |
+| [The Helm chart](helm-chart.md) | A ready pod is not one that is safe to stop, so the disruption budget counts a guard too. |
 | [Scoped tokens](scoped-tokens.md) | Tokens in files still work when the cluster is broken. |
 
 ## Checking

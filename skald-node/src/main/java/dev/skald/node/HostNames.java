@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /** Allows for DNS records that appear late or change, as those of pods do. */
-final class HostNames {
+public final class HostNames {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   private HostNames() {}
@@ -16,7 +16,7 @@ final class HostNames {
    * The JVM would keep an address for 30 s and a failure for 10 s, and miss a peer that has moved
    * for as long. It reads these settings at its first look-up.
    */
-  static void cacheBriefly() {
+  public static void cacheBriefly() {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }

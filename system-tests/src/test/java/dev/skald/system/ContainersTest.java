@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands of the Dockerfile and the StatefulSet, as plain processes with empty volumes. */
+/** The Dockerfile's commands, as plain processes with empty volumes. */
 @Timeout(240)
 class ContainersTest {
   private static final Path DEPLOY = Path.of("..", "deploy");
@@ -213,10 +213,8 @@ class ContainersTest {
   }
 
   private void startPod(int index) throws IOException {
-    String name = find("statefulset.yaml", "SKALD_NODE\\s+value: (.*)");
-    name = name.replace("$(POD_INDEX)", Integer.toString(index));
-    String args = find("statefulset.yaml", "args: (.*)").replace("$(SKALD_NODE)", name);
-    start(index, args, Map.of("SKALD_NODE", name));
+    String args = find("Dockerfile", "CMD (.*)").replace("node.toml", "n" + index + "/node.toml");
+    start(index, args, Map.of());
   }
 
   /** The image's own arguments, with n1's file and nothing beside it. */

@@ -8,6 +8,7 @@ public final class Ops {
       List.of(
           StatusCommand.class,
           FoundCommand.class,
+          GuardCommand.class,
           NodesCommand.class,
           DrainCommand.class,
           LeadNothingCommand.class,

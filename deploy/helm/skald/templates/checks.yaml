@@ -1,0 +1,23 @@
+{{- /* Refuses what values.schema.json can't express. It makes no object. */}}
+{{- if not (regexMatch "^[a-z][-a-z0-9]{0,44}$" .Release.Name) }}
+{{- fail "The release's name goes into host names, so it must be a letter and up to 44 letters, digits or hyphens" }}
+{{- end }}
+{{- if and (lt (values .Values.nodes | compact | uniq | len) 3) (not .Values.allowFewerZones) }}
+{{- fail "The nodes are in fewer than three zones, so losing one can stop every shard. Spread them, or set allowFewerZones" }}
+{{- end }}
+{{- if and .Values.found .Values.restore }}
+{{- fail "A cluster is either founded or restored, so set only one of found and restore" }}
+{{- end }}
+{{- if and .Values.backup.to (not .Values.backup.endpoint) }}
+{{- fail "backup.to needs backup.endpoint" }}
+{{- end }}
+{{- if and (or .Values.backup.to .Values.restore) (not .Values.backup.secret) }}
+{{- fail "Backups and restores need backup.secret" }}
+{{- end }}
+{{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
+{{- $node := dig "metadata" "labels" "skald.dev/node" "" . }}
+{{- $ours := eq (dig "metadata" "labels" "app.kubernetes.io/instance" "" .) $.Release.Name }}
+{{- if and $ours $node (not (hasKey $.Values.nodes $node)) (not (has $node $.Values.removed)) }}
+{{- fail (printf "This would stop %s for good. Run skald remove-node first, and then list it under removed" $node) }}
+{{- end }}
+{{- end }}
