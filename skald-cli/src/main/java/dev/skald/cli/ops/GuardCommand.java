@@ -33,16 +33,28 @@ import picocli.CommandLine.Option;
 final class GuardCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  @Option(names = "--url", paramLabel = "URL", split = ",", required = true, description = "Every node.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      required = true,
+      description = "Every node.")
   private List<URI> urls;
 
   @Option(names = "--ca", paramLabel = "FILE", description = "A PEM certificate to trust as well.")
   private @Nullable Path authority;
 
-  @Option(names = "--bind", paramLabel = "ADDRESS", description = "Where to serve. Default: loopback.")
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "Where to serve. Default: loopback.")
   private InetAddress bind = InetAddress.getLoopbackAddress();
 
-  @Option(names = "--port", paramLabel = "PORT", required = true, description = "The port to serve.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      required = true,
+      description = "The port to serve.")
   private int port;
 
   @CommandLine.Spec private CommandLine.Model.CommandSpec spec;
@@ -79,7 +91,8 @@ final class GuardCommand implements Callable<Integer> {
 
   private static CompletableFuture<String> objection(HttpClient client, URI check) {
     return client
-        .sendAsync(HttpRequest.newBuilder(check).timeout(TIMEOUT).build(), BodyHandlers.discarding())
+        .sendAsync(
+            HttpRequest.newBuilder(check).timeout(TIMEOUT).build(), BodyHandlers.discarding())
         .thenApply(got -> got.statusCode() == 200 ? "" : check + ": " + got.statusCode() + "\n")
         .exceptionally(failure -> check + ": " + failure.getCause() + "\n")
         .completeOnTimeout(check + ": no answer\n", TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

@@ -46,6 +46,7 @@ public final class OpenApi {
     catalog.objects().forEach(api::describeObject);
     catalog.sagas().stream().map(SagaModel::saga).forEach(api::describeSaga);
     api.describeBatch();
+    app.webhooks().forEach(webhook -> WebhookPaths.describe(api.document, webhook));
     return Json.write(api.document);
   }
 

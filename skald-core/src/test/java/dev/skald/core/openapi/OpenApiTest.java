@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
+import dev.skald.api.Delivery;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Named;
@@ -13,6 +14,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.api.View;
+import dev.skald.api.WebhookVerifier;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import io.swagger.v3.parser.OpenAPIV3Parser;
@@ -87,6 +89,7 @@ class OpenApiTest {
   private static final App APP =
       App.named("library")
           .object("shelf", new Shelf(0))
+          .webhook("fines", WebhookVerifier.stripe("Hidden"), Tree.class, tree -> Delivery.ignore())
           .saga(
               Saga.of(
                   "loan",
@@ -122,6 +125,7 @@ class OpenApiTest {
             "openapi",
             "stream",
             "batch.send",
+            "webhooks.receive.fines",
             "shelf.list",
             "shelf.changes",
             "shelf.schedules",
@@ -139,6 +143,13 @@ class OpenApiTest {
             "audit.get",
             "audit.journal");
     assertThat(api.toString()).doesNotContain("Hidden");
+  }
+
+  @Test
+  void aWebhookTakesASignatureInPlaceOfAToken() {
+    JsonNode webhook = api.path("paths").path("/v1/webhooks/fines").path("post");
+    assertThat(webhook.path("security").toString()).isEqualTo("[]");
+    assertThat(webhook.at("/responses/401/description").asString()).contains("signature");
   }
 
   @Test
