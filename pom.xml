@@ -19,6 +19,7 @@
     <module>skald-model</module>
     <module>skald-core</module>
     <module>skald-node</module>
+    <module>skald-s3</module>
     <module>skald-testkit</module>
     <module>skald-client</module>
     <module>skald-cli</module>

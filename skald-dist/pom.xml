@@ -24,6 +24,11 @@
       <artifactId>tidewell</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.skald</groupId>
+      <artifactId>skald-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Not run by the launcher, but built first so that the archive's repository has it. -->
     <dependency>
       <groupId>dev.skald</groupId>

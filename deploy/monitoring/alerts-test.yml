@@ -35,6 +35,27 @@ tests:
           - {labels: '{alertname="SkaldNodeDown",instance="n2"}', value: 1}
           - {labels: '{alertname="SkaldServiceFailing",service="payments"}', value: 1}
 
+  - name: backups that stop or never begin fire, but not those that another node takes over, or no schedule
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x80}
+      - {series: 'skald_backup_every_seconds{job="stopped"}', values: 60x80}
+      - {series: 'skald_backup_last_seconds{job="stopped"}', values: 0+15x8 120x71}
+      - {series: 'skald_backup_every_seconds{job="never"}', values: 60x80}
+      - {series: 'skald_backup_last_seconds{job="never"}', values: 0x80}
+      - {series: 'skald_backup_every_seconds{job="moved",instance="n1"}', values: 60x80}
+      - {series: 'skald_backup_last_seconds{job="moved",instance="n1"}', values: 0+15x8 120x71}
+      - {series: 'skald_backup_last_seconds{job="moved",instance="n2"}', values: 0x8 135+15x71}
+      - {series: 'skald_backup_every_seconds{job="unscheduled"}', values: 0x80}
+      - {series: 'skald_backup_last_seconds{job="unscheduled"}', values: 0x80}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing",job="stopped"}', eval_time: 13m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="SkaldBackupOld",job="stopped"}', value: 1}
+          - {labels: '{alertname="SkaldBackupOld",job="never"}', value: 1}
+
   - name: a shard with no live replica is missed
     interval: 15s
     input_series:

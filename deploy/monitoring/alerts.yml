@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "Work of the kind {{ $labels.kind }} keeps failing on {{ $labels.type }}."
           runbook: work-is-stalled
+      - alert: SkaldBackupOld
+        expr: time() - max by (job) (skald_backup_last_seconds) > 2 * max by (job) (skald_backup_every_seconds > 0)
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The last whole backup is over twice as old as the schedule allows, or there is none.
+          runbook: the-last-backup-is-old
       - alert: SkaldRecovering
         expr: max by (job) (max_over_time(skald_shard_recovering[30s])) > 0
         labels: {severity: warning}

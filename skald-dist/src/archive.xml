@@ -46,6 +46,7 @@
         <include>dev/skald/skald-core/**</include>
         <include>dev/skald/skald-model/**</include>
         <include>dev/skald/skald-node/**</include>
+        <include>dev/skald/skald-s3/**</include>
         <include>dev/skald/skald-testkit/**</include>
       </includes>
     </fileSet>

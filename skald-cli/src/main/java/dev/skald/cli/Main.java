@@ -11,6 +11,7 @@ import dev.skald.cli.local.RemoveNodeCommand;
 import dev.skald.cli.local.RenewCommand;
 import dev.skald.cli.local.RestartCommand;
 import dev.skald.cli.local.RestoreCommand;
+import dev.skald.cli.local.RestoreNodeCommand;
 import dev.skald.cli.local.TokenCommand;
 import dev.skald.cli.local.TrainCommand;
 import dev.skald.cli.local.UpCommand;
@@ -55,6 +56,7 @@ public final class Main {
             .addSubcommand(new UpgradeCommand())
             .addSubcommand(new BackupCommand())
             .addSubcommand(new RestoreCommand(example))
+            .addSubcommand(new RestoreNodeCommand())
             .addSubcommand(new RenewCommand())
             .addSubcommand(new TokenCommand());
     Ops.COMMANDS.forEach(root::addSubcommand);

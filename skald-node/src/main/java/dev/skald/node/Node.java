@@ -9,6 +9,9 @@ import dev.skald.core.rehearsal.Rehearsal;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
+import dev.skald.node.backup.Backups;
+import dev.skald.node.backup.Peers;
+import dev.skald.node.backup.RestoringMark;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.HttpServer;
@@ -75,6 +78,7 @@ final class Node {
   final Founding founding;
   final Host host;
   final PeerQueries peerQueries;
+  final Backups backups;
   final HttpServer server;
   final URI uri;
   private volatile boolean stopping;
@@ -97,6 +101,8 @@ final class Node {
     CompletableFuture<Metrics> meters = meanwhile(Metrics::new);
     cleanUp.push(() -> meters.join().close());
     Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
+    Backups.checkSecrets(config);
+    new RestoringMark(config).requireNotHalfDone();
     CompletableFuture<Tls.Peers> peers = meanwhile(() -> Tls.peers(config));
     HostNames.await(http.listen());
     if (!alone(config)) {
@@ -149,6 +155,9 @@ final class Node {
     peerQueries = new PeerQueries(transport, views::answer);
     Webhooks webhooks = new Webhooks(app, config.retention(), Webhooks.TIMEOUT);
     cleanUp.push(webhooks::close);
+    backups =
+        new Backups(config, host, new Peers(coreOffLoop(), peerQueries, views::name), metrics);
+    cleanUp.push(backups::close);
     server =
         new HttpServer(
             httpShares(clientLoops),
@@ -253,6 +262,12 @@ final class Node {
     return (requests, hurried, done) -> loop.guarded(() -> worker.submit(requests, hurried, done));
   }
 
+  private Core coreOffLoop() {
+    Reactor loop = reactors.getFirst();
+    Core core = coreOn(loop);
+    return (requests, hurried, done) -> loop.execute(() -> core.submit(requests, hurried, done));
+  }
+
   private URI listen(Transport transport) {
     String what = "peers on " + config.peer().listen();
     try {
@@ -277,6 +292,7 @@ final class Node {
     chores.scheduleWithFixedDelay(chore(guard.clients()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(founding::check), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(backups::tick), 1, 1, TimeUnit.SECONDS);
     Runnable trimmer = chore(new NativeHeapTrimmer(config.memory().total()));
     chores.scheduleWithFixedDelay(
         trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);

@@ -15,6 +15,7 @@ import dev.skald.core.openapi.OpenApi;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.api.Views;
+import dev.skald.node.backup.Backups;
 import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
@@ -53,6 +54,9 @@ final class NodeViews implements Views {
   CompletableFuture<byte[]> answer(String question) {
     if (Founding.owns(question)) {
       return node.founding.answer(question);
+    }
+    if (Backups.owns(question)) {
+      return node.backups.answer(question);
     }
     if (LostNodes.owns(question)) {
       return lostNodes.answer(question);
@@ -174,6 +178,11 @@ final class NodeViews implements Views {
   }
 
   @Override
+  public CompletableFuture<Answer> backUp(String id, byte[] order) {
+    return node.backups.order(id, order);
+  }
+
+  @Override
   public Answer routes() {
     ObjectNode view = object().put("self", url(self));
     ArrayNode shards = view.putArray("shards");
@@ -258,7 +267,7 @@ final class NodeViews implements Views {
     return (member.http().getPort() == 0 ? node.uri : member.http()).toString();
   }
 
-  private String name(int number) {
+  String name(int number) {
     Member member = node.config.member(number, clusterMap);
     return member == null ? "node " + number : member.name();
   }

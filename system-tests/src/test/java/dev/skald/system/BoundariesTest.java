@@ -64,6 +64,7 @@ class BoundariesTest {
     "api, api",
     "core, api core",
     "node, api core node",
+    "s3, node s3",
     "client, api core client",
     "testkit, api core testkit",
     "cli, api core node client cli"

@@ -1,25 +1,33 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
-import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
 import dev.skald.core.wire.Format;
+import dev.skald.node.backup.Attempts;
+import dev.skald.node.backup.BackupOrder;
+import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.CutFiles;
+import dev.skald.node.backup.Progress;
+import dev.skald.node.backup.TimedCut;
+import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.FoundedMark;
 import dev.skald.node.storage.StoreCheck;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,27 +42,27 @@ import picocli.CommandLine.Option;
 @Command(name = "backup", description = "Back up a running cluster, copying only what is new.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommand extends FolderCommand {
-  private static final int ATTEMPTS = 5;
-  private static final long PAUSE_MILLIS = 1000;
-
   @Option(
       names = "--to",
       required = true,
-      paramLabel = "FOLDER",
-      description = "The folder of this cluster's backups.")
-  private Path to;
+      paramLabel = "PLACE",
+      converter = BackupPlace.Converter.class,
+      description = "Where this cluster's backups are: a folder, or s3://BUCKET/PREFIX.")
+  private BackupPlace to;
+
+  @Mixin private BucketOptions bucketOptions = new BucketOptions();
 
   @Option(
       names = "--rate",
       paramLabel = "MB/S",
       description = "How fast to read from each node. Default: 50.")
-  private int rate = 50;
+  private int rate = BackupSettings.DEFAULT_RATE;
 
   @Option(
       names = "--keep",
       paramLabel = "N",
       description = "Afterwards, delete all but the latest N backups. Default: keep all.")
-  private int keep = Integer.MAX_VALUE;
+  private int keep = BackupSettings.KEEP_ALL;
 
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
@@ -67,7 +75,32 @@ public final class BackupCommand extends FolderCommand {
     }
     ClusterFile cluster = ClusterFile.read(dir);
     Probe.requireNoCopy(cluster);
-    try (BackupFolder folder = BackupFolder.forWriting(to);
+    switch (to) {
+      case BackupPlace.Folder folder -> toFolder(cluster, folder.path());
+      case BackupPlace.Bucket bucket -> toBucket(cluster, bucket);
+    }
+  }
+
+  /** The cluster does the work, and goes on with it if this command is killed. */
+  private void toBucket(ClusterFile cluster, BackupPlace.Bucket bucket) throws IOException {
+    BackupOrder order = new BackupOrder(bucketOptions.accessTo(bucket), keep, rate);
+    String id = UUID.randomUUID().toString();
+    Set<String> said = new HashSet<>();
+    try (DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
+      Optional<String> report = Optional.empty();
+      while (report.isEmpty()) {
+        Progress progress = directory.backUp(id, order);
+        progress.notes().stream().filter(said::add).forEach(this::warn);
+        report = progress.resultAs(String.class);
+      }
+      FoundedMark.leaveIn(dir);
+      say(report.get());
+    }
+  }
+
+  private void toFolder(ClusterFile cluster, Path path) throws IOException, InterruptedException {
+    bucketOptions.requireNone();
+    try (BackupFolder folder = BackupFolder.forWriting(path);
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       requireSameCluster(folder, cluster);
       sweep(folder);
@@ -84,30 +117,16 @@ public final class BackupCommand extends FolderCommand {
   private void take(ClusterFile cluster, DirectoryClient directory, BackupFolder folder)
       throws IOException, InterruptedException {
     Map<Integer, URI> nodes = addresses(cluster, directory);
-    BackupFolder.Contents contents;
+    Copied whole;
     try (CutClient client =
         new CutClient(
             directory,
             nodes,
             DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
-      contents = attemptUntilWhole(directory, client, folder);
+      whole = Attempts.untilWhole(() -> attempt(directory, client, folder), this::say);
     }
     FoundedMark.leaveIn(dir);
-    String name = folder.write(Instant.now(), contents);
-    List<BackupFolder.Shard> shards = contents.shards();
-    long size =
-        shards.stream()
-            .flatMap(shard -> shard.cut().parts().stream())
-            .mapToLong(part -> part.size())
-            .sum();
-    say(
-        String.format(
-            Locale.ROOT,
-            "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied.",
-            name,
-            shards.size(),
-            size / 1e6,
-            copied.get() / 1e6));
+    say(whole.cut().report(folder.write(Instant.now(), whole.contents()), copied.get()));
   }
 
   /** Frees room, which may be what a backup lacks. A failure here must not prevent one. */
@@ -123,7 +142,7 @@ public final class BackupCommand extends FolderCommand {
     String own = NodeConfig.load(Path.of(cluster.model().config())).cluster();
     if (!folder.cluster().orElse(own).equals(own)) {
       throw new ConfigException(
-          to + " holds the backups of another cluster; choose another folder");
+          folder.describe("") + " holds the backups of another cluster; choose another folder");
     }
   }
 
@@ -145,54 +164,39 @@ public final class BackupCommand extends FolderCommand {
     return nodes;
   }
 
-  /** The files that a failed attempt has copied stay, so the next has less to do. */
-  private BackupFolder.Contents attemptUntilWhole(
-      DirectoryClient directory, CutClient client, BackupFolder folder)
-      throws IOException, InterruptedException {
-    Backup backup = new Backup(client);
-    for (int attempt = 1; ; attempt++) {
-      try {
-        Trial.awaitEnd(ClusterFile.read(dir));
+  private record Copied(TimedCut cut, BackupStore.Contents contents) {}
 
-        List<ShardCut> cuts = backup.cut();
-        ClusterFile cluster = Trial.readSettled(dir);
-        for (int node : cuts.stream().map(ShardCut::node).distinct().toList()) {
-          cluster.requireOwn(client.viewOf(node));
-        }
-        BackupFolder.Origin origin = Origins.save(cluster, folder);
-        // The format never goes down, so no row of the cut is of a later one.
-        int format = directory.builds().format();
-        if (!Format.isReadable(format)) {
-          throw new ConfigException(
-              "The cluster has format "
-                  + format
-                  + ", which this release can't read. Use the skald command of the cluster's release");
-        }
-        return new BackupFolder.Contents(format, origin, copy(cuts, client, folder));
-      } catch (IOException failure) {
-        if (attempt == ATTEMPTS || failure instanceof InterruptedIOException) {
-          throw failure;
-        }
-        say(failure.getMessage() + ". Starting again.");
-        Thread.sleep(PAUSE_MILLIS * attempt);
-      }
+  private Copied attempt(DirectoryClient directory, CutClient client, BackupFolder folder)
+      throws IOException, InterruptedException {
+    Trial.awaitEnd(ClusterFile.read(dir));
+    TimedCut cut = TimedCut.take(client);
+    ClusterFile cluster = Trial.readSettled(dir);
+    for (int node : cut.shards().stream().map(ShardCut::node).distinct().toList()) {
+      cluster.requireOwn(client.viewOf(node));
     }
+    BackupStore.Origin origin = Origins.save(cluster, folder);
+    // The format never goes down, so no row of the cut is of a later one.
+    int format = directory.builds().format();
+    if (!Format.isReadable(format)) {
+      throw new ConfigException(
+          "The cluster has format "
+              + format
+              + ", which this release can't read. Use the skald command of the cluster's release");
+    }
+    return new Copied(cut, new BackupStore.Contents(format, origin, copy(cut, client, folder)));
   }
 
-  private List<BackupFolder.Shard> copy(List<ShardCut> cuts, CutClient client, BackupFolder folder)
+  private List<BackupStore.Shard> copy(TimedCut cut, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
-    List<BackupFolder.Shard> shards = new ArrayList<>();
-    try (StoreCheck check = new StoreCheck(to);
+    List<BackupStore.Shard> shards = new ArrayList<>();
+    try (StoreCheck check = new StoreCheck(folder.root());
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<List<BackupFolder.Shard>>> copies = new ArrayList<>();
-      for (List<ShardCut> its :
-          cuts.stream().collect(Collectors.groupingBy(ShardCut::node)).values()) {
-        copies.add(
-            threads.submit(
-                new CutCopier(client, folder, check, this::say, its, rate * 1_000_000L, copied)
-                    ::copy));
+      List<Future<List<BackupStore.Shard>>> copies = new ArrayList<>();
+      for (List<ShardCut> its : cut.byNode()) {
+        CutFiles files = new CutFiles(client, its, rate);
+        copies.add(threads.submit(new CutCopier(files, folder, check, this::say, copied)::copyAll));
       }
-      for (Future<List<BackupFolder.Shard>> copy : copies) {
+      for (Future<List<BackupStore.Shard>> copy : copies) {
         shards.addAll(copy.get());
       }
     } catch (ExecutionException e) {

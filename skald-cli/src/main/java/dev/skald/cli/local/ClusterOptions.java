@@ -3,6 +3,7 @@ package dev.skald.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
@@ -90,7 +91,10 @@ final class ClusterOptions {
       description = "Each node's event loops. Default: three for every four cores.")
   private @Nullable String loops;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A top-level key of node.toml.")
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A top-level key of node.toml, or backup.KEY.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
@@ -108,7 +112,7 @@ final class ClusterOptions {
   }
 
   /** Whether an option gives the application a setting that the backup's cluster did not have. */
-  boolean changesAppOf(BackupFolder.Origin origin) {
+  boolean changesAppOf(BackupStore.Origin origin) {
     Map<String, String> given = new LinkedHashMap<>(app);
     // A backup names no provider if that was simulated, and so holds no charge to repeat.
     if (provider != null && origin.app().containsKey("provider")) {
@@ -118,7 +122,12 @@ final class ClusterOptions {
   }
 
   /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */
-  void inherit(BackupFolder.Origin origin, String classpath) throws IOException {
+  void inherit(BackupStore.Origin origin, String classpath, Example example) throws IOException {
+    boolean ofExample =
+        origin.mainClass() == null || origin.mainClass().equals(example.mainClass());
+    require(
+        ofExample || application.given() || !classpath.isEmpty(),
+        "That backup does not hold the application's code; give it with --classpath");
     require(
         shards == null || shards == origin.shards(),
         "A restored cluster keeps the backup's shards; leave out --shards");
@@ -126,7 +135,7 @@ final class ClusterOptions {
     nodes = nodes != null || separateHosts() ? nodes : Integer.valueOf(origin.nodes());
     origin.settings().forEach(settings::putIfAbsent);
     origin.app().forEach(app::putIfAbsent);
-    if (provider == null && origin.mainClass() == null && app.containsKey("provider")) {
+    if (provider == null && ofExample && app.containsKey("provider")) {
       provider = URI.create(app.get("provider"));
     }
     if (!classpath.isEmpty()) {
@@ -143,7 +152,7 @@ final class ClusterOptions {
    * The default of {@code shardsPerNode} counts only the founding shards, but all restored nodes
    * are founders. This counts the {@code saved} ones, and rounds down so that none splits at once.
    */
-  void keepGrowing(BackupFolder.Origin origin, int saved) {
+  void keepGrowing(BackupStore.Origin origin, int saved) {
     int founders = Math.max(1, separateHosts() ? hosts.size() : nodeCount());
     int each = Math.min(saved / Math.max(founders, origin.nodes()), NodeConfig.MAX_SHARDS_PER_NODE);
     if (each > origin.shards() / founders) {

@@ -2,6 +2,7 @@ package dev.skald.cli.local;
 
 import dev.skald.core.host.StoppedCopy;
 import dev.skald.core.wire.Format;
+import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.CopiedFolders;
@@ -15,12 +16,12 @@ final class Copies {
   private Copies() {}
 
   /** Puts its files in {@code into}, and works in {@code scratch} meanwhile. */
-  static BackupFolder.Contents backUp(Path copy, BackupFolder into, Path scratch)
+  static BackupStore.Contents backUp(Path copy, BackupFolder into, Path scratch)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(copy);
     Path root = Path.of(cluster.dir());
     NodeConfig model = NodeConfig.load(Path.of(cluster.model().config()));
-    List<BackupFolder.Shard> shards = new ArrayList<>();
+    List<BackupStore.Shard> shards = new ArrayList<>();
     try (CopiedFolders folders =
         new CopiedFolders(
             root, scratch, model.clusterIdentity(), model.topology(), model.storageLimits())) {
@@ -32,14 +33,14 @@ final class Copies {
         for (int part = 0; part < shard.cut().parts().size(); part++) {
           Path draft = into.draft();
           folders.write(shard, part, draft);
-          files.add(BackupFolder.nameOf(draft));
+          files.add(BackupStore.hashOf(draft));
           into.keep(draft, files.getLast());
         }
         shard.files().close();
-        shards.add(new BackupFolder.Shard(shard.cut(), files));
+        shards.add(new BackupStore.Shard(shard.cut(), files));
       }
     }
-    return new BackupFolder.Contents(Format.newest(), Origins.save(cluster, into), shards);
+    return new BackupStore.Contents(Format.newest(), Origins.save(cluster, into), shards);
   }
 
   /** From its name, since its whole folder may be missing. */

@@ -6,6 +6,8 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.node.backup.Attempts;
+import dev.skald.node.backup.CutFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -22,7 +24,7 @@ import java.util.concurrent.TimeoutException;
 import tools.jackson.databind.JsonNode;
 
 /** Has shards take a cut, and reads its files straight from the nodes that keep them. */
-final class CutClient implements Backup.Cluster, AutoCloseable {
+final class CutClient implements Backup.Cluster, CutFiles.Source, AutoCloseable {
   /** A node checks the whole of a table before it gives out the start of it. */
   private static final long TIMEOUT_SECONDS = 60;
 
@@ -62,18 +64,19 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
     return Json.tree(sendTo("GET", node, "/v1/admin/node").body());
   }
 
-  /** Exactly {@code length} bytes of one of a cut's files. */
-  byte[] read(ShardCut cut, int part, long offset, int length) throws IOException {
+  @Override
+  public byte[] read(ShardCut cut, int part, long offset, int length) throws IOException {
     String path = pathOf(cut) + "/" + part + "?offset=" + offset + "&length=" + length;
-    byte[] bytes = send("GET", cut.node(), path).body();
-    if (bytes.length != length) {
-      throw new IOException(
-          "A file of shard " + cut.shard() + " is shorter than it was said to be");
-    }
-    return bytes;
+    return send("GET", cut.node(), path).body();
   }
 
-  void release(ShardCut cut) throws IOException {
+  @Override
+  public void renew(ShardCut cut) throws IOException {
+    send("GET", cut.node(), pathOf(cut));
+  }
+
+  @Override
+  public void release(ShardCut cut) throws IOException {
     send("POST", cut.node(), pathOf(cut) + "/release");
   }
 
@@ -83,11 +86,7 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
 
   @Override
   public void sleep(long millis) throws InterruptedIOException {
-    try {
-      Thread.sleep(millis);
-    } catch (InterruptedException e) {
-      throw interrupted();
-    }
+    Attempts.sleep(millis);
   }
 
   private HttpResponse<byte[]> send(String method, int node, String path) throws IOException {
@@ -116,7 +115,7 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
       exchange.cancel(true);
       throw new IOException(base + " does not answer", e);
     } catch (InterruptedException e) {
-      throw interrupted();
+      throw Attempts.interrupted();
     }
   }
 
@@ -126,11 +125,6 @@ final class CutClient implements Backup.Cluster, AutoCloseable {
     } catch (BadJsonException notOurs) {
       return "something other than JSON";
     }
-  }
-
-  private static InterruptedIOException interrupted() {
-    Thread.currentThread().interrupt();
-    return new InterruptedIOException("The backup was interrupted");
   }
 
   @Override

@@ -11,6 +11,8 @@ import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.directory.Overview;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.node.backup.BackupOrder;
+import dev.skald.node.backup.Progress;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -74,6 +76,12 @@ final class DirectoryClient implements AutoCloseable {
   /** One page of the code that stored work needs. */
   JsonNode needs(String cursor) throws IOException {
     return send(HttpCall.of("GET", "v1", "admin", "needs").query("cursor", cursor));
+  }
+
+  /** Begins the backup of that id unless it has begun, and waits a little for its end. */
+  Progress backUp(String id, BackupOrder order) throws IOException {
+    HttpCall call = HttpCall.of("PUT", "v1", "admin", "backups", id).withBody(Json.write(order));
+    return Json.mapper().treeToValue(send(call), Progress.class);
   }
 
   List<Backup.Reached> askAtOnce(List<Request.OfCut> requests) throws IOException {

@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.storage.Folders;
 import java.io.File;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * is a copy in a new folder under {@code DIR/lib}, so that no rebuild can change a running node.
  */
 final class Libraries {
-  /**
-   * Starts the name of an application's entry. Earlier releases wrote it in the locale's digits.
-   */
-  private static final String NUMBER = "\\p{Nd}{3,}-";
-
   private final List<Path> application;
   private final List<Path> skald;
   private final @Nullable SpringBootJar springBoot;
@@ -84,6 +79,11 @@ final class Libraries {
     return String.join(File.pathSeparator, all().stream().map(Path::toString).toList());
   }
 
+  /** Tells a node that runs {@link #inPlace} which entries its backups must hold. */
+  String inPlaceFlag() {
+    return "-D" + ApplicationCode.ENTRIES_PROPERTY + "=" + application.size();
+  }
+
   private List<Path> all() {
     return Stream.concat(application.stream(), skald.stream()).toList();
   }
@@ -115,7 +115,7 @@ final class Libraries {
     Path shared = Files.createDirectory(home.resolve("skald"));
     List<String> classpath = new ArrayList<>();
     for (Path entry : application) {
-      classpath.add(copyNumbered(entry, home, classpath.size()));
+      classpath.add(copy(entry, home, ApplicationCode.installedName(entry, classpath.size())));
     }
     for (Path entry : skald) {
       if (Files.isDirectory(entry)) {
@@ -142,23 +142,6 @@ final class Libraries {
   private static int numberOf(Path home) {
     String name = home.getFileName().toString();
     return name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
-  }
-
-  /** The application's entries in a class path that {@link #installIn} gave. */
-  static List<Path> applicationIn(String installed) {
-    return Stream.of(installed.split(File.pathSeparator, -1))
-        .map(Path::of)
-        .filter(entry -> isApplications(entry.getFileName().toString()))
-        .toList();
-  }
-
-  static boolean isApplications(String entryName) {
-    return entryName.matches(NUMBER + ".*");
-  }
-
-  private static String copyNumbered(Path entry, Path home, int position) throws IOException {
-    String name = entry.getFileName().toString().replaceFirst("^" + NUMBER, ""); // From a backup.
-    return copy(entry, home, String.format(Locale.ROOT, "%03d-%s", position, name));
   }
 
   private static String copy(Path entry, Path home, String name) throws IOException {

@@ -49,7 +49,7 @@ public final class NodeCommand implements Callable<Integer> {
             main,
             config.toAbsolutePath());
     new AotCache(spec.commandLine().getErr()::println)
-        .addIfMade(command)
+        .addIfMade(JavaCommand.withFlags(command, List.of(libraries.inPlaceFlag())))
         .forEach(word -> out.print(word + '\0'));
     out.flush();
     return CommandLine.ExitCode.OK;

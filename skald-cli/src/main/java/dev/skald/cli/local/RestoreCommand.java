@@ -3,12 +3,11 @@ package dev.skald.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.backup.Restores;
-import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
-import dev.skald.core.host.Restore;
-import dev.skald.core.host.RestoreCheck;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.DamagedException;
+import dev.skald.node.backup.BackupBucket;
+import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.BucketAccess;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.Folders;
@@ -44,8 +43,12 @@ public final class RestoreCommand extends FolderCommand {
 
   /** Exactly one is given. */
   private static final class Source {
-    @Option(names = "--from", paramLabel = "FOLDER", description = "The folder of backups.")
-    @Nullable Path backups;
+    @Option(
+        names = "--from",
+        paramLabel = "PLACE",
+        converter = BackupPlace.Converter.class,
+        description = "Where the backups are: a folder, or s3://BUCKET/PREFIX.")
+    @Nullable BackupPlace backups;
 
     @Option(
         names = "--from-copy",
@@ -78,6 +81,8 @@ public final class RestoreCommand extends FolderCommand {
           "Say that --app and --provider move no service to a host that lacks the old keys. Otherwise a changed setting has the calls in doubt listed.")
   private boolean sameHosts;
 
+  @Mixin private BucketOptions bucketOptions = new BucketOptions();
+
   @Mixin private ClusterOptions options = new ClusterOptions();
 
   /** The data folders that this run has made its own. They may lie outside {@code dir}. */
@@ -93,6 +98,9 @@ public final class RestoreCommand extends FolderCommand {
   void run() throws IOException, InterruptedException {
     if (source.copy != null && name != null) {
       throw new ConfigException("--backup goes with --from, and not with --from-copy");
+    }
+    if (!(source.backups instanceof BackupPlace.Bucket)) {
+      bucketOptions.requireNone();
     }
     requireEmpty();
     boolean whole = false;
@@ -112,18 +120,47 @@ public final class RestoreCommand extends FolderCommand {
 
   private record Restored(String what, ClusterFile cluster) {}
 
-  private Restored fromBackup(Path from) throws IOException, InterruptedException {
+  private Restored fromBackup(BackupPlace from) throws IOException, InterruptedException {
+    return switch (from) {
+      case BackupPlace.Folder folder -> fromFolder(folder.path());
+      case BackupPlace.Bucket bucket -> fromBucket(bucketOptions.accessTo(bucket));
+    };
+  }
+
+  private Restored fromFolder(Path from) throws IOException, InterruptedException {
     try (BackupFolder folder = BackupFolder.forReading(from)) {
-      String chosen = choose(folder, from);
-      return new Restored("backup " + chosen, restore(folder.read(chosen), folder));
+      String chosen = choose(folder);
+      return new Restored("backup " + chosen, restoreHere(folder.read(chosen), folder));
     }
+  }
+
+  private Restored fromBucket(BucketAccess from) throws IOException, InterruptedException {
+    try (BackupBucket bucket = BackupBucket.forReading(from)) {
+      String chosen = choose(bucket);
+      BackupStore.Contents backup = bucket.read(chosen);
+      if (!nodesDownload()) {
+        return new Restored("backup " + chosen, restoreHere(backup, bucket));
+      }
+      ClusterFile cluster = prepare(backup, bucket);
+      RestoreFile file =
+          new RestoreFile(
+              cluster.id().orElseThrow(), from.address(), chosen, plan(cluster, backup));
+      for (ClusterFile.Node node : cluster.nodes()) {
+        file.writeBeside(Path.of(node.config()));
+      }
+      return new Restored("backup " + chosen, complete(cluster));
+    }
+  }
+
+  private boolean nodesDownload() {
+    return source.backups instanceof BackupPlace.Bucket && options.separateHosts();
   }
 
   private Restored fromCopy(Path copy) throws IOException, InterruptedException {
     Path work = Folders.create(dir).resolve("backup-of-copy");
     ClusterFile cluster;
     try (BackupFolder folder = BackupFolder.forWriting(work)) {
-      cluster = restore(Copies.backUp(copy, folder, work.resolve("nodes")), folder);
+      cluster = restoreHere(Copies.backUp(copy, folder, work.resolve("nodes")), folder);
     }
     Folders.delete(work);
     return new Restored("the copy in " + copy, cluster);
@@ -137,6 +174,15 @@ public final class RestoreCommand extends FolderCommand {
         cluster.separateHosts()
             ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
             : "Start it with: skald up --dir " + dir);
+    if (nodesDownload()) {
+      say(
+          "Its nodes have no data yet. On each machine, before the node first starts, run: skald restore-node node.toml");
+    }
+    if (source.backups instanceof BackupPlace.Bucket
+        && cluster.model().loadConfig().map(NodeConfig::backup).isEmpty()) {
+      say(
+          "It takes no backups by itself until its nodes have a [backup] with a prefix of its own.");
+    }
     say(
         "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
             + dir);
@@ -150,15 +196,15 @@ public final class RestoreCommand extends FolderCommand {
     }
   }
 
-  private String choose(BackupFolder folder, Path from) throws IOException {
-    List<String> names = folder.names();
+  private String choose(BackupStore store) throws IOException {
+    List<String> names = store.names();
     if (names.isEmpty()) {
-      throw new ConfigException(from + " holds no backup");
+      throw new ConfigException(store.describe("") + " holds no backup");
     } else if (name != null && !names.contains(name)) {
       throw new ConfigException("There is no backup " + name + "; there are " + names);
     }
     try {
-      return name != null ? name : folder.latest().orElseThrow();
+      return name != null ? name : store.latest().orElseThrow();
     } catch (IOException | ConfigException unreadable) {
       throw new IOException(
           unreadable.getMessage() + ". It may be the latest; give --backup with one of " + names,
@@ -187,20 +233,33 @@ public final class RestoreCommand extends FolderCommand {
     }
   }
 
-  private ClusterFile restore(BackupFolder.Contents backup, BackupFolder folder)
-      throws IOException, InterruptedException {
-    BackupFolder.Origin origin = backup.origin();
+  /** Writes all of the new cluster but its data and {@code cluster.json}. */
+  private ClusterFile prepare(BackupStore.Contents backup, BackupStore store) throws IOException {
+    BackupStore.Origin origin = backup.origin();
     Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
     if (!sameHosts && options.changesAppOf(origin)) {
       changes.add(Restores.Change.HOSTS);
     }
-    options.inherit(origin, options.namesCode() ? "" : Origins.unpack(origin, folder, code));
+    options.inherit(
+        origin, options.namesCode() ? "" : Origins.unpack(origin, store, code), example);
     options.keepGrowing(origin, backup.shards().size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
     if (!sameNames && !Origins.hasSameCode(origin, cluster)) {
       changes.add(Restores.Change.NAMES);
     }
+    return cluster;
+  }
+
+  private RestorePlan plan(ClusterFile cluster, BackupStore.Contents backup)
+      throws IOException, InterruptedException {
+    Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
+    return new RestorePlan(List.copyOf(changes), build);
+  }
+
+  private ClusterFile restoreHere(BackupStore.Contents backup, BackupStore store)
+      throws IOException, InterruptedException {
+    ClusterFile cluster = prepare(backup, store);
     List<NodeConfig> configs =
         cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
     if (configs.stream().map(config -> config.data().normalize()).distinct().count()
@@ -209,14 +268,17 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
-    Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
-    RestoreCheck check = build == null ? null : new RestoreCheck(build);
+    RestorePlan plan = plan(cluster, backup);
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
-      fill(config, backup.shards(), folder, check);
     }
-    cluster = new AotCache(this::say).addTo(cluster);
+    plan.fill(configs, backup.shards(), store);
+    return complete(cluster);
+  }
+
+  private ClusterFile complete(ClusterFile prepared) throws IOException, InterruptedException {
+    ClusterFile cluster = new AotCache(this::say).addTo(prepared);
     cluster.write();
     return cluster;
   }
@@ -244,50 +306,5 @@ public final class RestoreCommand extends FolderCommand {
               + ". Build it with a later release.");
     }
     return force ? null : build;
-  }
-
-  /** Fails if {@code check} is given and finds an obstacle. */
-  private void fill(
-      NodeConfig config,
-      List<BackupFolder.Shard> saved,
-      BackupFolder folder,
-      @Nullable RestoreCheck check)
-      throws IOException, InterruptedException {
-    Restore restore =
-        new Restore(
-            saved.stream().map(BackupFolder.Shard::cut).toList(),
-            config.founders(),
-            config.topology(),
-            Json.fingerprint(Json.write(config.cluster())));
-    restore.allowFor(changes);
-    List<ShardSpec> shards = restore.shards();
-    try (RestoredFolder data =
-        new RestoredFolder(
-            config.data(), config.clusterIdentity(), config.node(), config.storageLimits())) {
-      for (int i = 0; i < shards.size(); i++) {
-        ShardSpec shard = shards.get(i);
-        if (shard.isOn(config.node())) {
-          List<Path> files = saved.get(i).files().stream().map(folder::file).toList();
-          data.add(
-              shard.id(),
-              saved.get(i).cut().parts(),
-              files,
-              (store, done) -> {
-                if (check != null && shard.nodes().getFirst() == config.node()) {
-                  check.add(shard, store);
-                }
-                restore.adapt(shard, store, done);
-              });
-          List<String> obstacles = check == null ? List.of() : check.obstacles();
-          if (!obstacles.isEmpty()) {
-            throw new IOException(
-                "Nothing was restored, since that code can't read the backup, or finish its work. "
-                    + String.join(" ", obstacles)
-                    + " With --force, such work waits for a build that can do it, and is listed as stalled.");
-          }
-        }
-      }
-      data.saveMap(restore.map());
-    }
   }
 }

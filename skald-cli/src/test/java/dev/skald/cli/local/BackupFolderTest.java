@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.backup.ShardCut;
+import dev.skald.node.backup.BackupStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFolderTest {
-  private static final BackupFolder.Contents EMPTY =
-      new BackupFolder.Contents(
+  private static final BackupStore.Contents EMPTY =
+      new BackupStore.Contents(
           2,
-          new BackupFolder.Origin("c", 3, 6, Map.of(), Map.of(), null, List.of(), Map.of()),
+          new BackupStore.Origin("c", 3, 6, Map.of(), Map.of(), null, List.of(), Map.of()),
           List.of());
 
   private final List<String> warnings = new ArrayList<>();
@@ -44,10 +45,10 @@ class BackupFolderTest {
       folder.write(Instant.EPOCH, EMPTY);
       String good = folder.write(Instant.EPOCH, EMPTY);
       String file = folder.add(Files.writeString(dir.resolve("table"), "rows"));
-      BackupFolder.Shard shard =
-          new BackupFolder.Shard(new ShardCut(1, 0, 1, 0, 0, List.of()), List.of(file));
+      BackupStore.Shard shard =
+          new BackupStore.Shard(new ShardCut(1, 0, 1, 0, 0, List.of()), List.of(file));
       String damaged =
-          folder.write(Instant.EPOCH, new BackupFolder.Contents(2, EMPTY.origin(), List.of(shard)));
+          folder.write(Instant.EPOCH, new BackupStore.Contents(2, EMPTY.origin(), List.of(shard)));
       Path list = dir.resolve("backups/" + damaged + ".json");
       Files.writeString(list, Files.readString(list).substring(1));
 
@@ -81,10 +82,10 @@ class BackupFolderTest {
     }
   }
 
-  private static BackupFolder.Contents cutAt(long time) {
+  private static BackupStore.Contents cutAt(long time) {
     ShardCut cut = new ShardCut(1, 0, 1, 0, time, List.of());
-    return new BackupFolder.Contents(
-        2, EMPTY.origin(), List.of(new BackupFolder.Shard(cut, List.of())));
+    return new BackupStore.Contents(
+        2, EMPTY.origin(), List.of(new BackupStore.Shard(cut, List.of())));
   }
 
   @Test
@@ -125,8 +126,8 @@ class BackupFolderTest {
     try (BackupFolder folder = BackupFolder.forWriting(dir)) {
       String needed = folder.add(Files.writeString(dir.resolve("a"), "needed"));
       String unneeded = folder.add(Files.writeString(dir.resolve("b"), "unneeded"));
-      var shard = new BackupFolder.Shard(cutAt(100).shards().getFirst().cut(), List.of(needed));
-      var contents = new BackupFolder.Contents(EMPTY.format(), EMPTY.origin(), List.of(shard));
+      var shard = new BackupStore.Shard(cutAt(100).shards().getFirst().cut(), List.of(needed));
+      var contents = new BackupStore.Contents(EMPTY.format(), EMPTY.origin(), List.of(shard));
       String name = folder.write(Instant.EPOCH, contents);
       Files.move(dir.resolve("backups/" + name + ".json"), dir.resolve("backups/before-sale"));
       Files.createDirectory(dir.resolve("backups/notes"));

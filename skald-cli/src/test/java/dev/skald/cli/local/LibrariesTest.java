@@ -2,6 +2,7 @@ package dev.skald.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.node.backup.ApplicationCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class LibrariesTest {
     String number = String.format(Locale.forLanguageTag("fa-IR"), "%03d", 0);
     assertThat(number).isNotEqualTo("000");
 
-    assertThat(Libraries.isApplications(number + "-classes")).isTrue();
-    assertThat(Libraries.isApplications("skald-1")).isFalse();
+    assertThat(ApplicationCode.isInstalledName(number + "-classes")).isTrue();
+    assertThat(ApplicationCode.isInstalledName("skald-1")).isFalse();
   }
 }

@@ -147,6 +147,7 @@ public final class Api implements Router {
     add(GET, "v1/admin/cuts/*/*", ADMIN, in -> later(backups.describe(in)));
     add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(backups.read(in)));
     add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(backups.release(in)));
+    add(PUT, "v1/admin/backups/*", ADMIN, this::backUp);
     add(POST, "v1/admin/release-calls/*", ADMIN, in -> submit(BackupRoutes.releaseCalls(in)));
     add(POST, "v1/admin/end-recovery/*", ADMIN, in -> submit(BackupRoutes.endRecovery(in)));
     add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
@@ -346,6 +347,10 @@ public final class Api implements Router {
 
   private Action found(String volumes) {
     return later(() -> views.found(volumes));
+  }
+
+  private Action backUp(Incoming in) {
+    return (body, done) -> later(() -> views.backUp(in.segment(3), body)).run(body, done);
   }
 
   private Action journal(Incoming in) throws Rejection {

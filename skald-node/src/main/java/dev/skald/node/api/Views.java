@@ -27,6 +27,8 @@ public interface Views {
 
   CutReader cuts();
 
+  CompletableFuture<Answer> backUp(String id, byte[] order);
+
   Answer locate(Address address);
 
   CompletableFuture<Answer> metrics();

@@ -72,7 +72,7 @@ final class ConfigReader {
     }
     Stream<String> fixed =
         Stream.of("version", "cluster", "node", "founders", "knownNodes", "shards");
-    Stream<String> tables = Stream.of("peer", "http", "nodes", "app");
+    Stream<String> tables = Stream.of("peer", "http", "nodes", "backup", "app");
     root.allowing(
         Stream.of(fixed, SETTINGS.stream(), tables).flatMap(keys -> keys).toArray(String[]::new));
     List<Member> nodes = members(root);
@@ -112,7 +112,13 @@ final class ConfigReader {
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node), identity(root.table("peer")), memory),
         root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
-        app(root.table("app")));
+        root.has("backup") ? backup(root.table("backup")) : null,
+        app(root.table("app")),
+        root.only(SETTINGS.stream().filter(key -> !key.equals("data")).toList()));
+  }
+
+  private BackupSettings backup(ConfigTable table) {
+    return BackupSettings.read(table, key -> path(table, key, ""));
   }
 
   private static Duration defaultEraseWithin(Duration retention) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -120,6 +121,13 @@ final class ConfigTable {
       all.put(entry.getKey(), entry.getValue().asString());
     }
     return Map.copyOf(all);
+  }
+
+  /** Those of these keys that it has, in order, with their values as text. */
+  Map<String, String> only(List<String> keys) {
+    Map<String, String> found = new TreeMap<>();
+    keys.stream().filter(this::has).forEach(key -> found.put(key, values.get(key).asString()));
+    return found;
   }
 
   ConfigException wrong(String key, String problem) {

@@ -3,6 +3,7 @@ package dev.skald.node.config;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The environment variables that take the place of keys in a node's file. */
@@ -13,7 +14,15 @@ final class EnvironmentVariables {
           "SKALD_NODE", "node",
           "SKALD_DATA", "data",
           "SKALD_HTTP_LISTEN", "http.listen",
-          "SKALD_PEER_LISTEN", "peer.listen");
+          "SKALD_PEER_LISTEN", "peer.listen",
+          "SKALD_BACKUP_TO", "backup.to",
+          "SKALD_BACKUP_ENDPOINT", "backup.endpoint",
+          "SKALD_BACKUP_REGION", "backup.region",
+          "SKALD_BACKUP_EVERY", "backup.every");
+
+  /** These hold the value of a key that is a number. */
+  private static final Map<String, String> NUMBERS =
+      Map.of("SKALD_BACKUP_KEEP", "backup.keep", "SKALD_BACKUP_RATE", "backup.rate");
 
   /** These hold the text of the file that the key would name. */
   private static final Map<String, String> FILES =
@@ -29,6 +38,7 @@ final class EnvironmentVariables {
   /** A file's variable is entered as a path such as {@code $SKALD_KEY}, which errors can show. */
   static void override(ObjectNode root) {
     VALUES.forEach((variable, key) -> set(root, key, value(variable)));
+    NUMBERS.forEach((variable, key) -> set(root, key, number(value(variable))));
     FILES.forEach(
         (variable, key) -> set(root, key, value(variable) == null ? null : "$" + variable));
   }
@@ -51,15 +61,24 @@ final class EnvironmentVariables {
     return value == null || value.isBlank() ? null : value.strip();
   }
 
-  private static void set(ObjectNode root, String key, @Nullable String value) {
+  /** What is no number stays text, which the reader will report. */
+  private static @Nullable Object number(@Nullable String text) {
+    return text != null && text.matches("[0-9]{1,9}") ? Integer.valueOf(text) : text;
+  }
+
+  private static void set(ObjectNode root, String key, @Nullable Object value) {
     int dot = key.indexOf('.');
     if (value == null) {
       return;
     }
+    JsonNode node =
+        value instanceof Integer number
+            ? root.numberNode(number)
+            : root.stringNode(value.toString());
     if (dot < 0) {
-      root.put(key, value);
+      root.set(key, node);
     } else if (!root.path(key.substring(0, dot)).isValueNode()) { // Which the reader will report.
-      root.withObjectProperty(key.substring(0, dot)).put(key.substring(dot + 1), value);
+      root.withObjectProperty(key.substring(0, dot)).set(key.substring(dot + 1), node);
     }
   }
 }

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param directReads whether the stores bypass the page cache
  * @param shardsPerNode shards split until the cluster has this many for each node
  * @param traces an OTLP/HTTP address for spans
+ * @param backup null unless the cluster takes backups by itself
  * @param app the application's own settings
+ * @param inheritable the top-level keys, as they were written, that a restored cluster gets too
  */
 public record NodeConfig(
     String cluster,
@@ -49,7 +51,9 @@ public record NodeConfig(
     Peer peer,
     Http http,
     @Nullable URI traces,
-    Map<String, String> app) {
+    @Nullable BackupSettings backup,
+    Map<String, String> app,
+    Map<String, String> inheritable) {
   /** A node of the cluster, as this one reaches it. */
   public record Member(String name, Endpoint peer, URI http, String machine, String zone) {}
 
@@ -219,6 +223,8 @@ public record NodeConfig(
             http.maxConnections,
             http.idleTimeout),
         traces,
-        app);
+        backup,
+        app,
+        inheritable);
   }
 }

@@ -7,7 +7,6 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
-import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tools.jackson.dataformat.toml.TomlMapper;
@@ -49,13 +47,13 @@ public final class ClusterSetup {
       # Never change cluster, founders, shards, or the names, order and number of [[nodes]].
       """;
 
-  private static final Set<String> NOT_INHERITED =
-      Set.of("version", "cluster", "node", "shards", "founders", "knownNodes", "data");
+  private static final String BACKUP_KEY = "backup.";
   private static final String UNFINISHED = "skald-unfinished";
   private static final int SHARDS_A_NODE = 3;
 
   private final List<Endpoint> http = new ArrayList<>();
   private final Map<String, Object> settings = new TreeMap<>();
+  private final Map<String, Object> backup = new TreeMap<>();
   private final Map<String, String> app = new TreeMap<>();
   private int shards;
   private boolean tlsByProxy;
@@ -115,12 +113,14 @@ public final class ClusterSetup {
     return this;
   }
 
-  /** Sets a top-level key of every node's file, such as {@code retention}. */
+  /** Sets a key of every node's file: a top-level one, or one such as {@code backup.every}. */
   public ClusterSetup set(String key, String value) {
+    Map<String, Object> table = key.startsWith(BACKUP_KEY) ? backup : settings;
+    String name = key.startsWith(BACKUP_KEY) ? key.substring(BACKUP_KEY.length()) : key;
     if (value.matches("true|false")) {
-      settings.put(key, Boolean.valueOf(value));
+      table.put(name, Boolean.valueOf(value));
     } else {
-      settings.put(key, value.matches("\\d{1,9}") ? Integer.valueOf(value) : value);
+      table.put(name, value.matches("\\d{1,9}") ? Integer.valueOf(value) : value);
     }
     return this;
   }
@@ -212,17 +212,6 @@ public final class ClusterSetup {
     }
   }
 
-  /** The top-level keys of a node's file that {@link #set} could give to another cluster. */
-  public static Map<String, String> settingsIn(Path file) {
-    Map<String, String> found = new TreeMap<>();
-    for (var key : TomlMapper.shared().readTree(TextFiles.read(file)).properties()) {
-      if (key.getValue().isValueNode() && !NOT_INHERITED.contains(key.getKey())) {
-        found.put(key.getKey(), key.getValue().asString());
-      }
-    }
-    return found;
-  }
-
   /** Where {@link #write} puts the configuration of a node, counted from 0. */
   public static Path configFile(Path dir, int node) {
     return dir.resolve(name(node)).resolve(CONFIG);
@@ -285,6 +274,9 @@ public final class ClusterSetup {
       text.append(
           "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
               .formatted(name(i), peer(i), url(i)));
+    }
+    if (!backup.isEmpty()) {
+      text.append("\n[backup]\n").append(toml(backup));
     }
     return text.append("\n[app]\n").append(toml(app)).toString();
   }

@@ -3,7 +3,6 @@ package dev.skald.node.storage;
 import dev.skald.core.port.Store;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,11 @@ import java.util.function.Consumer;
 /** Fills the data folder of a node that has never run with stores from a backup. */
 public final class RestoredFolder implements AutoCloseable {
   private static final int CHUNK_BYTES = 4 << 20;
+
+  /** Gives the bytes of a shard's parts, by their numbers. */
+  public interface Parts {
+    InputStream open(int part) throws IOException;
+  }
 
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final NodeStorage storage;
@@ -42,16 +46,18 @@ public final class RestoredFolder implements AutoCloseable {
    * Makes a shard's store from {@code files}, which hold {@code parts}, and checks every block.
    * Then has {@code adapt} change it, and say when that is durable.
    */
-  public void add(
-      int shard, List<Store.Part> parts, List<Path> files, BiConsumer<Store, Runnable> adapt)
+  public void add(int shard, List<Store.Part> parts, Parts files, BiConsumer<Store, Runnable> adapt)
       throws IOException, InterruptedException {
     Store store = storage.openStore(shard, Runnable::run);
     Store.Import arriving = store.beginImport(parts);
     for (int i = 0; i < parts.size(); i++) {
       int part = i;
-      try (InputStream in = Files.newInputStream(files.get(part))) {
-        for (long left = Files.size(files.get(part)); left > 0; left -= CHUNK_BYTES) {
+      try (InputStream in = files.open(part)) {
+        while (true) {
           byte[] bytes = in.readNBytes(CHUNK_BYTES);
+          if (bytes.length == 0) {
+            break;
+          }
           await(store, shard, done -> arriving.append(part, bytes, done));
         }
       }

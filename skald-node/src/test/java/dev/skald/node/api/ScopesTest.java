@@ -78,6 +78,7 @@ class ScopesTest extends ApiFixture {
       POST /v1/admin/shards/0-8/split         |
       POST /v1/admin/assume-lost/n1           |
       POST /v1/admin/end-recovery/0           |
+      PUT /v1/admin/backups/b1                |
       """;
 
   @BeforeEach

@@ -1,0 +1,75 @@
+package dev.skald.node.backup;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The application's own entries of a node's class path, as a backup holds them.
+ *
+ * @param classpath the entries' names, in order
+ * @param files the backup's name for each of their files, by its relative path
+ */
+public record ApplicationCode(List<String> classpath, Map<String, String> files) {
+  /** With this system property, {@code skald node} says how many entries come before Skald's. */
+  public static final String ENTRIES_PROPERTY = "skald.applicationEntries";
+
+  /** Starts the name of an installed entry. Earlier releases wrote it in the locale's digits. */
+  private static final String NUMBER = "\\p{Nd}{3,}-";
+
+  /** Puts a file in a backup, and gives its name there. */
+  public interface Saver {
+    String add(Path file) throws IOException;
+  }
+
+  public static ApplicationCode save(List<Path> entries, Saver saver) throws IOException {
+    List<String> classpath = new ArrayList<>();
+    Map<String, String> code = new TreeMap<>();
+    for (Path entry : entries) {
+      String name = installedName(entry, classpath.size());
+      classpath.add(name);
+      Path root = entry.toRealPath();
+      try (Stream<Path> files = Files.walk(root)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          code.put(Path.of(name).resolve(root.relativize(file)).toString(), saver.add(file));
+        }
+      }
+    }
+    return new ApplicationCode(classpath, code);
+  }
+
+  /** An entry's name in a cluster's folder, or in a backup. It may come from either. */
+  public static String installedName(Path entry, int position) {
+    String name = entry.getFileName().toString().replaceFirst("^" + NUMBER, "");
+    return String.format(Locale.ROOT, "%03d-%s", position, name);
+  }
+
+  public static boolean isInstalledName(String entryName) {
+    return entryName.matches(NUMBER + ".*");
+  }
+
+  /** The application's entries in a class path that was installed in a cluster's folder. */
+  public static List<Path> installedIn(String classpath) {
+    return entriesOf(classpath)
+        .filter(entry -> isInstalledName(String.valueOf(entry.getFileName())))
+        .toList();
+  }
+
+  /** Empty if the {@code skald} command did not make this process's command line. */
+  static List<Path> ofThisProcess() {
+    String classpath = System.getProperty("java.class.path");
+    Integer count = Integer.getInteger(ENTRIES_PROPERTY);
+    return count == null ? installedIn(classpath) : entriesOf(classpath).limit(count).toList();
+  }
+
+  private static Stream<Path> entriesOf(String classpath) {
+    return Stream.of(classpath.split(File.pathSeparator, -1)).map(Path::of);
+  }
+}

@@ -1,0 +1,328 @@
+package dev.skald.node.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.Json;
+import dev.skald.core.wire.Format;
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Where a cluster's backups are kept. Each backup is one JSON file in {@code backups}, which is
+ * written last and names files in {@code files}. Those are named by their contents, so backups
+ * share them.
+ */
+public abstract class BackupStore implements AutoCloseable {
+  protected static final String LISTS = "backups/";
+  protected static final String FILES = "files/";
+  protected static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}(-[0-9]{1,18})?");
+
+  private static final DateTimeFormatter NAMES =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  /** How much is read of a file that may be no list at all, such as an archive. */
+  private static final int MOST_LIST_BYTES = 32 << 20;
+
+  /** All that is needed to make the cluster again, but for its secrets. */
+  public record Contents(int format, Origin origin, List<Shard> shards) {
+    long cut() {
+      return shards.stream().mapToLong(shard -> shard.cut().number()).max().orElse(0);
+    }
+
+    long time() {
+      return shards.stream().mapToLong(shard -> shard.cut().time()).max().orElse(0);
+    }
+
+    Set<String> files() {
+      Set<String> files = new HashSet<>(origin.code().values());
+      shards.forEach(shard -> files.addAll(shard.files()));
+      return files;
+    }
+  }
+
+  /** {@code files} are the names in {@code files} of the cut's parts. */
+  public record Shard(ShardCut cut, List<String> files) {}
+
+  /**
+   * The cluster that was backed up.
+   *
+   * @param shards how many it was founded with
+   * @param mainClass may be null for the built-in example
+   * @param classpath the application's entries, in order, or none if the backup lacks them
+   * @param code the name in {@code files} of each file of those entries, by its relative path
+   */
+  public record Origin(
+      String cluster,
+      int nodes,
+      int shards,
+      Map<String, String> settings,
+      Map<String, String> app,
+      @Nullable String mainClass,
+      List<String> classpath,
+      Map<String, String> code) {}
+
+  /** The backups that are too old to keep, and the files that none of the others needs. */
+  protected record Unneeded(List<String> backups, List<String> files) {}
+
+  /** The names in a folder, sorted. Empty if there is no such folder. */
+  protected abstract List<String> list(String folder) throws IOException;
+
+  protected abstract InputStream open(String path) throws IOException;
+
+  /** The list appears whole or not at all, and only once the files are durable. */
+  protected abstract void writeList(String path, String json) throws IOException;
+
+  /** A list stays deleted once this returns. */
+  protected abstract void delete(String path) throws IOException;
+
+  /** Where that path is, for an operator. */
+  public abstract String describe(String path);
+
+  @Override
+  public abstract void close() throws IOException;
+
+  /** Whether something that {@link #list} gave can be read to its end. */
+  protected boolean isFile(String path) {
+    return true;
+  }
+
+  protected byte[] bytesOf(String path, int most) throws IOException {
+    try (InputStream in = open(path)) {
+      return in.readNBytes(most);
+    }
+  }
+
+  /** The complete backups, by name. macOS keeps the attributes of a copied file in ._NAME. */
+  public List<String> names() throws IOException {
+    return list(LISTS).stream()
+        .filter(name -> name.endsWith(".json") && !name.startsWith("._"))
+        .map(name -> name.substring(0, name.length() - ".json".length()))
+        .toList();
+  }
+
+  /**
+   * The latest backup. Skald's own names are in order of time, and one that an operator has renamed
+   * is placed by the time in it.
+   */
+  public Optional<String> latest() throws IOException {
+    List<String> own = ownNames();
+    List<String> candidates = new ArrayList<>(names());
+    candidates.removeAll(own);
+    if (!own.isEmpty()) {
+      candidates.addFirst(own.getLast());
+    }
+    String latest = null;
+    long latestTime = Long.MIN_VALUE;
+    for (String name : candidates) {
+      long time = read(name).time();
+      if (time > latestTime) {
+        latest = name;
+        latestTime = time;
+      }
+    }
+    return Optional.ofNullable(latest);
+  }
+
+  /** The last backup by name whose list is not damaged. */
+  protected Optional<Contents> lastIntact() throws IOException {
+    for (String name : ownNames().reversed()) {
+      Optional<Contents> contents = readIfIntact(name);
+      if (contents.isPresent()) {
+        return contents;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Empty if the list is damaged. Throws if it can't be read at all. */
+  protected Optional<Contents> readIfIntact(String name) throws IOException {
+    byte[] json = bytesOfList(name);
+    try {
+      return Optional.of(parse(name, json));
+    } catch (IOException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  public Contents read(String name) throws IOException {
+    return parse(name, bytesOfList(name));
+  }
+
+  private byte[] bytesOfList(String name) throws IOException {
+    return bytesOf(pathOfList(name), Integer.MAX_VALUE);
+  }
+
+  protected static String pathOfList(String name) {
+    return LISTS + name + ".json";
+  }
+
+  private Contents parse(String name, byte[] json) throws IOException {
+    String file = describe(pathOfList(name));
+    try {
+      JsonNode tree = Json.tree(json);
+      int format = tree.path("format").asInt(0);
+      if (format < 1 || !tree.has("checksum")) {
+        throw new BadJsonException("it is not the list of a backup");
+      }
+      if (!Format.isReadable(format)) {
+        throw new ConfigException(
+            file + " has format " + format + ", which this release can't read");
+      }
+      Signed signed = Json.read(json, Signed.class);
+      if (signed.contents() == null || !checksum(signed.contents()).equals(signed.checksum())) {
+        throw new BadJsonException("it fails its checksum");
+      }
+      return signed.contents();
+    } catch (BadJsonException damaged) {
+      throw new IOException(file + " is damaged: " + damaged.getMessage(), damaged);
+    }
+  }
+
+  private record Signed(int format, String checksum, @Nullable Contents contents) {}
+
+  private static String checksum(Contents contents) {
+    return Long.toHexString(Json.fingerprint(Json.write(contents)));
+  }
+
+  /** Completes a backup whose files are all there, and gives its name. */
+  public String write(Instant time, Contents contents) throws IOException {
+    String name = nextName(time);
+    Signed signed = new Signed(contents.format(), checksum(contents), contents);
+    writeList(
+        pathOfList(name),
+        Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(signed) + "\n");
+    return name;
+  }
+
+  /** Names give the order in which backups are restored and pruned, so they never go back. */
+  private String nextName(Instant time) throws IOException {
+    String name = NAMES.format(time);
+    List<String> earlier = ownNames();
+    return earlier.isEmpty() || name.compareTo(earlier.getLast()) > 0
+        ? name
+        : NAMES.format(NAMES.parse(earlier.getLast(), Instant::from).plusMillis(1));
+  }
+
+  /** Leaves out any backup that an operator has renamed. */
+  private List<String> ownNames() throws IOException {
+    return names().stream().filter(name -> name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z")).toList();
+  }
+
+  /** One of the files that a backup names. */
+  public InputStream openFile(String name) throws IOException {
+    return open(pathOfFile(name));
+  }
+
+  protected String pathOfFile(String name) {
+    if (!FILE_NAME.matcher(name).matches()) {
+      throw new ConfigException(
+          "A backup in " + describe("") + " names a file that can't be one of its own");
+    }
+    return FILES + name;
+  }
+
+  /** The hash with which a file's name begins. */
+  public static String hashIn(String name) {
+    return name.split("-", 2)[0];
+  }
+
+  public static String hashOf(Path file) throws IOException {
+    try (DigestInputStream in = new DigestInputStream(Files.newInputStream(file), sha256())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return HexFormat.of().formatHex(in.getMessageDigest().digest());
+    }
+  }
+
+  public static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JVM has SHA-256", e);
+    }
+  }
+
+  /**
+   * Chooses all but the latest {@code keep} backups. A damaged list does not count as one of those,
+   * and keeps whichever files it may name. Throws if a list can't be read at all.
+   */
+  protected Unneeded unneeded(int keep, Consumer<String> warn) throws IOException {
+    Set<String> own = new HashSet<>(ownNames());
+    List<String> old = new ArrayList<>();
+    Set<String> needed = new HashSet<>();
+    int kept = 0;
+    for (String name : names().reversed()) {
+      if (own.contains(name) && kept == keep) {
+        old.add(name);
+        continue;
+      }
+      byte[] json = bytesOfList(name);
+      try {
+        needed.addAll(parse(name, json).files());
+        kept += own.contains(name) ? 1 : 0;
+      } catch (IOException damaged) {
+        warn.accept(damaged.getMessage() + ". It can't be restored; delete it or move it away.");
+        needed.addAll(filesNamedIn(json));
+      }
+    }
+    needed.addAll(filesOfListsPutAside());
+
+    return new Unneeded(old, list(FILES).stream().filter(name -> !needed.contains(name)).toList());
+  }
+
+  /** Deletes those backups, and then those of the files that are {@code deletable}. */
+  protected void remove(Unneeded unneeded, Predicate<String> deletable) throws IOException {
+    for (String name : unneeded.backups()) {
+      delete(pathOfList(name));
+    }
+    for (String name : unneeded.files()) {
+      if (deletable.test(name)) {
+        delete(FILES + name);
+      }
+    }
+  }
+
+  /** An operator may rename a list to anything. The draft that a crash has left is no such list. */
+  private Set<String> filesOfListsPutAside() throws IOException {
+    Set<String> named = new HashSet<>();
+    for (String name : list(LISTS)) {
+      if (!name.matches(".*\\.json|new[0-9]+\\.tmp") && isFile(LISTS + name)) {
+        named.addAll(filesNamedIn(bytesOf(LISTS + name, MOST_LIST_BYTES)));
+      }
+    }
+    return named;
+  }
+
+  protected List<String> filesNamedIn(byte[] text) throws IOException {
+    return FILE_NAME
+        .matcher(new String(text, ISO_8859_1))
+        .results()
+        .map(MatchResult::group)
+        .toList();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.skald.node.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.skald.core.host.Host;
+import dev.skald.core.json.BadJsonException;
+import dev.skald.core.json.ClientJson;
+import dev.skald.core.json.Json;
+import dev.skald.node.config.BackupSettings;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.http.Answer;
+import dev.skald.node.loop.OffLoop;
+import dev.skald.node.monitor.Metrics;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's share in backups to a bucket. The leader of the directory's shard runs them one at a
+ * time, on its schedule or when asked. No thread is started, and no client loaded, until then.
+ */
+public final class Backups implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
+  private static final Progress UNFINISHED = new Progress(List.of(), null, null);
+
+  private final NodeConfig config;
+  private final Host host;
+  private final Peers peers;
+  private final Jobs runs = new Jobs("skald-backup");
+  private final Jobs uploads = new Jobs("skald-upload");
+  private final @Nullable Schedule schedule;
+
+  public Backups(NodeConfig config, Host host, Peers peers, Metrics metrics) {
+    this.config = config;
+    this.host = host;
+    this.peers = peers;
+    BackupSettings settings = config.backup();
+    schedule = settings == null ? null : new Schedule(settings);
+    metrics.gauge("skald.backup.every.seconds", () -> ofSchedule(own -> own.every().toSeconds()));
+    metrics.gauge("skald.backup.last.seconds", () -> ofSchedule(Schedule::lastSeconds));
+    metrics.counter("skald.backup.failures", () -> ofSchedule(Schedule::failures));
+  }
+
+  private long ofSchedule(ToLongFunction<Schedule> figure) {
+    return schedule == null ? 0 : figure.applyAsLong(schedule);
+  }
+
+  /** Has a missing secret stop the node now, rather than every backup later. */
+  public static void checkSecrets(NodeConfig config) {
+    BackupSettings settings = config.backup();
+    if (settings != null) {
+      var unused = new Schedule(settings).order();
+    }
+  }
+
+  /** Call it every second or so. */
+  public void tick() {
+    Schedule own = schedule;
+    if (own != null
+        && own.shouldLook(System.currentTimeMillis())
+        && host.leaderOf(0) == config.node()
+        && host.leading() > 0) {
+      runs.startIfIdle(UUID.randomUUID().toString(), note -> keepTo(own, note));
+    }
+  }
+
+  /** The bucket says when the last backup was, since another node may have run it. */
+  private Optional<String> keepTo(Schedule own, Consumer<String> note)
+      throws IOException, InterruptedException {
+    Optional<String> report = Optional.empty();
+    boolean failed = true;
+    try {
+      BackupOrder order = own.order();
+      try (BackupBucket bucket = claim(order)) {
+        own.sawLast(bucket.latestTime());
+        if (own.isDue(System.currentTimeMillis())) {
+          report = take(order, bucket, note);
+        }
+      }
+      failed = false;
+    } finally {
+      if (failed) {
+        own.failed(System.currentTimeMillis());
+      }
+    }
+    return report;
+  }
+
+  private BackupBucket claim(BackupOrder order) throws IOException {
+    return BackupBucket.forWriting(order.to(), config.cluster());
+  }
+
+  private Optional<String> take(BackupOrder order, BackupBucket bucket, Consumer<String> note)
+      throws IOException, InterruptedException {
+    Optional<Coordinator.Taken> taken =
+        new Coordinator(config, host.clusterMap(), peers, order, bucket, note).run();
+    if (taken.isPresent()) {
+      LOG.info("{}", taken.get().report());
+      if (schedule != null && schedule.isFor(order.to().address())) {
+        schedule.sawLast(taken.get().time());
+      }
+    }
+    return taken.map(Coordinator.Taken::report);
+  }
+
+  /**
+   * An operator's request, which any node takes. Repeat it until its {@link Progress} has ended.
+   */
+  public CompletableFuture<Answer> order(String id, byte[] body) {
+    return CompletableFuture.supplyAsync(() -> passOn(id, body), OffLoop.THREADS);
+  }
+
+  private Answer passOn(String id, byte[] body) {
+    try {
+      Question.Run run = new Question.Run(id, ClientJson.of(BackupOrder.class).read(body));
+      int leader = peers.directory().node();
+      return Answer.json(Attempts.await(peers.query(leader, Question.BACKUP_RUN, run)));
+    } catch (BadJsonException e) {
+      return Answer.problem(400, String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      return Answer.problem(503, String.valueOf(e.getMessage()));
+    }
+  }
+
+  public static boolean owns(String question) {
+    return Question.of(question).isPresent();
+  }
+
+  /** Answers another node, or this one, with a {@link Progress}. */
+  public CompletableFuture<byte[]> answer(String text) {
+    return completedFuture(text)
+        .thenComposeAsync(this::progressOf, OffLoop.THREADS)
+        .thenApplyAsync(Json::write, OffLoop.THREADS);
+  }
+
+  private CompletableFuture<Progress> progressOf(String text) {
+    Question question = Question.of(text).orElseThrow();
+    return switch (question) {
+      case BACKUP_RUN -> run(question.subjectIn(text, Question.Run.class));
+      case BACKUP_DESCRIBE -> describe(question.subjectIn(text, Question.Cut.class));
+      case BACKUP_UPLOAD -> upload(question.subjectIn(text, Upload.Order.class));
+      case BACKUP_UPLOADED -> uploaded(question.subjectIn(text, String.class));
+    };
+  }
+
+  private CompletableFuture<Progress> run(Question.Run run) {
+    runs.startIfIdle(
+        run.id(),
+        note -> {
+          try (BackupBucket bucket = claim(run.order())) {
+            return take(run.order(), bucket, note);
+          }
+        });
+    return runs.progress(run.id());
+  }
+
+  private CompletableFuture<Progress> describe(Question.Cut cut) {
+    return host.cuts()
+        .describe(cut.shard(), cut.number())
+        .thenApplyAsync(saved -> saved.map(Progress::of).orElse(UNFINISHED), OffLoop.THREADS)
+        .exceptionally(gone -> Progress.failed("Shard " + cut.shard() + " has not kept its cut"));
+  }
+
+  /** An upload that is in the way is of an attempt that has been given up. */
+  private CompletableFuture<Progress> upload(Upload.Order order) {
+    synchronized (uploads) {
+      if (!uploads.knows(order.id())) {
+        uploads.interrupt();
+        uploads.startIfIdle(
+            order.id(), note -> Optional.of(Upload.run(order, config.cluster(), host.cuts())));
+      }
+      return uploads.knows(order.id())
+          ? completedFuture(Progress.of(true))
+          : uploads.progress(order.id());
+    }
+  }
+
+  private CompletableFuture<Progress> uploaded(String id) {
+    return uploads.knows(id)
+        ? uploads.progress(id)
+        : completedFuture(Progress.failed("It has restarted meanwhile"));
+  }
+
+  @Override
+  public void close() {
+    runs.interrupt();
+    uploads.interrupt();
+  }
+}

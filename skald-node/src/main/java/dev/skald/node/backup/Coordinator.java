@@ -1,0 +1,179 @@
+package dev.skald.node.backup;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.deploy.BuildsView;
+import dev.skald.node.backup.BackupBucket.Shareable;
+import dev.skald.node.backup.BackupStore.Contents;
+import dev.skald.node.backup.BackupStore.Origin;
+import dev.skald.node.backup.BackupStore.Shard;
+import dev.skald.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Runs one backup to a bucket: takes a cut, has each node upload its files, and lists it. */
+final class Coordinator {
+  /** A whole backup: what to tell the operator, and when it was cut. */
+  record Taken(String report, long time) {}
+
+  private final NodeConfig config;
+  private final ClusterMap clusterMap;
+  private final Peers peers;
+  private final BackupOrder order;
+  private final BackupBucket bucket;
+  private final Consumer<String> note;
+
+  Coordinator(
+      NodeConfig config,
+      ClusterMap clusterMap,
+      Peers peers,
+      BackupOrder order,
+      BackupBucket bucket,
+      Consumer<String> note) {
+    this.config = config;
+    this.clusterMap = clusterMap;
+    this.peers = peers;
+    this.order = order;
+    this.bucket = bucket;
+    this.note = note;
+  }
+
+  /** Gives nothing if another node now leads the directory. */
+  Optional<Taken> run() throws IOException, InterruptedException {
+    return Attempts.untilWhole(
+        () -> peers.directory().node() == config.node() ? Optional.of(attempt()) : Optional.empty(),
+        note);
+  }
+
+  private Taken attempt() throws IOException {
+    TimedCut cut = TimedCut.take(peers);
+    long number = cut.shards().getFirst().number();
+    BuildsView builds = peers.builds();
+    Optional<Contents> last = bucket.lastCut(); // Only after the cut: see BackupBucket.
+    Origin origin = origin(builds, number, last);
+    List<Upload.Result> uploads = upload(cut, last);
+    List<Shard> shards =
+        uploads.stream()
+            .flatMap(upload -> upload.shards().stream())
+            .sorted(Comparator.comparingInt(shard -> shard.cut().shard()))
+            .toList();
+    Contents contents = new Contents(builds.format(), origin, shards);
+    String name =
+        bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);
+    long copied = uploads.stream().mapToLong(Upload.Result::copiedBytes).sum();
+    return new Taken(cut.report(name, copied), contents.time());
+  }
+
+  private void requireLatest(long cut) throws IOException {
+    if (peers.directory().number() != cut) {
+      throw new IOException("Another backup has begun meanwhile");
+    }
+  }
+
+  private List<Upload.Result> upload(TimedCut cut, Optional<Contents> last) throws IOException {
+    String id = UUID.randomUUID().toString();
+    Map<Integer, Object> orders = new TreeMap<>();
+    Map<Integer, Object> ids = new TreeMap<>();
+    for (List<ShardCut> its : cut.byNode()) {
+      int node = its.getFirst().node();
+      orders.put(node, new Upload.Order(id, order.to(), order.rate(), its, shareable(last, its)));
+      ids.put(node, id);
+    }
+    var unused = resultsOf(Question.BACKUP_UPLOAD, orders, Boolean.class);
+    return resultsOf(Question.BACKUP_UPLOADED, ids, Upload.Result.class);
+  }
+
+  /** Asks nodes side by side, again and again, until all have a result or one has failed. */
+  private <T> List<T> resultsOf(Question question, Map<Integer, Object> subjects, Class<T> type)
+      throws IOException {
+    List<T> results = new ArrayList<>();
+    Map<Integer, Object> left = new TreeMap<>(subjects);
+    while (!left.isEmpty()) {
+      Map<Integer, CompletableFuture<Progress>> asked = new TreeMap<>();
+      left.forEach((node, subject) -> asked.put(node, peers.query(node, question, subject)));
+      for (Map.Entry<Integer, CompletableFuture<Progress>> answer : asked.entrySet()) {
+        Progress progress = Attempts.await(answer.getValue());
+        if (progress.failure() != null) {
+          throw new IOException(peers.nameOf(answer.getKey()) + ": " + progress.failure());
+        }
+        Optional<T> result = progress.resultAs(type);
+        if (result.isPresent()) {
+          results.add(result.get());
+          left.remove(answer.getKey());
+        }
+      }
+    }
+    return results;
+  }
+
+  /** The files that the last backup had for these shards, or for those that they split from. */
+  private static Shareable shareable(Optional<Contents> last, List<ShardCut> cuts) {
+    Set<String> files = new HashSet<>();
+    for (Shard old : last.map(Contents::shards).orElse(List.of())) {
+      ShardCut range = old.cut();
+      if (cuts.stream().anyMatch(cut -> range.shard() <= cut.shard() && cut.end() <= range.end())) {
+        files.addAll(old.files());
+      }
+    }
+    return new Shareable(last.map(Contents::cut).orElse(0L), files);
+  }
+
+  /** In an upgrade this node's code may not read all that is stored, so it is left out. */
+  private Origin origin(BuildsView builds, long cut, Optional<Contents> last) throws IOException {
+    boolean upgrading =
+        builds.next() != null
+            || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1;
+    Shareable shareable =
+        last.map(old -> new Shareable(old.cut(), Set.copyOf(old.origin().code().values())))
+            .orElse(new Shareable(0, Set.of()));
+    ApplicationCode code =
+        ApplicationCode.save(
+            upgrading ? List.of() : ApplicationCode.ofThisProcess(),
+            file -> add(file, cut, shareable));
+    long nodes =
+        clusterMap.nodes().stream().filter(node -> node.state() != NodeSpec.State.REMOVED).count();
+    return new Origin(
+        config.cluster(),
+        (int) nodes,
+        config.shards(),
+        config.inheritable(),
+        new TreeMap<>(config.app()),
+        System.getProperty("sun.java.command", "").split(" ", 2)[0],
+        code.classpath(),
+        code.files());
+  }
+
+  private String add(Path file, long cut, Shareable shareable) throws IOException {
+    String hash = BackupStore.hashOf(file);
+    Optional<String> shared = bucket.find(hash, shareable);
+    if (shared.isPresent()) {
+      return shared.get();
+    }
+    return bucket.add(
+        hash,
+        cut,
+        out -> {
+          DigestOutputStream sent = new DigestOutputStream(out, BackupStore.sha256());
+          Files.copy(file, sent);
+          if (!HexFormat.of().formatHex(sent.getMessageDigest().digest()).equals(hash)) {
+            throw new IOException(file + " changed while it was copied");
+          }
+        });
+  }
+}

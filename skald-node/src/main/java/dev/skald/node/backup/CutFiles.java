@@ -1,0 +1,112 @@
+package dev.skald.node.backup;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.host.CutReader;
+import dev.skald.core.port.Store;
+import dev.skald.core.shard.RetainedCut;
+import dev.skald.core.wire.Output;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Reads the files of one node's cuts at a bounded rate, and has the node keep them meanwhile. */
+public final class CutFiles {
+  /** A table's end holds the random identity that RocksDB gave it, and a table never changes. */
+  public static final int TAIL_BYTES = 16 << 10;
+
+  private static final long RENEW_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RetainedCut.LEASE_MILLIS / 4);
+
+  /** The node that keeps the cuts. */
+  public interface Source {
+    byte[] read(ShardCut cut, int part, long offset, int length) throws IOException;
+
+    void renew(ShardCut cut) throws IOException;
+
+    void release(ShardCut cut) throws IOException;
+  }
+
+  /** Puts a cut's parts in a backup, and gives their names there. */
+  public interface Copier {
+    List<String> copy(ShardCut cut) throws IOException;
+  }
+
+  /** Takes a file piece by piece. */
+  public interface Sink {
+    void write(byte[] bytes) throws IOException;
+  }
+
+  private final Source source;
+  private final long bytesPerSecond;
+  private final List<ShardCut> waiting;
+  private long nextReadAt = System.nanoTime();
+  private long renewedAt = nextReadAt;
+
+  /** {@code rate} is in MB a second. */
+  public CutFiles(Source source, List<ShardCut> cuts, int rate) {
+    this.source = source;
+    bytesPerSecond = rate * 1_000_000L;
+    waiting = new ArrayList<>(cuts);
+  }
+
+  /** Copies the cuts in turn, and releases each once it has been copied. */
+  public List<BackupStore.Shard> copyEach(Copier copier) throws IOException {
+    List<BackupStore.Shard> shards = new ArrayList<>();
+    while (!waiting.isEmpty()) {
+      ShardCut cut = waiting.removeFirst();
+      shards.add(new BackupStore.Shard(cut, copier.copy(cut)));
+      source.release(cut);
+    }
+    return shards;
+  }
+
+  public static boolean isTable(Store.Part part) {
+    return part.name().endsWith(".sst");
+  }
+
+  /** What identifies a part's contents. Of a table it reads only the end. */
+  public String hashOf(ShardCut cut, int number) throws IOException {
+    Store.Part part = cut.parts().get(number);
+    if (isTable(part)) {
+      long start = Math.max(0, part.size() - TAIL_BYTES);
+      return hashOfTable(part.size(), read(cut, number, start, TAIL_BYTES));
+    }
+    MessageDigest digest = BackupStore.sha256();
+    transfer(cut, number, digest::update);
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  public static String hashOfTable(long size, byte[] tail) {
+    MessageDigest digest = BackupStore.sha256();
+    digest.update(new Output(8).i64(size).toBytes());
+    return HexFormat.of().formatHex(digest.digest(tail));
+  }
+
+  public void transfer(ShardCut cut, int part, Sink sink) throws IOException {
+    for (long at = 0; at < cut.parts().get(part).size(); at += CutReader.MAX_READ) {
+      sink.write(read(cut, part, at, CutReader.MAX_READ));
+    }
+  }
+
+  private byte[] read(ShardCut cut, int part, long offset, int most) throws IOException {
+    int length = (int) Math.min(most, cut.parts().get(part).size() - offset);
+    long now = System.nanoTime();
+    Attempts.sleep(TimeUnit.NANOSECONDS.toMillis(Math.max(0, nextReadAt - now)));
+    nextReadAt = Math.max(now, nextReadAt) + TimeUnit.SECONDS.toNanos(length) / bytesPerSecond;
+    if (now - renewedAt > RENEW_NANOS) {
+      renewedAt = now;
+      for (ShardCut later : waiting) {
+        source.renew(later);
+      }
+    }
+    byte[] bytes = source.read(cut, part, offset, length);
+    if (bytes.length != length) {
+      throw new IOException(
+          "A file of shard " + cut.shard() + " is shorter than it was said to be");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.skald.node.backup;
+
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.ServiceLoader;
+
+/**
+ * The encrypted objects under one prefix of a bucket. The module {@code skald-s3} implements this,
+ * so that only applications which use it need its libraries. Paths are relative to the prefix.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** What {@link ServiceLoader} finds. */
+  interface Provider {
+    ObjectStore open(BucketAccess access) throws IOException;
+  }
+
+  /** The bytes of a new object. */
+  interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** An object has arrived, but is damaged or was encrypted with another key. */
+  final class UndecryptableException extends IOException {
+    public UndecryptableException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  static ObjectStore open(BucketAccess access) throws IOException {
+    return ServiceLoader.load(Provider.class, Provider.class.getClassLoader())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "Object storage needs dev.skald:skald-s3; add it to the application's dependencies"))
+        .open(access);
+  }
+
+  /** The paths that start with {@code start}. */
+  List<String> list(String start) throws IOException;
+
+  /**
+   * Gives only bytes that were put, and fails if it can't give them all.
+   *
+   * @param label must be the one with which it was put, so that no object can stand in for another
+   */
+  InputStream get(String path, String label) throws IOException;
+
+  /** The object appears whole or not at all. */
+  void put(String path, String label, Content content) throws IOException;
+
+  void delete(String path) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,94 @@
+package dev.skald.node.backup;
+
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.deploy.BuildsView;
+import dev.skald.core.json.Json;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.wire.Bytes;
+import dev.skald.node.api.Core;
+import dev.skald.node.peer.PeerQueries;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** The way from the node that runs a backup to the cluster's shards and nodes. It blocks. */
+public final class Peers implements Backup.Cluster {
+  private static final int TIMEOUT_MILLIS = Jobs.POLL_MILLIS + 2000;
+
+  private final Core core;
+  private final PeerQueries queries;
+  private final IntFunction<String> names;
+
+  /** {@code core} must take requests from any thread. */
+  public Peers(Core core, PeerQueries queries, IntFunction<String> names) {
+    this.core = core;
+    this.queries = queries;
+    this.names = names;
+  }
+
+  @Override
+  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+    return submit(List.copyOf(requests), Backup.Reached.class);
+  }
+
+  /** Who leads the directory's shard, and its latest cut. */
+  Backup.Reached directory() throws IOException {
+    return ask(List.of(new Request.Cut(0, 0))).getFirst();
+  }
+
+  BuildsView builds() throws IOException {
+    Request request = new Request.Cluster("builds", "", Bytes.EMPTY);
+    return submit(List.of(request), BuildsView.class).getFirst();
+  }
+
+  private <T> List<T> submit(List<Request> requests, Class<T> type) throws IOException {
+    CompletableFuture<List<Response>> responses = new CompletableFuture<>();
+    core.submit(requests, responses::complete);
+    List<T> answers = new ArrayList<>();
+    for (Response response : Attempts.await(responses)) {
+      if (response.code() != ResultCode.OK) {
+        throw new IOException(Json.tree(response.body()).path("detail").asString(""));
+      }
+      answers.add(Json.read(response.body(), type));
+    }
+    return answers;
+  }
+
+  @Override
+  public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
+    return Attempts.await(query(node, Question.BACKUP_DESCRIBE, new Question.Cut(shard, number)))
+        .resultAs(ShardCut.class);
+  }
+
+  /** Fails with an IOException if the node is silent. It asks twice, since a frame may be lost. */
+  CompletableFuture<Progress> query(int node, Question question, Object subject) {
+    String text = question.text(subject);
+    return queryOnce(node, text).exceptionallyCompose(silent -> queryOnce(node, text));
+  }
+
+  private CompletableFuture<Progress> queryOnce(int node, String text) {
+    return queries
+        .ask(node, text, TIMEOUT_MILLIS)
+        .thenCompose(
+            answer ->
+                answer.isPresent()
+                    ? CompletableFuture.completedFuture(Json.read(answer.get(), Progress.class))
+                    : CompletableFuture.failedFuture(
+                        new IOException(nameOf(node) + " does not answer")));
+  }
+
+  String nameOf(int node) {
+    return names.apply(node);
+  }
+
+  @Override
+  public void sleep(long millis) throws IOException {
+    Attempts.sleep(millis);
+  }
+}

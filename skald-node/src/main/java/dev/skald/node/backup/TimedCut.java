@@ -1,0 +1,76 @@
+package dev.skald.node.backup;
+
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.request.Request;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * A cut of all shards.
+ *
+ * @param pauseMillis from asking the first shard to cut until the last had gone on, so no shard
+ *     stood still for longer
+ */
+public record TimedCut(List<ShardCut> shards, long pauseMillis) {
+  public static TimedCut take(Backup.Cluster cluster) throws IOException {
+    Timer timer = new Timer(cluster);
+    List<ShardCut> shards = new Backup(timer).cut();
+    return new TimedCut(shards, Math.ceilDiv(timer.endedAt - timer.begunAt, 1_000_000));
+  }
+
+  /** The shards, grouped by the node that keeps their files. */
+  public Collection<List<ShardCut>> byNode() {
+    return shards.stream().collect(Collectors.groupingBy(ShardCut::node)).values();
+  }
+
+  /** What an operator is told of the backup of this cut. */
+  public String report(String name, long copiedBytes) {
+    long size =
+        shards.stream().flatMap(cut -> cut.parts().stream()).mapToLong(part -> part.size()).sum();
+    return String.format(
+        Locale.ROOT,
+        "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied. Its cut paused them for at most %d ms.",
+        name,
+        shards.size(),
+        size / 1e6,
+        copiedBytes / 1e6,
+        pauseMillis);
+  }
+
+  private static final class Timer implements Backup.Cluster {
+    private final Backup.Cluster cluster;
+    private long begunAt;
+    private long endedAt;
+
+    Timer(Backup.Cluster cluster) {
+      this.cluster = cluster;
+    }
+
+    @Override
+    public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+      if (requests.getFirst() instanceof Request.Cut cut && cut.number() != 0) {
+        begunAt = System.nanoTime();
+      }
+      List<Backup.Reached> answers = cluster.ask(requests);
+      if (requests.getFirst() instanceof Request.Hold) {
+        endedAt = System.nanoTime();
+      }
+      return answers;
+    }
+
+    @Override
+    public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
+      return cluster.describe(node, shard, number);
+    }
+
+    @Override
+    public void sleep(long millis) throws IOException {
+      cluster.sleep(millis);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.skald.node.backup;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.host.CutReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One node's part in a backup: it uploads those files of its own cuts that the bucket lacks. */
+final class Upload {
+  record Order(
+      String id,
+      BucketAccess to,
+      int rate,
+      List<ShardCut> cuts,
+      BackupBucket.Shareable shareable) {}
+
+  record Result(List<BackupStore.Shard> shards, long copiedBytes) {}
+
+  private final Order order;
+  private final BackupBucket bucket;
+  private final CutFiles files;
+  private long copiedBytes;
+
+  private Upload(Order order, BackupBucket bucket, CutReader reader) {
+    this.order = order;
+    this.bucket = bucket;
+    files = new CutFiles(new OwnCuts(reader), order.cuts(), order.rate());
+  }
+
+  static Result run(Order order, String cluster, CutReader reader) throws IOException {
+    try (BackupBucket bucket = BackupBucket.forWriting(order.to(), cluster)) {
+      Upload upload = new Upload(order, bucket, reader);
+      List<BackupStore.Shard> shards = upload.files.copyEach(upload::copy);
+      return new Result(shards, upload.copiedBytes);
+    } finally {
+      order.cuts().forEach(cut -> reader.release(cut.shard(), cut.number()));
+    }
+  }
+
+  private List<String> copy(ShardCut cut) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (int part = 0; part < cut.parts().size(); part++) {
+      names.add(copy(cut, part));
+    }
+    return names;
+  }
+
+  private String copy(ShardCut cut, int part) throws IOException {
+    String hash = files.hashOf(cut, part);
+    Optional<String> shared = bucket.find(hash, order.shareable());
+    if (shared.isPresent()) {
+      return shared.get();
+    }
+    copiedBytes += cut.parts().get(part).size();
+    return bucket.add(hash, cut.number(), out -> files.transfer(cut, part, out::write));
+  }
+
+  private record OwnCuts(CutReader reader) implements CutFiles.Source {
+    @Override
+    public byte[] read(ShardCut cut, int part, long offset, int length) throws IOException {
+      return Attempts.await(reader.read(cut.shard(), cut.number(), part, offset, length));
+    }
+
+    @Override
+    public void renew(ShardCut cut) throws IOException {
+      var unused = Attempts.await(reader.describe(cut.shard(), cut.number()));
+    }
+
+    @Override
+    public void release(ShardCut cut) {
+      reader.release(cut.shard(), cut.number());
+    }
+  }
+}

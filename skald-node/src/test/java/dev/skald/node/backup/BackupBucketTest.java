@@ -1,0 +1,252 @@
+package dev.skald.node.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.node.backup.BackupBucket.Shareable;
+import dev.skald.node.backup.BackupStore.Contents;
+import dev.skald.node.backup.BackupStore.Origin;
+import dev.skald.node.backup.BackupStore.Shard;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups that fail, or pause while another runs, at each of their steps. */
+class BackupBucketTest {
+  private static final Origin ORIGIN =
+      new Origin("c", 3, 1, Map.of(), Map.of(), null, List.of(), Map.of());
+  private static final Step NO_FAULT = () -> {};
+
+  /** More than any backup here takes. */
+  private static final int STEPS = 32;
+
+  /** Runs before each request to the store or the cluster. */
+  private interface Step {
+    void take() throws IOException;
+  }
+
+  private final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  private final AtomicLong latestCut = new AtomicLong();
+  private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private final BackupBucket bucket = bucket(NO_FAULT);
+
+  @Test
+  void aBackupUploadsWhatIsNewAndDeletesWhatIsNoLongerNeeded() throws IOException {
+    backUp("ab", 1, 0, NO_FAULT);
+    objects.put("files/notes.txt", new byte[1]);
+    AtomicInteger steps = new AtomicInteger();
+    String second = backUp("bcd", 1, 0, steps::incrementAndGet);
+
+    assertThat(bucket.names()).containsExactly(second);
+    assertThat(bucket.list("files/"))
+        .containsExactly(file('b', 1), file('c', 2), file('d', 2), "notes.txt");
+    assertThat(steps).hasValueLessThan(STEPS);
+  }
+
+  @Test
+  void whereverABackupDiesAllThatAreListedAreWholeAndTheNextTidiesUp() throws IOException {
+    for (int lastStep = 0; lastStep < STEPS; lastStep++) {
+      objects.clear();
+      backUp("ab", 1, 0, NO_FAULT);
+      AtomicInteger left = new AtomicInteger(lastStep);
+      var unused =
+          tryBackUp(
+              "bcd",
+              0,
+              () -> {
+                if (left.getAndDecrement() <= 0) {
+                  throw new IOException("dead");
+                }
+              });
+      assertSomeListedAndAllWhole();
+
+      String next = backUp("ce", 1, 0, NO_FAULT);
+      assertThat(bucket.names()).containsExactly(next);
+      assertThat(bucket.list("files/")).hasSameElementsAs(bucket.read(next).files());
+    }
+  }
+
+  @Test
+  void theFilesOfAFailedAttemptAreNotUploadedAgain() throws IOException {
+    backUp("a", 1, 0, NO_FAULT);
+    String left = bucket.add("b".repeat(64), latestCut.incrementAndGet(), out -> out.write(1));
+
+    assertThat(bucket.read(backUp("b", 1, 0, NO_FAULT)).files()).containsExactly(left);
+  }
+
+  /** The first pauses, the second runs until it pauses or ends, and then each goes on in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void twoBackupsAtOnceNeverLeaveAListWithoutItsFiles(int secondsClock) throws IOException {
+    for (int first = 0; first < STEPS; first++) {
+      for (int second = 0; second < STEPS; second++) {
+        objects.clear();
+        backUp("ab", 1, 0, NO_FAULT);
+
+        Paused one = new Paused("bc", 20, first);
+        Paused other = new Paused("ad", secondsClock, second);
+        one.finish();
+        other.finish();
+        assertSomeListedAndAllWhole();
+
+        // Both may have failed: one was overtaken, and withdrew a list that the other was reading.
+        String retried = backUp("ad", 1, secondsClock, NO_FAULT);
+        assertThat(bucket.names()).containsExactly(retried);
+        assertSomeListedAndAllWhole();
+      }
+    }
+  }
+
+  @Test
+  void aListThatCannotBeDecryptedKeepsEveryFileUntilItIsOld() throws IOException {
+    String damaged = backUp("a", 2, 0, NO_FAULT);
+    objects.put("backups/" + damaged + ".json", new byte[0]);
+
+    backUp("b", 2, 0, NO_FAULT);
+    assertThat(warnings).singleElement().asString().contains(damaged + ".json is damaged");
+    assertThat(bucket.list("files/")).containsExactly(file('a', 1), file('b', 2));
+
+    backUp("b", 2, 0, NO_FAULT);
+    assertThat(bucket.list("files/")).containsExactly(file('b', 2));
+  }
+
+  @Test
+  void aPrefixServesOneClusterOnly() throws IOException {
+    backUp("a", 1, 0, NO_FAULT);
+    assertThatThrownBy(() -> bucket.claim("other")).hasMessageContaining("another cluster");
+
+    objects.remove("cluster");
+    assertThatThrownBy(() -> bucket.claim("c")).hasMessageContaining("cluster is missing");
+  }
+
+  private void assertSomeListedAndAllWhole() throws IOException {
+    assertThat(bucket.names()).isNotEmpty();
+    for (String name : bucket.names()) {
+      assertThat(bucket.list("files/")).containsAll(bucket.read(name).files());
+    }
+  }
+
+  private static String file(char letter, int cut) {
+    return String.valueOf(letter).repeat(64) + "-" + cut;
+  }
+
+  /** Each of the {@code letters} stands for one file's contents. */
+  private String backUp(String letters, int keep, int clock, Step step) throws IOException {
+    BackupBucket own = bucket(step);
+    own.claim(ORIGIN.cluster());
+    long cut = latestCut.incrementAndGet();
+    Shareable shareable =
+        own.lastCut()
+            .map(last -> new Shareable(last.cut(), last.files()))
+            .orElse(new Shareable(0, Set.of()));
+    List<String> files = new ArrayList<>();
+    for (int i = 0; i < letters.length(); i++) {
+      String hash = letters.substring(i, i + 1).repeat(64);
+      Optional<String> shared = own.find(hash, shareable);
+      files.add(shared.isPresent() ? shared.get() : own.add(hash, cut, out -> out.write(1)));
+    }
+    Shard shard = new Shard(new ShardCut(cut, 0, 1, 0, 0, List.of()), files);
+    BackupBucket.Fence fence =
+        () -> {
+          step.take();
+          if (latestCut.get() != cut) {
+            throw new IOException("overtaken");
+          }
+        };
+    Contents contents = new Contents(4, ORIGIN, List.of(shard));
+    return own.complete(Instant.ofEpochSecond(clock), contents, keep, fence, warnings::add);
+  }
+
+  private Optional<String> tryBackUp(String letters, int clock, Step step) {
+    try {
+      return Optional.of(backUp(letters, 1, clock, step));
+    } catch (IOException failed) {
+      return Optional.empty();
+    }
+  }
+
+  /** A backup on a thread of its own, which has taken so many steps, or has ended. */
+  private final class Paused {
+    private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+    private final CompletableFuture<Optional<String>> result;
+
+    Paused(String letters, int clock, int steps) {
+      CompletableFuture<Void> reached = new CompletableFuture<>();
+      AtomicInteger left = new AtomicInteger(steps);
+      Step step =
+          () -> {
+            if (left.getAndDecrement() == 0) {
+              reached.complete(null);
+              resumed.join();
+            }
+          };
+      result =
+          CompletableFuture.supplyAsync(
+              () -> tryBackUp(letters, clock, step), Thread::startVirtualThread);
+      CompletableFuture.anyOf(reached, result).join();
+    }
+
+    void finish() {
+      resumed.complete(null);
+      result.join();
+    }
+  }
+
+  private BackupBucket bucket(Step step) {
+    return new BackupBucket(new InMemory(objects, step), "s3://backups");
+  }
+
+  /** An empty object stands for one that can't be decrypted. */
+  private record InMemory(Map<String, byte[]> objects, Step step) implements ObjectStore {
+    @Override
+    public List<String> list(String start) throws IOException {
+      step.take();
+      return objects.keySet().stream().filter(path -> path.startsWith(start)).toList();
+    }
+
+    @Override
+    public InputStream get(String path, String label) throws IOException {
+      step.take();
+      byte[] bytes = objects.get(path);
+      if (bytes == null) {
+        throw new IOException(path + " is missing");
+      } else if (bytes.length == 0) {
+        throw new UndecryptableException(path, new IOException());
+      }
+      return new ByteArrayInputStream(bytes);
+    }
+
+    @Override
+    public void put(String path, String label, Content content) throws IOException {
+      step.take();
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      content.writeTo(out);
+      objects.put(path, out.toByteArray());
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+      step.take();
+      objects.remove(path);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

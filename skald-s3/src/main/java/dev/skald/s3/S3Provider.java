@@ -1,0 +1,57 @@
+package dev.skald.s3;
+
+import dev.skald.node.backup.BucketAccess;
+import dev.skald.node.backup.ObjectStore;
+import java.time.Duration;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Makes a client that is told everything, so that it reads no profile and never asks a metadata
+ * service for credentials or a region.
+ */
+public final class S3Provider implements ObjectStore.Provider {
+  @Override
+  public ObjectStore open(BucketAccess access) {
+    Encryption encryption = new Encryption(access.key());
+    S3Client client =
+        S3Client.builder()
+            .endpointOverride(access.address().endpoint())
+            .region(Region.of(access.address().region()))
+            .credentialsProvider(StaticCredentialsProvider.create(credentials(access)))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .overrideConfiguration(
+                settings ->
+                    settings
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .apiCallAttemptTimeout(Duration.ofMinutes(2)))
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(Duration.ofSeconds(5))
+                    .socketTimeout(Duration.ofSeconds(30))
+                    .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+            // Every compatible store takes these. Uploads carry a Content-MD5 instead.
+            .forcePathStyle(true)
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .build();
+    return new S3Store(client, access.address(), encryption);
+  }
+
+  private static AwsCredentials credentials(BucketAccess access) {
+    return access.sessionToken().isEmpty()
+        ? AwsBasicCredentials.create(access.accessKeyId(), access.secretAccessKey())
+        : AwsSessionCredentials.create(
+            access.accessKeyId(), access.secretAccessKey(), access.sessionToken());
+  }
+}
