@@ -39,9 +39,22 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
+    return ofShard(context, context.rows::page, table, cursor, limit, field, describe);
+  }
+
+  /** The same, for a table that has more keys than its rows. */
+  public static Response ofShard(
+      BatchContext context,
+      KeyPage.Source source,
+      Table table,
+      String cursor,
+      int limit,
+      String field,
+      Function<Key, @Nullable JsonObject> describe)
+      throws Failure {
     Key end = Key.of(table.key()).endOfPrefix();
     Key from = after(table.key(), cursor);
-    KeyPage keys = endingBetweenHashes(context.rows.page(from, end, ROWS_EXAMINED), from);
+    KeyPage keys = endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
     return page(keys, 1, limit, field, describe, Cursors.before(context.shard.end()));
   }
 

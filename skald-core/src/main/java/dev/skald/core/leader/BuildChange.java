@@ -34,6 +34,7 @@ final class BuildChange {
     sagaWalk =
         new TableWalk(
             context,
+            sagas.counts()::page,
             Table.SAGA_INPUT,
             ROWS_PER_TICK,
             key -> sagas.listIfPlanIsMissing(Address.read(key.from(Table.OWNER_AT))));

@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
@@ -45,15 +46,18 @@ public final class Needs {
           Table.REFUSED_MESSAGE);
 
   private final Context context;
+  private final SagaEngine sagas;
   private final Outbox outbox;
 
-  Needs(Context context, Outbox outbox) {
+  Needs(Context context, SagaEngine sagas, Outbox outbox) {
     this.context = context;
+    this.sagas = sagas;
     this.outbox = outbox;
   }
 
   /** Reads all of a store that no leader runs. */
   public static void forEach(Rows rows, Consumer<String> needed) {
+    SagaNeeds.ofResident(rows, needed);
     for (Table table : Stream.concat(TABLES.stream(), Stream.of(Table.OUTBOX)).toList()) {
       Key start = Key.of(table.key());
       for (Key from = start; from != null; ) {
@@ -82,8 +86,9 @@ public final class Needs {
       if (from.compareTo(end) >= 0) {
         continue;
       }
-      KeyPage page = context.rows.page(from.compareTo(start) > 0 ? from : start, end, left);
-      page.keys().forEach(key -> visit(context.rows, table, key, needed));
+      KeyPage.Source source = table == Table.SAGA_INPUT ? sagas.counts()::page : context.rows::page;
+      KeyPage page = source.page(from.compareTo(start) > 0 ? from : start, end, left);
+      page.keys().forEach(key -> visitAsLeader(table, key, needed));
       left -= page.keys().size();
       if (page.next() != null) {
         next = new Output(64).i32(context.shard.id()).raw(page.next().bytes()).toBytes();
@@ -106,10 +111,18 @@ public final class Needs {
     }
   }
 
+  private void visitAsLeader(Table table, Key key, Consumer<String> needed) {
+    if (table == Table.SAGA_INPUT) {
+      sagas.partsNeeded(Address.read(key.from(Table.OWNER_AT)), needed);
+    } else {
+      visit(context.rows, table, key, needed);
+    }
+  }
+
   private static void visit(Rows rows, Table table, Key key, Consumer<String> needed) {
     switch (table) {
       case SAGA_INPUT ->
-          SagaNeeds.partsNeeded(rows, Address.read(key.from(Table.OWNER_AT)), needed);
+          SagaNeeds.ofSpilled(rows, Address.read(key.from(Table.OWNER_AT)), needed);
       case CALL -> Calls.partsNeeded(rows, key, needed);
       case OUTBOX ->
           Outbox.forEachStored(rows, key, message -> StoredWork.partsNeeded(message, needed));

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 /** One pass over a table's keys, spread over as many batches as it needs. */
 final class TableWalk {
   private final Context context;
+  private final KeyPage.Source source;
   private final Key end;
   private final int rowsAtOnce;
   private final Consumer<Key> visitor;
@@ -19,6 +20,11 @@ final class TableWalk {
   private boolean ended;
 
   TableWalk(Context context, Table table, int rowsAtOnce, Consumer<Key> visitor) {
+    this(context, context.rows::page, table, rowsAtOnce, visitor);
+  }
+
+  TableWalk(Context context, KeyPage.Source source, Table table, int rowsAtOnce, Consumer<Key> visitor) {
+    this.source = source;
     this.context = context;
     this.rowsAtOnce = rowsAtOnce;
     this.visitor = visitor;
@@ -31,7 +37,7 @@ final class TableWalk {
     if (ended) {
       return true;
     }
-    KeyPage page = context.rows.page(from, end, rowsAtOnce);
+    KeyPage page = source.page(from, end, rowsAtOnce);
     for (Key key : page.keys()) {
       if (!context.batch.hasRoomFor(WorkClass.BACKGROUND)) {
         return false;

@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import org.jspecify.annotations.Nullable;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
@@ -53,6 +54,13 @@ final class Branch {
   /** Why it keeps failing, or empty. */
   String stall = "";
 
+  /** A resident saga holds all its details here. A spilled one has them in rows. */
+  SagaStore.@Nullable Detail detail;
+
+  // As a replay of a resident saga knows it. A new branch has no state there.
+  @Nullable State recordedState;
+  long recordedTime;
+
   Branch(int step, int stage, Kind kind, Address target) {
     this.step = step;
     this.stage = stage;
@@ -62,9 +70,7 @@ final class Branch {
 
   static Branch read(Input in) {
     Branch branch = new Branch(in.varint(), in.varint(), in.oneOf(KINDS), Address.read(in));
-    branch.state = in.oneOf(STATES);
-    branch.hasDetail = in.bool();
-    branch.time = in.varlong();
+    branch.readState(in);
     branch.failures = in.varint();
     branch.stall = in.string();
     return branch;
@@ -72,7 +78,18 @@ final class Branch {
 
   void writeTo(Output out) {
     target.writeTo(out.varint(step).varint(stage).u8(kind.ordinal()));
-    out.u8(state.ordinal()).bool(hasDetail).varint(time).varint(failures).string(stall);
+    writeState(out).varint(failures).string(stall);
+  }
+
+  void readState(Input in) {
+    state = in.oneOf(STATES);
+    hasDetail = in.bool();
+    time = in.varlong();
+  }
+
+  /** Writes all that changes while its saga is resident. */
+  Output writeState(Output out) {
+    return out.u8(state.ordinal()).bool(hasDetail).varint(time);
   }
 
   /** Whether {@link #time} is when something must be done. */

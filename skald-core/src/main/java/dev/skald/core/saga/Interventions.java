@@ -139,7 +139,7 @@ final class Interventions {
         return;
       }
       deferred.removeFirst(saga);
-      store.saveRow(saga); // So that taking the message loads this very row.
+      store.saveProgress(saga); // So that taking the message loads this very row.
       switch (first) {
         case Envelope.Signal signal -> take(signal);
         case Envelope.Cancel cancel -> take(cancel);

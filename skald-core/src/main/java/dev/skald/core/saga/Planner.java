@@ -114,7 +114,7 @@ final class Planner {
   private Object inputOf(SagaRow saga, SagaModel model) {
     Object input = saga.input;
     if (input == null) {
-      byte[] json = context.user.useShard(() -> store.origin(saga)).input();
+      byte[] json = originOf(saga).input();
       input = model.input().fromStore(json);
       keepInput(saga, input, json.length);
     }
@@ -123,10 +123,13 @@ final class Planner {
 
   /** Entering the shard from the application's code costs microseconds, which this mostly saves. */
   private SagaStore.Detail detailOf(SagaRow saga, int index) {
-    SagaStore.Detail last = saga.lastDetail;
-    return last != null && saga.lastDetailBranch == index
-        ? last
-        : context.user.useShard(() -> store.detail(saga, index));
+    SagaStore.Detail kept = saga.branches.get(index).detail;
+    return kept != null ? kept : context.user.useShard(() -> store.detail(saga, index));
+  }
+
+  private SagaStore.Origin originOf(SagaRow saga) {
+    SagaStore.Origin kept = saga.origin;
+    return kept != null ? kept : context.user.useShard(() -> store.origin(saga));
   }
 
   /** A look ahead runs the next stage's functions too, so it counts as the same work. */
@@ -440,7 +443,7 @@ final class Planner {
    */
   private byte[] encodeResult(SagaRow saga, Object value) {
     ReplyTo replyTo =
-        saga.hasCallback ? context.user.useShard(() -> store.origin(saga)).replyTo() : null;
+        saga.hasCallback ? originOf(saga).replyTo() : null;
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
     byte[] stored =

@@ -1,5 +1,10 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.wire.Bytes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNullElse;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
@@ -10,8 +15,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a shard's running sagas by type, in memory. A new leader walks their inputs once, a page
- * at a time. Starts and ends change the counts only behind that walk, which will itself find the
+ * Lists a shard's running sagas, and counts them by type. A new leader walks the inputs of the spilled ones once, a page
+ * at a time. Spills and ends change the counts only behind that walk, which will itself find the
  * rest. A stored count would be one more write for each saga, and could not be divided at a split.
  */
 public final class RunningSagas {
@@ -19,13 +24,45 @@ public final class RunningSagas {
   private static final Key FIRST = Key.of(Table.SAGA_INPUT.key());
 
   private final Rows rows;
+  private final ResidentSagas resident;
   private final Map<String, long[]> counts = new HashMap<>();
 
   /** The first input that the walk has not passed, or null once it has ended. */
   private @Nullable Key next = FIRST;
 
-  RunningSagas(Rows rows) {
+  RunningSagas(Rows rows, ResidentSagas resident) {
     this.rows = rows;
+    this.resident = resident;
+  }
+
+  /**
+   * As {@link Rows#page} for {@link Table#SAGA} or {@link Table#SAGA_INPUT}, with the keys that
+   * resident sagas would have there. So a saga keeps its place in a listing when it spills.
+   */
+  public KeyPage page(Key from, Key to, int limit) {
+    KeyPage stored = rows.page(from, to, limit);
+    Key end = requireNonNullElse(stored.next(), to);
+    Table table = from.bytes()[0] == Table.SAGA.id() ? Table.SAGA : Table.SAGA_INPUT;
+    long first = placeOf(from);
+    long last = placeOf(end);
+    TreeSet<Key> keys = new TreeSet<>(stored.keys());
+    resident.forEach(
+        saga -> {
+          long place = (long) table.id() << Integer.SIZE | saga.address.hash();
+          if (place >= first && place <= last) {
+            Key key = Key.of(table.key(saga.address));
+            if (key.compareTo(from) >= 0 && key.compareTo(end) < 0) {
+              keys.add(key);
+            }
+          }
+        });
+    List<Key> page = keys.stream().limit(limit).toList();
+    return new KeyPage(page, keys.size() > limit ? page.getLast().next() : stored.next());
+  }
+
+  /** A key's table and hash, as a number that sorts like them. */
+  private static long placeOf(Key key) {
+    return Bytes.getLong(Arrays.copyOf(key.bytes(), Long.BYTES), 0) >>> (Byte.SIZE * (Long.BYTES - Table.OWNER_AT));
   }
 
   public boolean isCounting() {
@@ -45,6 +82,7 @@ public final class RunningSagas {
     Map<String, Long> known = new HashMap<>();
     if (next == null) {
       counts.forEach((type, count) -> known.put(type, count[0]));
+      resident.forEach(saga -> known.merge(saga.address.type(), 1L, Long::sum));
     }
     return known;
   }

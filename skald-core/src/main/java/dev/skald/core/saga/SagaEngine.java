@@ -208,8 +208,12 @@ public final class SagaEngine {
         : stored;
   }
 
-  /** One line of the list of running sagas. */
-  public JsonObject summary(Address address) {
+  public Response listRunning(String cursor, int limit) throws Failure {
+    return Scan.ofShard(context, store.running::page, Table.SAGA_INPUT, cursor, limit, "sagas", this::summary);
+  }
+
+  private JsonObject summary(Key input) {
+    Address address = Address.read(input.from(Table.OWNER_AT));
     SagaRow saga = running(address);
     return describe(
         saga,
@@ -239,6 +243,7 @@ public final class SagaEngine {
     Table table = search.onlyUnfinished() ? Table.SAGA_INPUT : Table.SAGA;
     return Scan.ofShard(
         context,
+        store.running::page,
         table,
         cursor,
         limit,
@@ -303,7 +308,7 @@ public final class SagaEngine {
       String sender = Entry.client(request.caller());
       store.record(
           saga, new Entry(sender, "purge", "", Bytes.EMPTY, Entry.Verdict.APPLIED, Bytes.EMPTY));
-      store.saveRow(saga);
+      store.saveProgress(saga);
     }
     return describe(saga, ResultCode.OK);
   }
@@ -386,7 +391,7 @@ public final class SagaEngine {
     SagaRow saga = running(call.owner());
     new SagaJournal(context, store, planner)
         .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
-    store.saveRow(saga);
+    store.saveProgress(saga);
   }
 
   public boolean isBeingUndone(Address address) {
@@ -402,8 +407,13 @@ public final class SagaEngine {
     SagaRow saga = requireNonNull(SagaStore.stored(rows, address));
     if (saga.startedAt <= time) {
       saga.epoch = epoch;
-      rows.put(saga.key, saga);
+      rows.put(saga.key(), saga);
     }
+  }
+
+  /** Names the code that a running saga needs. */
+  public void partsNeeded(Address address, Consumer<String> needed) {
+    SagaNeeds.of(context.rows, running(address), needed);
   }
 
   /** Lists a running saga as stalled, if this build can't take it forward. */
@@ -429,11 +439,12 @@ public final class SagaEngine {
   }
 
   public boolean anyDue() {
-    return store.firstDue() != null;
+    return store.anyToSpill() || store.firstDue() != null;
   }
 
   /** Acts on the deadlines and retries that have fallen due, while there is room. */
   public void runDue() {
+    store.spillIdle();
     for (Address address; (address = store.firstDue()) != null && context.hasRoom(); ) {
 
       wake(running(address), false);
@@ -449,6 +460,7 @@ public final class SagaEngine {
   }
 
   public void tick() {
+    store.tick();
     waiters.tick(this::running);
   }
 

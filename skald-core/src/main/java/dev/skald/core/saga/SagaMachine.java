@@ -85,7 +85,7 @@ final class SagaMachine {
         && !wasStalled
         && !allAre(saga, Branch.State.APPLIED)) {
       // Nothing else has changed, and looking at every branch for each reply would be quadratic.
-      store.saveRow(saga);
+      store.saveProgress(saga);
     } else {
       proceed(saga);
     }
@@ -268,8 +268,7 @@ final class SagaMachine {
   private void decideToUndo(SagaRow saga, String step, String reason) {
     if (saga.status == SagaRow.Status.RUNNING) {
       saga.status = SagaRow.Status.COMPENSATING;
-      saga.failedStep = step;
-      saga.reason = reason;
+      store.putReason(saga, step, reason);
       saga.stall = "";
       saga.phaseAt = context.now();
       journal.decidedToUndo(saga);
@@ -367,7 +366,7 @@ final class SagaMachine {
     saga.stages++;
     saga.phaseAt = context.now();
     int first = saga.branches.size();
-    pieces.forEach(piece -> saga.branches.add(piece.branch()));
+    pieces.forEach(piece -> store.addBranch(saga, piece.branch()));
     for (int index = first; index < saga.branches.size(); index++) {
       Planner.Piece piece = pieces.get(index - first);
       Branch branch = piece.branch();

@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.state.Resident;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.channel.ReplyTo;
@@ -8,15 +9,24 @@ import dev.skald.core.model.Address;
 import dev.skald.core.state.Rows;
 import java.util.function.Consumer;
 
-/** Tells from a saga's rows alone which code it will run. */
+/** Tells from what is stored of a saga which code it will run. */
 public final class SagaNeeds {
   private SagaNeeds() {}
 
+  /** Names the code that the resident sagas need, in a store that no leader runs. */
+  public static void ofResident(Rows rows, Consumer<String> needed) {
+    rows.replay(Resident.Kind.SAGAS, ResidentSagas::new).forEach(saga -> of(rows, saga, needed));
+  }
+
+  /** The same for one spilled saga. */
+  public static void ofSpilled(Rows rows, Address address, Consumer<String> needed) {
+    of(rows, requireNonNull(SagaStore.stored(rows, address), "a running saga has no row"), needed);
+  }
+
   /** Names the code that a running saga needs. An object's key tells of a step that it may undo. */
-  public static void partsNeeded(Rows rows, Address address, Consumer<String> needed) {
-    SagaRow saga = requireNonNull(SagaStore.stored(rows, address), "a running saga has no row");
+  static void of(Rows rows, SagaRow saga, Consumer<String> needed) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
-      needed.accept(Parts.plan(address.type(), saga.terms.version(), saga.terms.shape()));
+      needed.accept(Parts.plan(saga.address.type(), saga.terms.version(), saga.terms.shape()));
     }
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);

@@ -1,5 +1,7 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.legacy.sagas.OldSagaRow;
+import dev.skald.core.state.Table;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
@@ -16,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A saga's progress. Once it has ended, only its outcome is stored, until that expires. */
+/** A saga's progress, resident or as a row. Once it has ended, only its outcome is stored, until that expires. */
 final class SagaRow implements Row {
   /** Stored by position: add only at the end. */
   enum Status {
@@ -36,16 +38,12 @@ final class SagaRow implements Row {
 
   record Signal(int step, String name, RequestDigest digest) {}
 
-  /** Added to the status in a row that has {@link RequestDigest}s, which format 4 brought. */
-  private static final int HAS_DIGESTS = 0x80;
+  // Added to the status, for the parts of a row that are left out because they are empty.
+  private static final int NO_OUTCOME = 0x40;
+  private static final int NO_RARITIES = 0x20;
+  private static final int STATUS_BITS = 0x1F;
 
-  // What follows the fields of format 2 in a running saga's row.
-
-  private static final int HAS_MEANINGS = 2;
-  private static final int HAS_TIME_OUTS = 4;
-  private static final int MARKED_BY_FORMAT_3 = 8;
-  private static final int HAS_EPOCH = 64;
-  private static final int DEADLINE_RESTARTED = 16;
+  static final int NOT_RESIDENT = -1;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -59,7 +57,6 @@ final class SagaRow implements Row {
   private static final int MOST_BYTES_A_CHAR = 3;
 
   final Address address;
-  final Key key;
   long expiresAt = Long.MAX_VALUE;
   Status status = Status.RUNNING;
   RequestDigest digest = RequestDigest.NONE;
@@ -74,7 +71,7 @@ final class SagaRow implements Row {
   /** The hash of its result's type, for the Java client. */
   long resultHash;
 
-  /** See {@link OldResult}. */
+  /** Whether format 2 left it unknown if the first key of its result belongs to it. */
   boolean resultIsAmbiguous;
 
   /** Whether it has ended, and its reason, result and journal have since been removed. */
@@ -128,21 +125,59 @@ final class SagaRow implements Row {
 
   // These are not stored. They save looking up, parsing and encoding the same thing at each reply.
   @Nullable SagaModel plan;
-  @Nullable Key timerKey;
+  private @Nullable Key key;
 
   /** Its input, if that has been parsed and no step could change it, and the bytes of its JSON. */
   @Nullable Object input;
 
   int inputBytes;
 
-  /** The latest detail that was put, which the next stage is likeliest to read, and its branch. */
-  SagaStore.@Nullable Detail lastDetail;
+  /** The one branch of a spilled saga that keeps its detail, as the likeliest to be read next. */
+  @Nullable Branch lastDetailed;
 
-  int lastDetailBranch;
+  // Only a resident saga has these. See ResidentSagas and IdleSagas.
+  int number = NOT_RESIDENT;
+  SagaStore.@Nullable Origin origin;
+  int residentBytes;
+  boolean unrecorded;
+  boolean idle;
 
-  SagaRow(Address address, Key key) {
+  /** Its status as a replay knows it, or null if its next record must hold all of it. */
+  @Nullable Status recordedStatus;
+
+  SagaRow(Address address) {
     this.address = address;
-    this.key = key;
+  }
+
+  Key key() {
+    if (key == null) {
+      key = Key.of(Table.SAGA.key(address));
+    }
+    return key;
+  }
+
+  boolean isResident() {
+    return number != NOT_RESIDENT;
+  }
+
+  /** Whether it has only sent work and had answers, so that it may stay resident. */
+  boolean isPlain() {
+    for (int i = 0; i < branches.size(); i++) {
+      Branch branch = branches.get(i);
+      if (branch.isWait() || branch.failures > 0 || !branch.stall.isEmpty()) {
+        return false;
+      }
+    }
+    return !wasHeldUp() && signals.isEmpty();
+  }
+
+  private boolean wasHeldUp() {
+    return !stall.isEmpty()
+        || failures > 0
+        || retryAt != 0
+        || listed
+        || restartedAt != 0
+        || deferred != null;
   }
 
   boolean ended() {
@@ -246,132 +281,114 @@ final class SagaRow implements Row {
 
   SagaRow restore(Input in) {
     expiresAt = in.i64();
-    int tagged = in.u8();
-    boolean hasDigests = (tagged & HAS_DIGESTS) != 0;
-    status = statusOf(tagged & ~HAS_DIGESTS);
-    digest = readDigest(in, hasDigests);
-    journal = Head.read(in);
-    failedStep = in.string();
-    reason = in.string();
-    result = in.bytes();
-    resultHash = hasDigests && result.length > 0 && in.bool() ? in.i64() : 0;
-    for (int left = in.count(); left > 0; left--) {
-      signals.add(new Signal(in.varint(), in.string(), readDigest(in, hasDigests)));
+    readState(in);
+    return this;
+  }
+
+  void readState(Input stored) {
+    int tagged = stored.u8();
+    int ordinal = tagged & STATUS_BITS;
+    if (ordinal >= STATUSES.length) {
+      throw new MalformedException("no saga has the status " + ordinal);
     }
-    if (ended() && hasDigests) {
-      startedAt = in.varlong();
-      phaseAt = startedAt + in.varlong();
-      purged = in.bool();
+    status = STATUSES[ordinal];
+    Input in =
+        (tagged & OldSagaRow.LATER_FORMAT) != 0 ? stored : OldSagaRow.translate(ordinal, stored);
+    digest = RequestDigest.read(in);
+    journal = Head.read(in);
+    startedAt = in.varlong();
+    phaseAt = startedAt + in.varlong();
+    if ((tagged & NO_OUTCOME) == 0) {
+      readOutcome(in);
+    }
+    if (ended()) {
       endedVersion = in.varint();
-      return this;
-    } else if (ended()) {
-      boolean hasTimes = in.remaining() > 0; // From format 2.
-      if (hasTimes) {
-        startedAt = in.varlong();
-        phaseAt = startedAt + in.varlong();
-        purged = in.remaining() > 0 && in.bool();
-      }
-      if (in.remaining() > 0) {
-        readMeanings(in);
-      }
-      endedVersion = in.remaining() > 0 ? in.varint() : 0; // From format 3.
-      OldResult old = OldResult.of(result, endedVersion != 0 ? 3 : hasTimes ? 2 : 1);
-      result = old.stored();
-      resultIsAmbiguous = old.ambiguous();
-      return this;
+      return;
     }
     nonce = in.i64();
     terms = SagaModel.Terms.read(in);
-    startedAt = in.varlong();
-    phaseAt = in.varlong();
     wakeAt = in.varlong();
     stages = in.varint();
     messageBytes = in.varint();
     for (int left = in.count(); left > 0; left--) {
       branches.add(Branch.read(in));
     }
+    if ((tagged & NO_RARITIES) == 0) {
+      readRarities(in);
+    }
+  }
 
+  @Override
+  public void writeTo(Output out) {
+    writeState(out.i64(expiresAt));
+  }
+
+  void writeState(Output out) {
+    boolean outcome =
+        !(failedStep.isEmpty() && reason.isEmpty() && signals.isEmpty())
+            || result.length > 0
+            || purged;
+    boolean rarities = wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0;
+    int omitted = (outcome ? 0 : NO_OUTCOME) | (rarities ? 0 : NO_RARITIES);
+    out.u8(status.ordinal() | OldSagaRow.LATER_FORMAT | omitted);
+    journal.writeTo(digest.writeTo(out)).varint(startedAt).varint(phaseAt - startedAt);
+    if (outcome) {
+      writeOutcome(out);
+    }
+    if (ended()) {
+      out.varint(endedVersion);
+      return;
+    }
+    terms.writeTo(out.i64(nonce));
+    out.varint(wakeAt).varint(stages).varint(messageBytes).varint(branches.size());
+    for (int i = 0; i < branches.size(); i++) {
+      branches.get(i).writeTo(out);
+    }
+    if (rarities) {
+      writeRarities(out);
+    }
+  }
+
+  private void readOutcome(Input in) {
+    failedStep = in.string();
+    reason = in.string();
+    result = in.bytes();
+    if (result.length > 0) {
+      resultHash = in.varlong();
+      resultIsAmbiguous = in.bool();
+    }
+    purged = in.bool();
+    for (int left = in.count(); left > 0; left--) {
+      signals.add(new Signal(in.varint(), in.string(), RequestDigest.read(in)));
+    }
+  }
+
+  private void writeOutcome(Output out) {
+    out.string(failedStep).string(reason).bytes(result);
+    if (result.length > 0) {
+      out.varint(resultHash).bool(resultIsAmbiguous);
+    }
+    out.bool(purged).varint(signals.size());
+    for (Signal signal : signals) {
+      signal.digest().writeTo(out.varint(signal.step()).string(signal.name()));
+    }
+  }
+
+  private void readRarities(Input in) {
     stall = in.string();
     failures = in.varint();
     retryAt = in.varlong();
     listed = in.bool();
     hasCallback = in.bool();
     trace = in.string();
-    int flags = in.remaining() > 0 ? in.u8() : 0; // From format 3.
-
-    if ((flags & HAS_MEANINGS) != 0) {
-      readMeanings(in);
-    }
-    in.skip((flags & HAS_TIME_OUTS) != 0 ? Long.BYTES : 0); // Only format 3 wrote it.
-    restartedAt = (flags & DEADLINE_RESTARTED) != 0 ? in.varlong() : 0;
-    if ((flags & MARKED_BY_FORMAT_3) != 0) {
-      epoch = OldKeys.readMark(in);
-    } else if ((flags & HAS_EPOCH) != 0) {
-
-      epoch = (int) in.varlong();
-    }
-    deferred = in.remaining() > 0 ? DeferredMessages.Queue.read(in) : null;
-    return this;
+    restartedAt = in.varlong();
+    epoch = (int) in.varlong();
+    deferred = in.bool() ? DeferredMessages.Queue.read(in) : null;
   }
 
-  private static Status statusOf(int ordinal) {
-    if (ordinal >= STATUSES.length) {
-      throw new MalformedException("no saga has the status " + ordinal);
-    }
-    return STATUSES[ordinal];
-  }
-
-  private static RequestDigest readDigest(Input in, boolean hasDigests) {
-    return hasDigests ? RequestDigest.read(in) : RequestDigest.ofEarlierRelease(in.i64(), 0);
-  }
-
-  /** Format 3 stored the second half of each digest apart from the first. */
-  private void readMeanings(Input in) {
-    digest = RequestDigest.ofEarlierRelease(digest.text(), in.i64());
-    signals.replaceAll(
-        read ->
-            new Signal(
-                read.step(),
-                read.name(),
-                RequestDigest.ofEarlierRelease(read.digest().text(), in.i64())));
-  }
-
-  @Override
-  public void writeTo(Output out) {
-    journal.writeTo(digest.writeTo(out.i64(expiresAt).u8(status.ordinal() | HAS_DIGESTS)));
-    out.string(failedStep).string(reason).bytes(result);
-    if (result.length > 0) {
-      out.bool(resultHash != 0);
-      if (resultHash != 0) {
-        out.i64(resultHash);
-      }
-    }
-    out.varint(signals.size());
-    for (Signal signal : signals) {
-      signal.digest().writeTo(out.varint(signal.step()).string(signal.name()));
-    }
-    if (ended()) {
-      out.varint(startedAt).varint(phaseAt - startedAt).bool(purged).varint(endedVersion);
-      return;
-    }
-    terms.writeTo(out.i64(nonce));
-    out.varint(startedAt).varint(phaseAt).varint(wakeAt).varint(stages).varint(messageBytes);
-    out.varint(branches.size());
-    for (int i = 0; i < branches.size(); i++) {
-      branches.get(i).writeTo(out);
-    }
+  private void writeRarities(Output out) {
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-
-    int flags = (restartedAt != 0 ? DEADLINE_RESTARTED : 0) | (epoch != 0 ? HAS_EPOCH : 0);
-    if (flags != 0 || deferred != null) {
-      out.u8(flags);
-    }
-    if (restartedAt != 0) {
-      out.varint(restartedAt);
-    }
-    if (epoch != 0) {
-      out.varint(epoch);
-    }
+    out.varint(restartedAt).varint(epoch).bool(deferred != null);
     if (deferred != null) {
       deferred.writeTo(out);
     }
@@ -379,6 +396,7 @@ final class SagaRow implements Row {
 
   @Override
   public int keptBytes() {
+    SagaStore.Detail lastDetail = lastDetailed == null ? null : lastDetailed.detail;
     int detailBytes =
         lastDetail == null ? 0 : lastDetail.body().length + lastDetail.result().length;
     return ended() ? 0 : 4 * (sizeBound() + inputBytes) + detailBytes;

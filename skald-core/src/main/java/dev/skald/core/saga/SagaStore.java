@@ -1,5 +1,7 @@
 package dev.skald.core.saga;
 
+import static java.util.Objects.requireNonNull;
+import dev.skald.core.state.Resident;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
@@ -21,8 +23,19 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a shard's sagas: their progress, input, details, timers and journals. */
+/**
+ * Keeps a shard's sagas. Each begins resident, and most end so, leaving only their outcome's row.
+ * One that waits, stalls, idles or finds memory short spills to rows, and stays there.
+ */
 final class SagaStore {
+  /** A larger saga spills, since every image would copy it. */
+  private static final int LARGEST_RESIDENT = 32 << 10;
+
+  // Roughly what a saga and each of its parts take as rows, besides names and values.
+  private static final int SAGA_BYTES = 120;
+  private static final int BRANCH_BYTES = 10;
+  private static final int DETAIL_BYTES = 40;
+
   /**
    * What a saga was started with. It is written once, apart from the progress, which changes often.
    */
@@ -77,6 +90,8 @@ final class SagaStore {
   private final Journal journal;
   private final Redactor redactor;
   private final DueQueue timers;
+  private final ResidentSagas resident;
+  private final IdleSagas idle;
   final RunningSagas running;
 
   SagaStore(TurnContext context, Journal journal, Redactor redactor) {
@@ -84,24 +99,31 @@ final class SagaStore {
     this.journal = journal;
     this.redactor = redactor;
     rows = context.rows;
-    running = new RunningSagas(rows);
+    resident = context.resident(Resident.Kind.SAGAS, ResidentSagas::new);
+    idle = new IdleSagas(context, resident);
+    running = new RunningSagas(rows, resident);
     timers = context.newQueue(Table.SAGA_TIMER.key());
+    context.beforeSplit(() -> resident.forEach(this::spill));
   }
 
   @Nullable SagaRow load(Address address) {
-    SagaRow saga = stored(rows, address);
+    SagaRow saga = resident.get(address);
+    if (saga != null) {
+      return saga;
+    }
+    saga = stored(rows, address);
     return saga == null || context.hasExpired(saga.expiresAt) ? null : saga;
   }
 
   /** Its row, even if that has expired. */
   static @Nullable SagaRow stored(Rows rows, Address address) {
     Key key = Key.of(Table.SAGA.key(address));
-    return rows.get(key, in -> new SagaRow(address, key).restore(in));
+    return rows.get(key, in -> new SagaRow(address).restore(in));
   }
 
   /** A new saga, which is not stored until {@link #begin}. */
   SagaRow draft(Address address, SagaModel.Terms terms, int epoch) {
-    SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
+    SagaRow saga = new SagaRow(address);
     saga.nonce = context.loop.random().nextLong();
     saga.terms = terms;
     saga.epoch = epoch;
@@ -111,9 +133,49 @@ final class SagaStore {
 
   void begin(SagaRow saga, Origin origin) {
     saga.hasCallback = origin.replyTo() != null;
+    saga.origin = origin;
+    resident.add(saga);
+    int callback = origin.replyTo() == null ? 0 : sizeOf(origin.replyTo());
+    int names = 3 * saga.address.size() + saga.trace.length();
+    resident.grew(saga, SAGA_BYTES + names + origin.input().length + callback);
+  }
+
+  private static int sizeOf(ReplyTo callback) {
+    return callback.object().size() + callback.handler().length() + callback.body().length;
+  }
+
+  void addBranch(SagaRow saga, Branch branch) {
+    saga.branches.add(branch);
+    if (saga.isResident()) {
+      resident.grew(saga, BRANCH_BYTES + branch.target.size());
+    }
+  }
+
+  /** Notes why it is to be undone. */
+  void putReason(SagaRow saga, String step, String reason) {
+    saga.failedStep = step;
+    saga.reason = reason;
+    if (saga.isResident()) {
+      resident.grew(saga, step.length() + reason.length());
+    }
+  }
+
+  /** Moves a resident saga to rows. */
+  private void spill(SagaRow saga) {
+    resident.drop(saga);
     Key input = originKey(saga);
-    rows.insert(input, origin);
+    rows.insert(input, requireNonNull(saga.origin));
     running.changed(saga.address, input, 1);
+    saga.origin = null;
+    saga.wakeAt = 0; // It has had no timer.
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.detail != null) {
+        rows.insert(detailKey(saga, false, i), branch.detail);
+        keepOnlyDetailOf(saga, branch);
+      }
+    }
+    saveAsRows(saga);
   }
 
   Origin origin(SagaRow saga) {
@@ -121,20 +183,30 @@ final class SagaStore {
   }
 
   static Origin origin(Rows rows, SagaRow saga) {
-    return rows.require(originKey(saga), Origin::read);
+    return saga.origin != null ? saga.origin : rows.require(originKey(saga), Origin::read);
   }
 
   /** Saves its progress, and brings its timer and its listing as stalled up to date. */
   void save(SagaRow saga) {
+    if (!saga.isResident()) {
+      saveAsRows(saga);
+    } else if (saga.isPlain()) {
+      saga.wakeAt = saga.status == SagaRow.Status.RUNNING ? saga.startedAt + saga.terms.deadlineMillis() : 0;
+      saveProgress(saga);
+    } else {
+      spill(saga);
+    }
+  }
+
+  private void saveAsRows(SagaRow saga) {
     long wake = saga.nextWake();
     if (wake != saga.wakeAt) {
       if (saga.wakeAt != 0) {
-        timers.remove(saga.timerKey != null ? saga.timerKey : timerKey(saga));
+        timers.remove(timerKey(saga));
       }
       saga.wakeAt = wake;
       if (wake != 0) {
-        saga.timerKey = timerKey(saga);
-        timers.add(saga.timerKey, Row.Raw.EMPTY);
+        timers.add(timerKey(saga), Row.Raw.EMPTY);
       }
     }
     // A stalled call is listed by itself, with its key.
@@ -150,15 +222,38 @@ final class SagaStore {
       context.stalledWork.clear(saga.address, StalledWork.Kind.SAGA, "");
     }
     saga.listed = !stalled.isEmpty();
-    saveRow(saga);
+    rows.put(saga.key(), saga);
   }
 
-  void saveRow(SagaRow saga) {
-    rows.put(saga.key, saga);
+  /** As {@link #save}, when nothing but its journal or the state of a sound branch has changed. */
+  void saveProgress(SagaRow saga) {
+    if (!saga.isResident()) {
+      rows.put(saga.key(), saga);
+    } else if (saga.residentBytes > LARGEST_RESIDENT
+        || resident.bytes() > context.mostResidentBytes) {
+      spill(saga);
+    } else {
+      resident.changed(saga);
+      idle.changed(saga);
+    }
   }
 
   /** Removes all that only a running saga needs. */
   void retire(SagaRow saga) {
+    if (saga.isResident()) {
+      resident.drop(saga);
+      saga.wakeAt = 0; // It has had no timer.
+    } else {
+      deleteParts(saga);
+    }
+    for (int i = 0; i < saga.signals.size(); i++) {
+      rows.delete(detailKey(saga, true, saga.signals.get(i).step()));
+    }
+    saga.expiresAt = context.expiry();
+    saga.phaseAt = Math.max(saga.startedAt, context.now()); // Clocks can step back.
+  }
+
+  private void deleteParts(SagaRow saga) {
     Key input = originKey(saga);
     rows.delete(input);
     running.changed(saga.address, input, -1);
@@ -167,21 +262,29 @@ final class SagaStore {
         rows.delete(detailKey(saga, false, i));
       }
     }
-    saga.signals.forEach(signal -> rows.delete(detailKey(saga, true, signal.step())));
-    saga.expiresAt = context.expiry();
-    saga.phaseAt = Math.max(saga.startedAt, context.now()); // Clocks can step back.
   }
 
   void putDetail(SagaRow saga, int index, Detail detail) {
     Branch branch = saga.branches.get(index);
-    if (branch.hasDetail) {
-      rows.put(detailKey(saga, false, index), detail);
+    branch.detail = detail;
+    if (saga.isResident()) {
+      resident.grew(saga, DETAIL_BYTES + detail.body().length + detail.result().length);
     } else {
-      rows.insert(detailKey(saga, false, index), detail);
+      keepOnlyDetailOf(saga, branch);
+      if (branch.hasDetail) {
+        rows.put(detailKey(saga, false, index), detail);
+      } else {
+        rows.insert(detailKey(saga, false, index), detail);
+      }
     }
     branch.hasDetail = true;
-    saga.lastDetail = detail;
-    saga.lastDetailBranch = index;
+  }
+
+  private static void keepOnlyDetailOf(SagaRow saga, Branch branch) {
+    if (saga.lastDetailed != null && saga.lastDetailed != branch) {
+      saga.lastDetailed.detail = null;
+    }
+    saga.lastDetailed = branch;
   }
 
   Detail detail(SagaRow saga, int branch) {
@@ -189,7 +292,8 @@ final class SagaStore {
   }
 
   static Detail detail(Rows rows, SagaRow saga, int branch) {
-    return rows.require(detailKey(saga, false, branch), in -> Detail.read(in, saga, branch));
+    Detail kept = saga.branches.get(branch).detail;
+    return kept != null ? kept : rows.require(detailKey(saga, false, branch), in -> Detail.read(in, saga, branch));
   }
 
   void putSignal(SagaRow saga, SagaRow.Signal signal, byte[] value) {
@@ -207,13 +311,26 @@ final class SagaStore {
     redactor.appended(saga.address, before, saga.journal);
   }
 
+  void tick() {
+    idle.tick();
+  }
+
+  boolean anyToSpill() {
+    return idle.any();
+  }
+
+  /** Spills those that are idle or nearly due, while there is room. */
+  void spillIdle() {
+    idle.drain(this::spill);
+  }
+
   @Nullable Address firstDue() {
     Key key = timers.firstDue(context.passed());
     return key == null ? null : Address.read(timers.rest(key));
   }
 
   long nextDue() {
-    return timers.nextDue();
+    return Math.min(idle.nextDue(), timers.nextDue());
   }
 
   private Key timerKey(SagaRow saga) {

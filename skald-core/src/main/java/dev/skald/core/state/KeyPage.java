@@ -10,4 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyPage(List<Key> keys, @Nullable Key next) {
   static final KeyPage END = new KeyPage(List.of(), null);
+
+  /** Gives pages as {@link Rows#page} does. */
+  public interface Source {
+    KeyPage page(Key from, Key to, int limit);
+  }
 }

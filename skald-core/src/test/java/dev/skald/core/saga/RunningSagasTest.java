@@ -24,9 +24,9 @@ class RunningSagasTest {
 
   @Test
   void sagasThatStartAndEndDuringANewLeadersWalkAreCountedOnce() {
-    startOrEndSome(new RunningSagas(rows), 5000);
+    startOrEndSome(new RunningSagas(rows, new ResidentSagas()), 5000);
 
-    RunningSagas counts = new RunningSagas(rows);
+    RunningSagas counts = new RunningSagas(rows, new ResidentSagas());
     int pages = 0;
     for (; counts.isCounting(); pages++) {
       assertThat(counts.byType()).isEmpty();

@@ -1,5 +1,9 @@
 package dev.skald.core.saga;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
+import dev.skald.core.state.KeyPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,20 +132,117 @@ public class SagaEngineTest {
                       })));
   private final Topology topology = Topology.even(1, 1);
   private final LoneShard shard = new LoneShard(topology.shards().getFirst());
-  private final TurnContext context =
-      new TurnContext(
-          shard.replica(),
-          catalog,
-          () -> Agreement.INITIAL,
-          new SlowCode(),
-          Observer.NONE,
-          new Counters());
-  private final Outbox outbox =
-      new Outbox(context, new Leaders(new ClusterMap(topology, List.of())), () -> topology);
-  private final Inbox inbox = new Inbox(context, outbox::receive);
   private final Calls calls = new Calls();
-  private final SagaEngine sagas =
-      new SagaEngine(context, new Journal(context), outbox, calls, new RefusedMessages(context));
+  private TurnContext context;
+  private Outbox outbox;
+  private Inbox inbox;
+  private SagaEngine sagas;
+
+  @BeforeEach
+  void electLeader() {
+    context =
+        new TurnContext(
+            shard.replica(),
+            catalog,
+            () -> Agreement.INITIAL,
+            new SlowCode(),
+            Observer.NONE,
+            new Counters());
+    outbox = new Outbox(context, new Leaders(new ClusterMap(topology, List.of())), () -> topology);
+    inbox = new Inbox(context, outbox::receive);
+    sagas =
+        new SagaEngine(context, new Journal(context), outbox, calls, new RefusedMessages(context));
+  }
+
+  @Test
+  void aNewLeaderUndoesAResidentSagaAtItsDeadline() throws Failure {
+    reachThePayment();
+    assertThat(sent()).isEmpty();
+    assertThat(isSpilled()).isFalse();
+
+    electLeader();
+    shard.beginRound(context, 29_000);
+    assertThat(sagas.anyDue()).isFalse();
+    assertThat(sagas.nextDue()).isEqualTo(sagas.deadline(SAGA));
+    shard.beginRound(context, 1000);
+    assertThat(sagas.anyDue()).isTrue();
+    sagas.runDue();
+
+    assertThat(only(Envelope.Undo.class).to().key()).isEqualTo("2B");
+  }
+
+  @Test
+  void aResidentSagaKeepsItsDecisionAndItsResultsThroughATakeover() throws Failure {
+    reachThePayment();
+    calls.made = true;
+    sagas.cancel(Request.cancel(SAGA.type(), SAGA.key()));
+    assertThat(sent()).isEmpty();
+    electLeader();
+    sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
+    assertThat(sent()).isEmpty();
+    electLeader();
+
+    List<String> needed = new ArrayList<>();
+    SagaNeeds.ofResident(context.rows, needed::add);
+    assertThat(needed).singleElement().asString().contains("bank");
+    assertThat(status()).isEqualTo("compensating");
+    assertThat(isSpilled()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSagaSpillsBeforeASplitOrWhenIdleAndEndsAsRows(boolean split) throws Failure {
+    reachThePayment();
+    shard.beginRound(context, 1000);
+    sagas.tick();
+    sagas.runDue();
+    assertThat(isSpilled()).isFalse();
+
+    if (split) {
+      context.prepareSplit();
+    } else {
+      shard.beginRound(context, 1000);
+      sagas.tick();
+      sagas.runDue();
+    }
+    shard.commit(context);
+    electLeader();
+    assertThat(isSpilled()).isTrue();
+
+    sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
+    assertThat(status()).isEqualTo("completed");
+    assertThat(isSpilled()).isFalse();
+    assertThat(sagas.nextDue()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void sagasBeyondTheBoundSpillAndAllAreListedAndCountedOnce() throws Failure {
+    byte[] booking = Json.write(new Booking("1A", "B".repeat(20_000)));
+    List<String> ids = IntStream.range(0, 300).mapToObj(i -> "b" + i).toList();
+    for (String id : ids) {
+      Request.Start start = Request.start(SAGA.type(), id, booking, 0);
+      sagas.start(start.address(), start, 0, answer -> {});
+    }
+    int spilled = context.rows.keys(Table.SAGA_INPUT.key(), ids.size()).size();
+    assertThat(20_000 * (ids.size() - spilled))
+        .isBetween(context.mostResidentBytes / 2, context.mostResidentBytes);
+
+    List<String> listed = new ArrayList<>();
+    Key first = Key.of(Table.SAGA_INPUT.key());
+    for (Key from = first; from != null; ) {
+      KeyPage page = sagas.counts().page(from, first.endOfPrefix(), 7);
+      page.keys().forEach(key -> listed.add(Address.read(key.from(Table.OWNER_AT)).key()));
+      from = page.next();
+    }
+    sagas.counts().countPage();
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(sagas.counts().byType()).containsEntry(SAGA.type(), 300L);
+  }
+
+  private boolean isSpilled() {
+    return !context.rows.keys(Table.SAGA_INPUT.key(), 1).isEmpty();
+  }
 
   @Test
   void eachStepWaitsForTheLastAndKeysAreReleasedOnlyAtTheEnd() throws Failure {

@@ -24,7 +24,7 @@ class SagaRowTest {
   void aBatchWeighsAllThatASagaWithStalledCallsWrites(int calls) {
     String reason = "障".repeat(500);
     Address address = new Address("trip", "t");
-    SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
+    SagaRow saga = new SagaRow(address);
     saga.reason = saga.stall = reason;
     for (int i = 0; i < calls; i++) {
       Branch call = new Branch(i, i, Branch.Kind.CALL, new Address("airline", ""));
@@ -36,7 +36,7 @@ class SagaRowTest {
     Rows rows = new Rows(new CommittedState(new MapStore()));
     Output encoded = new Output(64);
 
-    rows.put(saga.key, saga);
+    rows.put(saga.key(), saga);
     saga.writeTo(encoded);
 
     assertThat(rows.weight()).isGreaterThan(encoded.size());
@@ -49,12 +49,12 @@ class SagaRowTest {
     for (String id : List.of("first", "second")) {
       assertThat(context.batch.hasRoomFor(WorkClass.NEW)).isTrue();
       Address address = new Address("crawl", id);
-      SagaRow saga = new SagaRow(address, Key.of(Table.SAGA.key(address)));
+      SagaRow saga = new SagaRow(address);
       for (int i = 0; i < 5000; i++) {
         saga.branches.add(
             new Branch(0, 0, Branch.Kind.OBJECT, new Address("page", "p".repeat(500) + i)));
       }
-      context.rows.put(saga.key, saga);
+      context.rows.put(saga.key(), saga);
     }
     assertThat(context.batch.hasRoomFor(WorkClass.URGENT)).isFalse();
   }

@@ -1,0 +1,227 @@
+package dev.skald.core.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.journal.Head;
+import dev.skald.core.model.Address;
+import dev.skald.core.state.Resident;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sagas that are plain objects in a leader's memory, with their input and results. A batch has
+ * at most one record for each that it changed, and none for one that it both began and ended.
+ */
+final class ResidentSagas extends Resident {
+  /** All of a saga, as it starts or is decided. */
+  private static final int WHOLE = 1;
+
+  /** The stages that it has launched, and the branches that are new or have changed. */
+  private static final int ADVANCED = 2;
+
+  /** It has ended or spilled. */
+  private static final int DROPPED = 3;
+
+  private static final int RECORD_BYTES = 24;
+
+  private final Map<Address, SagaRow> byAddress = new HashMap<>();
+  private final List<SagaRow> changed = new ArrayList<>();
+
+  /** Records name a saga by its place here. At least half are free, so one is soon found. */
+  private @Nullable SagaRow[] byNumber = new SagaRow[16];
+
+  private int lastNumber;
+  private long bytes;
+
+  @Nullable SagaRow get(Address address) {
+    return byAddress.get(address);
+  }
+
+  boolean isEmpty() {
+    return byAddress.isEmpty();
+  }
+
+  /** Roughly what they would all take as rows. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** The visitor may {@link #drop} its saga. */
+  void forEach(Consumer<SagaRow> visitor) {
+    for (int i = 0; i < byNumber.length && !isEmpty(); i++) {
+      SagaRow saga = byNumber[i];
+      if (saga != null) {
+        visitor.accept(saga);
+      }
+    }
+  }
+
+  void add(SagaRow saga) {
+    if (2 * byAddress.size() >= byNumber.length) {
+      lastNumber = byNumber.length;
+    }
+    while (lastNumber < byNumber.length && byNumber[lastNumber] != null) {
+      lastNumber = (lastNumber + 1) & (byNumber.length - 1);
+    }
+    place(saga, lastNumber);
+  }
+
+  private void place(SagaRow saga, int number) {
+    if (number >= byNumber.length) {
+      byNumber = Arrays.copyOf(byNumber, 2 * Integer.highestOneBit(number));
+    }
+    saga.number = number;
+    byNumber[number] = saga;
+    byAddress.put(saga.address, saga);
+  }
+
+  /** Counts what a saga has gained. */
+  void grew(SagaRow saga, int more) {
+    saga.residentBytes += more;
+    bytes += more;
+    defer(more);
+  }
+
+  /** Has the open batch record what has become of a saga, which must be {@link SagaRow#isPlain}. */
+  void changed(SagaRow saga) {
+    if (!saga.unrecorded) {
+      saga.unrecorded = true;
+      changed.add(saga);
+      defer(RECORD_BYTES);
+    }
+    if (saga.recordedStatus != null && saga.recordedStatus != saga.status) {
+      saga.recordedStatus = null;
+      record(DROPPED).varint(saga.number);
+      defer(saga.residentBytes);
+    }
+  }
+
+  void drop(SagaRow saga) {
+    if (saga.recordedStatus != null) {
+      record(DROPPED).varint(saga.number);
+    }
+    byAddress.remove(saga.address);
+    byNumber[saga.number] = null;
+    bytes -= saga.residentBytes;
+    saga.number = SagaRow.NOT_RESIDENT;
+  }
+
+  @Override
+  protected void recordDeferred() {
+    for (int i = 0; i < changed.size(); i++) {
+      SagaRow saga = changed.get(i);
+      if (saga.isResident()) {
+        if (saga.recordedStatus == null) {
+          recordWhole(saga);
+        } else {
+          recordAdvance(saga);
+        }
+        markRecorded(saga);
+      }
+    }
+    changed.clear();
+  }
+
+  private static void markRecorded(SagaRow saga) {
+    saga.unrecorded = false;
+    saga.recordedStatus = saga.status;
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      branch.recordedState = branch.state;
+      branch.recordedTime = branch.time;
+    }
+  }
+
+  @Override
+  protected void recordImage() {
+    forEach(this::recordWhole);
+  }
+
+  @Override
+  protected void replay(int tag, Input in) {
+    int number = in.varint();
+    switch (tag) {
+      case WHOLE -> replayWhole(number, in);
+      case ADVANCED -> replayAdvance(requireNonNull(byNumber[number]), in);
+      case DROPPED -> drop(requireNonNull(byNumber[number]));
+      default -> throw new MalformedException("no saga's record has the tag " + tag);
+    }
+  }
+
+  private void recordWhole(SagaRow saga) {
+    Output out = saga.address.writeTo(record(WHOLE).varint(saga.number));
+    saga.writeState(out);
+    requireNonNull(saga.origin).writeTo(out.varint(saga.residentBytes));
+    for (int i = 0; i < saga.branches.size(); i++) {
+      writeDetail(saga.branches.get(i), out);
+    }
+  }
+
+  private void replayWhole(int number, Input in) {
+    SagaRow saga = new SagaRow(Address.read(in));
+    saga.readState(in);
+    saga.residentBytes = in.varint();
+    saga.origin = SagaStore.Origin.read(in);
+    for (int i = 0; i < saga.branches.size(); i++) {
+      readDetail(saga, i, in);
+    }
+    bytes += saga.residentBytes;
+    place(saga, number);
+    markRecorded(saga);
+  }
+
+  private void recordAdvance(SagaRow saga) {
+    Output out = saga.journal.writeTo(record(ADVANCED).varint(saga.number));
+    out.varint(saga.phaseAt - saga.startedAt).varint(saga.stages);
+    out.varint(saga.messageBytes).varint(saga.residentBytes);
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.recordedState == null) {
+        branch.writeTo(out.varint(i + 1));
+        writeDetail(branch, out);
+      } else if (branch.recordedState != branch.state || branch.recordedTime != branch.time) {
+        branch.writeState(out.varint(i + 1));
+        writeDetail(branch, out);
+      }
+    }
+    out.varint(0);
+  }
+
+  private void replayAdvance(SagaRow saga, Input in) {
+    saga.journal = Head.read(in);
+    saga.phaseAt = saga.startedAt + in.varlong();
+    saga.stages = in.varint();
+    saga.messageBytes = in.varint();
+    bytes -= saga.residentBytes;
+    saga.residentBytes = in.varint();
+    bytes += saga.residentBytes;
+    for (int index; (index = in.varint() - 1) >= 0; ) {
+      if (index == saga.branches.size()) {
+        saga.branches.add(Branch.read(in));
+      } else {
+        saga.branches.get(index).readState(in);
+      }
+      readDetail(saga, index, in);
+    }
+    markRecorded(saga);
+  }
+
+  private static void writeDetail(Branch branch, Output out) {
+    if (branch.hasDetail) {
+      requireNonNull(branch.detail).writeTo(out);
+    }
+  }
+
+  private static void readDetail(SagaRow saga, int index, Input in) {
+    Branch branch = saga.branches.get(index);
+    branch.detail = branch.hasDetail ? SagaStore.Detail.read(in, saga, index) : null;
+  }
+}
