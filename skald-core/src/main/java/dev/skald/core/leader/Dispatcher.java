@@ -144,7 +144,8 @@ final class Dispatcher {
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
       case Request.ReleaseCalls unused -> answer.accept(callRelease.release());
       case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
-      case Request.ListNeeds page -> answer.accept(new Needs(context, sagas, outbox).page(page.cursor()));
+      case Request.ListNeeds page ->
+          answer.accept(new Needs(context, sagas, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(sagas.listRunning(page.cursor(), pageSize(page)));

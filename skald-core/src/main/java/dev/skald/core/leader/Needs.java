@@ -1,6 +1,5 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
@@ -11,6 +10,7 @@ import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.saga.SagaNeeds;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
@@ -121,8 +121,7 @@ public final class Needs {
 
   private static void visit(Rows rows, Table table, Key key, Consumer<String> needed) {
     switch (table) {
-      case SAGA_INPUT ->
-          SagaNeeds.ofSpilled(rows, Address.read(key.from(Table.OWNER_AT)), needed);
+      case SAGA_INPUT -> SagaNeeds.ofSpilled(rows, Address.read(key.from(Table.OWNER_AT)), needed);
       case CALL -> Calls.partsNeeded(rows, key, needed);
       case OUTBOX ->
           Outbox.forEachStored(rows, key, message -> StoredWork.partsNeeded(message, needed));

@@ -23,7 +23,8 @@ final class TableWalk {
     this(context, context.rows::page, table, rowsAtOnce, visitor);
   }
 
-  TableWalk(Context context, KeyPage.Source source, Table table, int rowsAtOnce, Consumer<Key> visitor) {
+  TableWalk(
+      Context context, KeyPage.Source source, Table table, int rowsAtOnce, Consumer<Key> visitor) {
     this.source = source;
     this.context = context;
     this.rowsAtOnce = rowsAtOnce;

@@ -1,10 +1,10 @@
 package dev.skald.core.saga;
 
-import org.jspecify.annotations.Nullable;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
 
 /** One piece of a saga's work: a step on one object, one call, or the wait for one signal. */
 final class Branch {

@@ -134,7 +134,7 @@ final class Planner {
 
   /** A look ahead runs the next stage's functions too, so it counts as the same work. */
   private static byte[] stageOf(SagaRow saga) {
-    return UserCode.inputOf("stage " + saga.stages);
+    return new byte[] {(byte) (saga.stages >> Byte.SIZE), (byte) saga.stages};
   }
 
   /** The work of the saga's next stage. */
@@ -146,7 +146,7 @@ final class Planner {
           List<Piece> pieces = new ArrayList<>();
           for (int step = 0; step < model.saga().steps().size(); step++) {
             if (model.step(step).stage() == saga.stages) {
-              pieces.addAll(piecesOf(saga, model, step));
+              addPieces(saga, model, step, pieces);
             }
           }
           checkLimits(saga, pieces);
@@ -207,7 +207,8 @@ final class Planner {
             int step = i;
             Plan.Entry<Object> entry = model.step(step);
             if (entry.stage() >= saga.stages && !entry.kind().waits()) {
-              pieces.addAll(ifKnown(() -> piecesOf(saga, model, step), List.of()));
+              pieces.addAll(
+                  ifKnown(() -> addPieces(saga, model, step, new ArrayList<>()), List.of()));
               checkLimits(saga, pieces);
             }
           }
@@ -234,15 +235,19 @@ final class Planner {
     }
   }
 
-  private List<Piece> piecesOf(SagaRow saga, SagaModel model, int step) throws Failure {
+  private List<Piece> addPieces(SagaRow saga, SagaModel model, int step, List<Piece> pieces)
+      throws Failure {
     Plan.Entry<Object> entry = model.step(step);
-    List<Piece> pieces = new ArrayList<>();
+    int first = pieces.size();
     Done done = new Done(saga, model);
     for (Object work : workOf(entry, inputOf(saga, model), done)) {
       pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, entry, work));
     }
-    if (pieces.size() > 1) {
-      requireDistinctNames(entry, pieces);
+    for (int i = first; i < pieces.size(); i++) {
+      if (pieces.get(i).callName() != null) {
+        requireDistinctNames(entry, pieces.subList(i, pieces.size()));
+        break;
+      }
     }
     return pieces;
   }
@@ -427,7 +432,17 @@ final class Planner {
 
   /** The result of a saga whose steps have all applied, or no bytes if it is null. */
   byte[] result(SagaRow saga, SagaModel model) throws Failure {
-    return context.user.runFirmly(saga.address, stageOf(saga), () -> resultOf(saga, model));
+    return hasNoResult(saga, model)
+        ? Bytes.EMPTY
+        : context.user.runFirmly(saga.address, stageOf(saga), () -> resultOf(saga, model));
+  }
+
+  /** Whether that shows without running any of the application's code. */
+  private static boolean hasNoResult(SagaRow saga, SagaModel model) {
+    return model.saga().result() instanceof Result.OfStep<?> step
+        && model.step(step.index()).kind() == Plan.Kind.ONE
+        && saga.branches.getLast().step == step.index()
+        && !saga.branches.getLast().hasDetail;
   }
 
   private byte[] resultOf(SagaRow saga, SagaModel model) throws Failure {
@@ -442,8 +457,7 @@ final class Planner {
    * Clients get it as its annotations show it.
    */
   private byte[] encodeResult(SagaRow saga, Object value) {
-    ReplyTo replyTo =
-        saga.hasCallback ? originOf(saga).replyTo() : null;
+    ReplyTo replyTo = saga.hasCallback ? originOf(saga).replyTo() : null;
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
     byte[] stored =

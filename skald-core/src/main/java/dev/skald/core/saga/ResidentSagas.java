@@ -10,9 +10,7 @@ import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,21 +30,41 @@ final class ResidentSagas extends Resident {
 
   private static final int RECORD_BYTES = 24;
 
-  private final Map<Address, SagaRow> byAddress = new HashMap<>();
   private final List<SagaRow> changed = new ArrayList<>();
 
   /** Records name a saga by its place here. At least half are free, so one is soon found. */
   private @Nullable SagaRow[] byNumber = new SagaRow[16];
 
+  /** A hash table of the same length, chained through the sagas, to spare replies cache misses. */
+  private @Nullable SagaRow[] byHash = new SagaRow[byNumber.length];
+
+  private int count;
   private int lastNumber;
   private long bytes;
 
   @Nullable SagaRow get(Address address) {
-    return byAddress.get(address);
+    SagaRow saga = byHash[bucketOf(address)];
+    while (saga != null && !saga.address.equals(address)) {
+      saga = saga.nextInBucket;
+    }
+    return saga;
+  }
+
+  /** The same, more cheaply, for the saga whose steps have that nonce. */
+  @Nullable SagaRow get(Address address, long nonce) {
+    SagaRow saga = byHash[bucketOf(address)];
+    while (saga != null && saga.nonce != nonce) {
+      saga = saga.nextInBucket;
+    }
+    return saga;
+  }
+
+  private int bucketOf(Address address) {
+    return address.hash() & (byHash.length - 1);
   }
 
   boolean isEmpty() {
-    return byAddress.isEmpty();
+    return count == 0;
   }
 
   /** Roughly what they would all take as rows. */
@@ -65,7 +83,7 @@ final class ResidentSagas extends Resident {
   }
 
   void add(SagaRow saga) {
-    if (2 * byAddress.size() >= byNumber.length) {
+    if (2 * count >= byNumber.length) {
       lastNumber = byNumber.length;
     }
     while (lastNumber < byNumber.length && byNumber[lastNumber] != null) {
@@ -77,10 +95,33 @@ final class ResidentSagas extends Resident {
   private void place(SagaRow saga, int number) {
     if (number >= byNumber.length) {
       byNumber = Arrays.copyOf(byNumber, 2 * Integer.highestOneBit(number));
+      byHash = new SagaRow[byNumber.length];
+      forEach(this::link);
     }
     saga.number = number;
     byNumber[number] = saga;
-    byAddress.put(saga.address, saga);
+    count++;
+    link(saga);
+  }
+
+  private void link(SagaRow saga) {
+    int bucket = bucketOf(saga.address);
+    saga.nextInBucket = byHash[bucket];
+    byHash[bucket] = saga;
+  }
+
+  private void unlink(SagaRow saga) {
+    int bucket = bucketOf(saga.address);
+    SagaRow before = null;
+    for (SagaRow each = byHash[bucket]; each != saga; each = before.nextInBucket) {
+      before = requireNonNull(each);
+    }
+    if (before == null) {
+      byHash[bucket] = saga.nextInBucket;
+    } else {
+      before.nextInBucket = saga.nextInBucket;
+    }
+    saga.nextInBucket = null;
   }
 
   /** Counts what a saga has gained. */
@@ -108,7 +149,8 @@ final class ResidentSagas extends Resident {
     if (saga.recordedStatus != null) {
       record(DROPPED).varint(saga.number);
     }
-    byAddress.remove(saga.address);
+    unlink(saga);
+    count--;
     byNumber[saga.number] = null;
     bytes -= saga.residentBytes;
     saga.number = SagaRow.NOT_RESIDENT;

@@ -1,23 +1,25 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.wire.Bytes;
-import java.util.Arrays;
-import java.util.List;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists a shard's running sagas, and counts them by type. A new leader walks the inputs of the spilled ones once, a page
- * at a time. Spills and ends change the counts only behind that walk, which will itself find the
- * rest. A stored count would be one more write for each saga, and could not be divided at a split.
+ * Lists a shard's running sagas, and counts them by type. A new leader walks the inputs of the
+ * spilled ones once, a page at a time. Spills and ends change the counts only behind that walk,
+ * which will itself find the rest. A stored count would be one more write for each saga, and could
+ * not be divided at a split.
  */
 public final class RunningSagas {
   private static final int PAGE = 512;
@@ -62,7 +64,8 @@ public final class RunningSagas {
 
   /** A key's table and hash, as a number that sorts like them. */
   private static long placeOf(Key key) {
-    return Bytes.getLong(Arrays.copyOf(key.bytes(), Long.BYTES), 0) >>> (Byte.SIZE * (Long.BYTES - Table.OWNER_AT));
+    return Bytes.getLong(Arrays.copyOf(key.bytes(), Long.BYTES), 0)
+        >>> (Byte.SIZE * (Long.BYTES - Table.OWNER_AT));
   }
 
   public boolean isCounting() {

@@ -209,7 +209,8 @@ public final class SagaEngine {
   }
 
   public Response listRunning(String cursor, int limit) throws Failure {
-    return Scan.ofShard(context, store.running::page, Table.SAGA_INPUT, cursor, limit, "sagas", this::summary);
+    return Scan.ofShard(
+        context, store.running::page, Table.SAGA_INPUT, cursor, limit, "sagas", this::summary);
   }
 
   private JsonObject summary(Key input) {
@@ -327,8 +328,8 @@ public final class SagaEngine {
 
   public void receive(Envelope.StepReply reply) {
     // A saga outlives every reply that it needs; only one that an undo overtook can come later.
-    SagaRow saga = store.load(reply.saga());
-    if (saga == null || saga.ended() || saga.nonce != reply.key().nonce()) {
+    SagaRow saga = store.sender(reply.saga(), reply.key());
+    if (saga == null) {
       return;
     }
     int index = reply.key().branch();

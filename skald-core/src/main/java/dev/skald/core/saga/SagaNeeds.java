@@ -1,11 +1,11 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.state.Resident;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import java.util.function.Consumer;
 

@@ -1,15 +1,14 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.legacy.sagas.OldSagaRow;
-import dev.skald.core.state.Table;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.legacy.sagas.OldSagaRow;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -18,7 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A saga's progress, resident or as a row. Once it has ended, only its outcome is stored, until that expires. */
+/**
+ * A saga's progress, resident or as a row. Once it has ended, only its outcome is stored, until
+ * that expires.
+ */
 final class SagaRow implements Row {
   /** Stored by position: add only at the end. */
   enum Status {
@@ -106,7 +108,7 @@ final class SagaRow implements Row {
   final List<Branch> branches = new ArrayList<>();
 
   /** The signals that have come. They outlast its end, so that a repeat is known as one. */
-  final List<Signal> signals = new ArrayList<>(0);
+  List<Signal> signals = List.of();
 
   /** Why its plan can't be run, how often that has been tried, and when to try again. */
   String stall = "";
@@ -138,6 +140,7 @@ final class SagaRow implements Row {
   // Only a resident saga has these. See ResidentSagas and IdleSagas.
   int number = NOT_RESIDENT;
   SagaStore.@Nullable Origin origin;
+  @Nullable SagaRow nextInBucket;
   int residentBytes;
   boolean unrecorded;
   boolean idle;
@@ -358,9 +361,7 @@ final class SagaRow implements Row {
       resultIsAmbiguous = in.bool();
     }
     purged = in.bool();
-    for (int left = in.count(); left > 0; left--) {
-      signals.add(new Signal(in.varint(), in.string(), RequestDigest.read(in)));
-    }
+    signals = in.list(each -> new Signal(each.varint(), each.string(), RequestDigest.read(each)));
   }
 
   private void writeOutcome(Output out) {

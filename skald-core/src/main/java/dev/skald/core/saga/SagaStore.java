@@ -1,8 +1,9 @@
 package dev.skald.core.saga;
 
 import static java.util.Objects.requireNonNull;
-import dev.skald.core.state.Resident;
+
 import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
@@ -15,12 +16,14 @@ import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +118,13 @@ final class SagaStore {
     return saga == null || context.hasExpired(saga.expiresAt) ? null : saga;
   }
 
+  /** The saga that sent a step or a call, unless it has ended. */
+  @Nullable SagaRow sender(Address address, StepKey key) {
+    SagaRow saga = resident.get(address, key.nonce());
+    saga = saga != null ? saga : stored(rows, address);
+    return saga == null || saga.ended() || saga.nonce != key.nonce() ? null : saga;
+  }
+
   /** Its row, even if that has expired. */
   static @Nullable SagaRow stored(Rows rows, Address address) {
     Key key = Key.of(Table.SAGA.key(address));
@@ -191,7 +201,8 @@ final class SagaStore {
     if (!saga.isResident()) {
       saveAsRows(saga);
     } else if (saga.isPlain()) {
-      saga.wakeAt = saga.status == SagaRow.Status.RUNNING ? saga.startedAt + saga.terms.deadlineMillis() : 0;
+      saga.wakeAt =
+          saga.status == SagaRow.Status.RUNNING ? saga.startedAt + saga.terms.deadlineMillis() : 0;
       saveProgress(saga);
     } else {
       spill(saga);
@@ -293,11 +304,13 @@ final class SagaStore {
 
   static Detail detail(Rows rows, SagaRow saga, int branch) {
     Detail kept = saga.branches.get(branch).detail;
-    return kept != null ? kept : rows.require(detailKey(saga, false, branch), in -> Detail.read(in, saga, branch));
+    return kept != null
+        ? kept
+        : rows.require(detailKey(saga, false, branch), in -> Detail.read(in, saga, branch));
   }
 
   void putSignal(SagaRow saga, SagaRow.Signal signal, byte[] value) {
-    saga.signals.add(signal);
+    saga.signals = Stream.concat(saga.signals.stream(), Stream.of(signal)).toList();
     rows.insert(detailKey(saga, true, signal.step()), new Row.Raw(value));
   }
 
