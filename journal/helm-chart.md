@@ -42,4 +42,4 @@ new namespace has no mark. If Helm is killed between the Job and the mark, there
 
 An API server alone only warns of a StatefulSet that breaks the pod policy, and enforces it on pods. So the check runs the real controllers and scheduler too, and a
 stand-in kubelet runs each pod's command on a loopback address of its own. That exercises the chart's arguments, variables, mounts, names and probes with real nodes.
-It took 132 s on two cores. The guard used 140 MB, and 4% of a core at about two probes a second.
+It took 155 s on two cores. The guard used 140 MB, and 4% of a core at about two probes a second.

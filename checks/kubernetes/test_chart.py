@@ -1,6 +1,7 @@
 """Follows docs/kubernetes.md with real nodes, in a namespace that enforces the restricted pod policy."""
 
 import json
+import re
 import shutil
 import signal
 import tempfile
@@ -8,6 +9,7 @@ import time
 import unittest
 from pathlib import Path
 
+import bucket
 from control_plane import ControlPlane, free_ports, http, until
 from kubelet import ROOT, Kubelet
 
@@ -52,12 +54,14 @@ class ChartTest(unittest.TestCase):
     def test_the_life_of_a_cluster(self):
         for step in (
             self.start_kubernetes,
+            self.start_object_storage,
             self.install,
             self.each_node_has_its_zone_and_only_its_own_key,
             self.nothing_is_evicted_while_a_node_is_silent_though_its_pod_is_ready,
             self.an_upgrade_stops_no_node_and_the_script_one_at_a_time,
             self.a_node_is_added_and_goes_only_once_it_is_removed,
             self.a_cluster_that_has_lost_every_volume_is_not_founded_again,
+            self.it_is_restored_from_a_scheduled_backup,
             self.every_option_meets_the_policy,
         ):
             began = time.monotonic()
@@ -83,21 +87,22 @@ class ChartTest(unittest.TestCase):
         self.sh("kubectl", "wait", "--for=create", "serviceaccount/default", "--timeout=240s")
         self.assertIn("violates PodSecurity", self.sh("kubectl", "run", "lax", "--image=shop:1", fails=True))
 
-    def install(self):
-        self.sh(
-            "skald",
-            "init",
-            "--dir=prod",
-            "--containers",
-            "--memory=768MiB",
-            "--shards=3",
-            "--hosts=" + ",".join(f"shop-{node}-0.shop.prod.svc" for node in ZONES),
-            f"--port={self.port - 10}",
-            f"--provider=http://127.0.0.1:{self.port}",  # Never called.
-        )
-        self.token = json.loads((self.folder / "prod/cluster.json").read_text())["token"]
+    def start_object_storage(self):
+        self.endpoint = bucket.start(self.plane, self.addCleanup)
+        secrets = [f"--from-literal={name}={value}" for name, value in bucket.SECRETS.items()]
+        self.sh("kubectl", "create", "secret", "generic", "s3", *secrets)
+
+    def make_files(self, folder, *command):
+        hosts = ",".join(f"shop-{node}-0.shop.prod.svc" for node in ZONES)
+        options = [f"--dir={folder}", "--containers", "--memory=768MiB", f"--hosts={hosts}", f"--port={self.port - 10}"]
+        never_called = f"--provider=http://127.0.0.1:{self.port}"
+        self.sh("skald", *command, *options, never_called, **bucket.SECRETS)
+        self.token = json.loads((self.folder / folder / "cluster.json").read_text())["adminToken"]
         for node in ZONES:
-            self.create_secret(node)
+            self.create_secret(folder, node)
+
+    def install(self):
+        self.make_files("prod", "init", "--shards=3")
         self.helm("install", "found=true")
         self.await_budget(1)
         self.assertEqual(self.deposit("first"), 5)
@@ -129,7 +134,8 @@ class ChartTest(unittest.TestCase):
 
     def an_upgrade_stops_no_node_and_the_script_one_at_a_time(self):
         before = self.uids()
-        self.helm("upgrade", "image=shop:2")
+        schedule = f"backup.to=s3://backups/shop,backup.endpoint={self.endpoint},backup.secret=s3,backup.keep=48"
+        self.helm("upgrade", "image=shop:2", schedule)
         self.sh("kubectl", "rollout", "status", "deployment/shop-guard")
         self.assertEqual(self.uids(), before)
 
@@ -154,9 +160,15 @@ class ChartTest(unittest.TestCase):
         self.assertEqual([pod["spec"]["containers"][0]["image"] for pod in self.node_pods()], ["shop:2"] * 3)
         self.assertEqual(self.deposit("third"), 15)
 
+        def backed_up(node):
+            last = re.search(r"^skald_backup_last_seconds\S* (\S+)", self.ask("GET", "/metrics", node=node)[1], re.M)
+            return last and float(last[1]) > 0
+
+        until("the nodes have taken a backup", lambda: any(map(backed_up, ZONES)))
+
     def a_node_is_added_and_goes_only_once_it_is_removed(self):
         self.sh("skald", "add-node", "--dir=prod", "--host=shop-n4-0.shop.prod.svc")
-        self.create_secret("n4")
+        self.create_secret("prod", "n4")
         self.helm("upgrade", "nodes.n4=a")
         self.sh("kubectl", "rollout", "status", "deployment/shop-guard")
         self.await_budget(1)
@@ -169,16 +181,27 @@ class ChartTest(unittest.TestCase):
         self.assertEqual(self.deposit("fourth"), 20)
 
     def a_cluster_that_has_lost_every_volume_is_not_founded_again(self):
-        self.sh("helm", "uninstall", "shop")
         self.sh("kubectl", "delete", "job", "shop-found")
-        until("every pod is gone", lambda: not self.plane.api("GET", PODS)["items"])
+        self.uninstall_and_empty_the_volumes()
         self.assertEqual(self.sh("kubectl", "get", "persistentvolumeclaims").count("Bound"), 4)
-        shutil.rmtree(self.folder / "volumes")
 
         self.helm("install", "found=true")
         self.assertEqual(self.sh("kubectl", "get", "jobs", "--output=name"), "")
         until("n2 says that it waits", lambda: "empty disk" in self.ask("GET", "/health")[1])
+
+    def it_is_restored_from_a_scheduled_backup(self):
+        self.uninstall_and_empty_the_volumes()
+        self.sh("kubectl", "delete", "secret", *(f"shop-{node}" for node in ZONES))
+        self.make_files("restored", "restore", "--from=s3://backups/shop", f"--endpoint={self.endpoint}")
+        self.helm("install", "restore=true,backup.secret=s3")
+        self.await_budget(1)
+        # A repeat, of a deposit that came before the backup. The third may have come after it.
+        self.assertIn(self.deposit("second"), (10, 15))
+
+    def uninstall_and_empty_the_volumes(self):
         self.sh("helm", "uninstall", "shop")
+        until("every pod is gone", lambda: not self.plane.api("GET", PODS)["items"])
+        shutil.rmtree(self.folder / "volumes")
 
     def every_option_meets_the_policy(self):
         self.helm(
@@ -204,8 +227,8 @@ class ChartTest(unittest.TestCase):
         options = [f"--set={setting}" for setting in settings]
         return self.sh("helm", verb, release, CHART, "--values=values.json", *options, fails=fails)
 
-    def create_secret(self, node):
-        self.sh("kubectl", "create", "secret", "generic", f"shop-{node}", f"--from-file=prod/{node}")
+    def create_secret(self, folder, node):
+        self.sh("kubectl", "create", "secret", "generic", f"shop-{node}", f"--from-file={folder}/{node}")
 
     def node_pods(self, release="shop"):
         """Those that are not being deleted, by name."""
@@ -222,9 +245,9 @@ class ChartTest(unittest.TestCase):
             lambda: self.plane.api("GET", path)["status"]["disruptionsAllowed"] == evictions,
         )
 
-    def ask(self, method, path, body=None, key=None):
+    def ask(self, method, path, body=None, key=None, node="n2"):
         headers = {"Authorization": f"Bearer {self.token}"} | ({"Idempotency-Key": key} if key else {})
-        return http(method, f"https://{self.kubelet.pod('shop-n2-0').address}:{self.port}{path}", body, headers)
+        return http(method, f"https://{self.kubelet.pod(f'shop-{node}-0').address}:{self.port}{path}", body, headers)
 
     def deposit(self, key):
         """Adds 5 to a wallet, and returns its balance."""
