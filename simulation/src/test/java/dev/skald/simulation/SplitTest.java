@@ -160,7 +160,7 @@ class SplitTest {
   }
 
   @Test
-  void aPackedRowOutlastsItsLeaderUntilBothHalvesOfItsReceiverHaveConfirmed() {
+  void aSharedParcelOutlastsItsLeaderUntilBothHalvesOfItsReceiverHaveConfirmed() {
     Stage.play(
         2,
         stage -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
@@ -42,10 +43,9 @@ class UnreadableDataTest {
         });
   }
 
-  /** A new leader reads its channels at once, and a mark only when a parcel comes. */
   @ParameterizedTest
-  @EnumSource(names = {"CHANNEL", "INBOX_MARK"})
-  void aGarbledRowIsNotTakenForABadFrame(Table table) {
+  @EnumSource(names = {"CHANNELS", "INBOX_MARKS"})
+  void garbledRecordsAreNotTakenForABadFrame(Resident.Kind kind) {
     Stage.play(
         2,
         stage -> {
@@ -55,17 +55,18 @@ class UnreadableDataTest {
           stage.finish();
           stage.time.runFor(10_000); // An idle shard takes a checkpoint.
           stage.cluster.nodes().forEach(Node::crash);
-          stage.cluster.nodes().forEach(node -> garble(stage, node, table));
+          stage.cluster.nodes().forEach(node -> garble(stage, node, kind));
 
           assertHalts(stage, () -> stage.call("relay", sender, emit));
         });
   }
 
-  private static void garble(Stage stage, Node node, Table table) {
+  private static void garble(Stage stage, Node node, Resident.Kind kind) {
+    byte[] key = Table.META.key().u8(kind.ordinal()).toBytes();
     List<byte[]> values =
         stage.cluster.topology().shards().stream()
             .flatMap(shard -> node.disk().rows(shard.id()).entrySet().stream())
-            .filter(row -> row.getKey()[0] == table.id())
+            .filter(row -> Arrays.equals(row.getKey(), key))
             .map(row -> row.getValue())
             .toList();
     assertThat(values).isNotEmpty();

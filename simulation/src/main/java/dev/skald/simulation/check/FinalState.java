@@ -30,8 +30,6 @@ public final class FinalState {
           Table.SAGA,
           Table.OBJECT,
           Table.COLLECTION,
-          Table.CHANNEL,
-          Table.INBOX_MARK,
           Table.PLACEMENT,
           Table.DIRECTORY,
           Table.BUILDS,

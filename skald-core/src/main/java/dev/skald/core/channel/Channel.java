@@ -1,19 +1,20 @@
 package dev.skald.core.channel;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
-import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one channel. All but its {@link Backlog} starts afresh with each leader. */
 final class Channel {
   private static final int PARCEL_BYTES = 32 << 10;
+  private static final int LEAST_CAPACITY = 128;
   private static final int FIRST_WINDOW = 64 << 10;
 
   private static final long REWIND_GAP_MILLIS = 50;
@@ -22,23 +23,30 @@ final class Channel {
   private static final long OWN_RESEND_MILLIS = 400;
 
   final Backlog backlog;
-  private final BatchContext context;
-  private final Leaders leaders;
 
   /**
    * Whether it leads back to its own shard. Its parcels then need not wait for a commit, since
    * their effects can't commit without them.
    */
-  private final boolean circular;
+  final boolean circular;
 
-  /** A circular channel has them too, since a split may lead it to another shard. */
-  private final Restarts restarts;
+  /** Whether the outbox has it on its list of those with a backlog. */
+  boolean busy;
+
+  private final BatchContext context;
+  private final Backlogs backlogs;
 
   /** The parcels before this one may be sent. */
   private long committed;
 
+  /** Those before this one leave as soon as they may. Any later ones wait to go along with one. */
+  private long due;
+
+  private long committedAtLastTick;
+
   private @Nullable Parcel filling;
   private long fillingBatch;
+  private int lastParcelBytes;
 
   /** The sizes of the parcels that are on their way, from the first unconfirmed on. */
   private final ArrayDeque<Integer> sent = new ArrayDeque<>();
@@ -58,147 +66,145 @@ final class Channel {
   /** Until when the receiver wants no new work, by its latest receipt. */
   private long heldUntil = Long.MIN_VALUE;
 
-  /** All of {@code backlog} must be committed. */
-  Channel(BatchContext context, Leaders leaders, Backlog backlog) {
-    this(context, leaders, backlog, backlog.next(), Restarts.of(context, backlog));
-  }
-
-  private Channel(
-      BatchContext context, Leaders leaders, Backlog backlog, long committed, Restarts restarts) {
-    this.leaders = leaders;
+  /** The parcels of {@code backlog} before number {@code committed} may be sent at once. */
+  Channel(
+      BatchContext context, Leaders leaders, Backlogs backlogs, Backlog backlog, long committed) {
     this.context = context;
+    this.backlogs = backlogs;
     this.backlog = backlog;
     this.committed = committed;
+    due = backlog.next;
     leader = new LeaderClient(leaders);
-    circular = backlog.destination == context.shard.id();
-    this.restarts = restarts;
+    circular = destination() == context.shard.id();
     heardAt = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
   }
 
-  /**
-   * The receiver has split at {@code middle}. Gives the channel to the upper half, which has
-   * inherited the mark, and so is sent the same parcels under the same numbers.
-   */
-  Channel divide(int middle) {
-    Backlog half = backlog.divide(middle);
-    Channel upper = new Channel(context, leaders, half, committed, restarts.save(context, half));
-    filling = null;
-    long shared = backlog.next();
-    context.afterCommit(
-        () -> {
-          upper.committed = shared;
-          upper.sendWhatFits();
-        });
-    return upper;
-  }
-
   int destination() {
-    return backlog.destination;
+    return backlog.spec.destination();
   }
 
   int end() {
-    return backlog.end();
+    return backlog.spec.end();
   }
 
-  void post(Envelope envelope) {
-    Parcel parcel = filling;
-    if (parcel == null || fillingBatch != context.rows.batch() || parcel.weight() >= PARCEL_BYTES) {
-      parcel = startParcel();
+  long committed() {
+    return committed;
+  }
+
+  /** The parcels before that one have committed. */
+  void commit(long number) {
+    committed = number;
+    if (committed == backlog.next) {
+      filling = null;
     }
-    backlog.append(parcel, envelope);
   }
 
-  private Parcel startParcel() {
-    if (backlog.bytes() == 0) {
+  /** Whether the next message needs {@link #startParcel} first. */
+  boolean needsParcel() {
+    return filling == null
+        || fillingBatch != context.rows.batch()
+        || lastParcelBytes >= PARCEL_BYTES;
+  }
+
+  void startParcel() {
+    if (backlog.bytes == 0) {
       heardAt = context.loop.millis();
     }
-    long number = backlog.next();
-    Parcel parcel = backlog.start();
-    filling = parcel;
+    int capacity = Math.clamp(lastParcelBytes * 5L / 4, LEAST_CAPACITY, PARCEL_BYTES * 5 / 4);
+    filling = backlogs.start(backlog, capacity);
     fillingBatch = context.rows.batch();
-    if (circular) {
-      return parcel;
+  }
+
+  void append(Envelope message) {
+    Parcel parcel = requireNonNull(filling);
+    backlogs.append(backlog, parcel, message);
+    lastParcelBytes = parcel.weight();
+    if (!circular && message.awaited()) {
+      due = backlog.next;
+      context.batch.await();
     }
-    context.afterCommit(
-        () -> {
-          committed = number + 1;
-          if (firstUnsent() == number && canSend()) {
-            transmit(parcel);
-          }
-          if (committed == backlog.next()) {
-            filling = null;
-          }
-        });
-    return parcel;
+  }
+
+  /** Makes rows of its resident parcels. */
+  void spill() {
+    if (backlog.resident.isEmpty()) {
+      return;
+    }
+    long number = backlog.firstResident();
+    for (Parcel parcel : backlog.resident) {
+      context.rows.insert(backlog.spec.rowOf(number++), parcel);
+    }
+    backlogs.spilled(backlog);
+    filling = null;
   }
 
   private long firstUnsent() {
-    return backlog.confirmed() + sent.size();
+    return backlog.confirmed + sent.size();
   }
 
   private long sendable() {
-    return circular ? backlog.next() : committed;
+    return circular ? backlog.next : committed;
   }
 
   boolean canSend() {
     return firstUnsent() < sendable() && sentBytes < window;
   }
 
+  /** Whether {@link #send} would send anything. */
+  boolean hasDue() {
+    return !circular && firstUnsent() < due && canSend();
+  }
+
   /** Gives a circular channel's next parcel to the shard's own inbox. */
   void handTo(Inbox inbox) {
     long number = firstUnsent();
-    Output bytes = backlog.parcel(number).bytes();
+    Parcel parcel = backlog.parcel(number, context.rows);
     filling = null;
-    noteSent(bytes.size());
-    inbox.receiveOwn(
-        backlog.lane,
-        number,
-        restarts,
-        number == 0 ? backlog.predecessor() : Predecessor.NONE,
-        new Input(bytes.array(), 0, bytes.size()));
+    noteSent(parcel);
+    inbox.receiveOwn(backlog.spec, number, parcel.messages());
   }
 
-  private void transmit(Parcel parcel) {
-    Output frame = Frames.start(Frames.Kind.PARCEL, destination(), parcel.weight() + 16);
-    long number = firstUnsent();
-    frame
-        .i32(context.shard.id())
-        .u8(backlog.lane.ordinal())
-        .varint(context.cuts.stamp())
-        .varint(number)
-        .varint(sent.size());
-    restarts.writeTo(frame);
-    parcel.writeTo(number == 0 ? backlog.predecessor().writeTo(frame) : frame);
-    noteSent(parcel.weight());
-    context.loop.send(leader.node(), frame.toBytes());
-  }
-
-  private void noteSent(int bytes) {
-    if (!awaitingReceipt) {
-      awaitingReceipt = true;
-      leader.begin(destination(), context.loop.millis());
+  /** Sends what is due and fits, with the receipts that {@code inbox} owes to its receiver. */
+  void send(Inbox inbox, Output head) {
+    ChannelSpec spec = backlog.spec;
+    while (hasDue()) {
+      long number = firstUnsent();
+      Parcel parcel = backlog.parcel(number, context.rows);
+      if (!awaitingReceipt) {
+        awaitingReceipt = true;
+        leader.begin(spec.destination(), context.loop.millis());
+      }
+      Frames.start(Frames.Kind.PARCEL, spec.destination(), head.clear())
+          .i32(spec.source())
+          .u8(spec.lane().ordinal())
+          .varint(context.cuts.stamp())
+          .varint(number)
+          .varint(sent.size());
+      spec.restarts().writeTo(head);
+      if (number == 0) {
+        spec.predecessor().writeTo(head);
+      }
+      inbox.writeReceipts(spec.destination(), leader.node(), head);
+      Output frame = new Output(head.size() + parcel.weight()).raw(head.array(), 0, head.size());
+      parcel.writeTo(frame);
+      noteSent(parcel);
+      context.loop.send(leader.node(), frame.finish());
     }
-    sent.add(bytes);
-    sentBytes += bytes;
   }
 
-  /** {@code siblings} are all the channels of its lane. */
-  void receive(Receipt receipt, List<Channel> siblings) {
-    if (receipt.era() < restarts.era()) {
+  private void noteSent(Parcel parcel) {
+    sent.add(parcel.weight());
+    sentBytes += parcel.weight();
+  }
+
+  void receive(Receipt receipt, long now) {
+    if (receipt.era() < backlog.spec.restarts().era()) {
       return; // It may count parcels that this shard has lost.
     }
-    long now = context.loop.millis();
     heldUntil = now + Math.min(receipt.holdMillis(), Congestion.LIMIT_MILLIS);
-    if (receipt.handled() > backlog.confirmed() && receipt.handled() <= sendable()) {
-      while (backlog.confirmed() < receipt.handled()) {
-        Integer size = sent.poll();
-        sentBytes -= size == null ? 0 : size;
-        backlog.confirm(
-            size == null ? backlog.parcel(backlog.confirmed()).weight() : size,
-            () -> siblings.stream().map(sibling -> sibling.backlog));
-      }
-      backlog.save();
+    if (receipt.handled() > backlog.confirmed && receipt.handled() <= sendable()) {
+      confirm(receipt.handled());
       window = Math.min(receipt.window(), 2 * window);
       leader.answered(now);
       awaitingReceipt = !sent.isEmpty();
@@ -209,7 +215,25 @@ final class Channel {
         || (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS)) {
       rewind(receipt.resendFrom(), now);
     }
-    sendWhatFits();
+  }
+
+  private void confirm(long handled) {
+    long bytes = 0;
+    for (long number = backlog.confirmed; number < handled; number++) {
+      Integer size = sent.poll();
+      sentBytes -= size == null ? 0 : size;
+      bytes += size == null ? backlog.parcel(number, context.rows).weight() : size;
+      if (number < backlog.firstResident() && !anotherNeeds(number)) {
+        context.rows.delete(backlog.spec.rowOf(number));
+      }
+    }
+    backlogs.confirm(backlog, handled, bytes);
+  }
+
+  private boolean anotherNeeds(long number) {
+    return backlog.spec.shared().contains(number)
+        && backlogs.all().stream()
+            .anyMatch(other -> other.slot != backlog.slot && other.needs(number, backlog));
   }
 
   /** The node that it sends to says that it does not lead, so all that was sent is lost. */
@@ -223,16 +247,17 @@ final class Channel {
 
   /** How long it has been owed a receipt. */
   long silenceMillis(long now) {
-    return backlog.bytes() == 0 ? 0 : now - heardAt;
+    return backlog.bytes == 0 ? 0 : now - heardAt;
   }
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */
   void tick(long now) {
     if (!sent.isEmpty() && overdue(now)) {
       window = FIRST_WINDOW;
-      rewind(backlog.confirmed(), now);
+      rewind(backlog.confirmed, now);
     }
-    sendWhatFits();
+    due = Math.max(due, committedAtLastTick);
+    committedAtLastTick = committed;
   }
 
   private boolean overdue(long now) {
@@ -247,11 +272,5 @@ final class Channel {
     }
     rewoundAt = now;
     rewoundTo = number;
-  }
-
-  private void sendWhatFits() {
-    while (!circular && canSend()) {
-      transmit(backlog.parcel(firstUnsent()));
-    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Row;
@@ -14,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * One that leads to more work carries its epoch, which {@code Restores} explains.
  */
 public sealed interface Envelope {
+  /** A byte that means nothing, of which any number may come before a message. */
+  int PADDING = 16;
+
   /** The hash that says which shard it goes to. */
   int destination();
 
@@ -21,24 +23,25 @@ public sealed interface Envelope {
     return Lane.ORDINARY;
   }
 
+  /** Whether anybody waits for it. If not, it hurries no commit, and leaves with other messages. */
+  default boolean awaited() {
+    return true;
+  }
+
   void writeTo(Output out);
 
   static Envelope read(Input in) {
     int kind = in.u8();
-    int epoch = 0;
-    if (kind == 15 || kind == 13) { // The second is format 3's.
-      epoch = kind == 15 ? (int) in.varlong() : OldKeys.readMark(in);
+    while (kind == PADDING) {
       kind = in.u8();
     }
-    Envelope message = readFields(kind, epoch, in);
-    OldKeys.skipMessageTail(kind, in);
-    return message;
-  }
-
-  /** Kinds 10 to 14 are format 3's. */
-  private static Envelope readFields(int kind, int epoch, Input in) {
+    int epoch = 0;
+    if (kind == 15) {
+      epoch = in.varint() - 1;
+      kind = in.u8();
+    }
     return switch (kind) {
-      case 0, 10 ->
+      case 0 ->
           new Event(
               Address.read(in),
               Address.read(in),
@@ -47,7 +50,7 @@ public sealed interface Envelope {
               in.bool(),
               in.bytes(),
               epoch);
-      case 1, 11 ->
+      case 1 ->
           new Step(
               Address.read(in),
               Address.read(in),
@@ -56,12 +59,12 @@ public sealed interface Envelope {
               in.bytes(),
               in.bool(),
               epoch);
-      case 2, 12 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in), epoch);
+      case 2 -> new Undo(Address.read(in), Address.read(in), StepKey.read(in), epoch);
       case 3 -> new FreeKey(in.i32(), StepKey.read(in));
       case 4 ->
           new StepReply(
               Address.read(in), StepKey.read(in), in.oneOf(StepReply.KINDS), in.name(), in.bytes());
-      case 5, 14 ->
+      case 5 ->
           new Start(
               Address.read(in),
               Address.read(in),
@@ -86,7 +89,7 @@ public sealed interface Envelope {
 
   /** Writes a message's kind, after its epoch if that is not 0, as it is until a restore. */
   private static Output begin(Output out, int kind, int epoch) {
-    return (epoch == 0 ? out : out.u8(15).varint(epoch)).u8(kind);
+    return (epoch == 0 ? out : out.u8(15).varint(epoch + 1L)).u8(kind);
   }
 
   /** A message for one of an object's handlers, which can be parked there until its turn. */
@@ -193,6 +196,11 @@ public sealed interface Envelope {
    * has been answered or none will be sent, which proves that neither can still arrive.
    */
   record FreeKey(int destination, StepKey key) implements Envelope {
+    @Override
+    public boolean awaited() {
+      return false;
+    }
+
     @Override
     public void writeTo(Output out) {
       key.writeTo(out.u8(3).i32(destination));

@@ -1,27 +1,29 @@
 package dev.skald.core.channel;
 
 import dev.skald.core.context.BatchContext;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.model.Address;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
-import dev.skald.core.state.Row;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shard's incoming parcels. Each channel's high-water mark is a row of the same batch as the
- * effects that it counts, which is what makes a repeated parcel harmless.
+ * A shard's incoming parcels. Each channel's high-water mark moves in the same batch as the effects
+ * that it counts, which is what makes a repeated parcel harmless.
  */
 public final class Inbox {
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
@@ -36,7 +38,10 @@ public final class Inbox {
   private static final int WIDE_WINDOW = 1 << 20;
   private static final int NARROW_WINDOW = 32 << 10;
 
-  /** Receipts wait for a tick, unless they confirm this much. */
+  /** A receipt waits this long for a parcel to ride on, which is one whole tick. */
+  private static final int TICKS_OWED = 2;
+
+  /** It does not wait if it confirms this much. */
   private static final int PROMPT_RECEIPT_BYTES = 24 << 10;
 
   /**
@@ -45,22 +50,20 @@ public final class Inbox {
    */
   private static final int RECEIPTS_PER_TICK = 24;
 
-  private static final int MOST_TICKS_OWED = 5;
+  private static final int MOST_TICKS_LATE = 3;
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final Source[] NO_SOURCES = {};
 
-  /** The receiving end of one channel. Its row is the mark. */
-  private final class Source implements Row {
+  /** The receiving end of one channel. */
+  private final class Source {
     final int shard;
     final Lane lane;
-    final Key key;
-    // The mark: whole parcels handled, and bytes of the next, since one may span batches.
-    long handled;
-    int handledBytes;
-    long committed;
+    final Marks.Mark mark;
     long expected;
     int node;
 
-    // The sender's era that the mark belongs to, and that of `committed`. Read on first need.
-    int era;
+    // As much of the mark as has committed.
+    long committed;
     int committedEra;
 
     /** The highest parcel that has come too early since the last receipt, or -1. */
@@ -70,32 +73,23 @@ public final class Inbox {
     final TreeMap<Long, Input> overtaking = new TreeMap<>();
 
     int unconfirmedBytes;
-    long owedSinceTick;
+
+    /** The tick at which its receipt leaves alone, if it is owed one. */
+    long receiptDue = NEVER;
+
+    /** Whether it is in {@link #owed}, where it stays until a tick though its receipt has left. */
+    boolean listed;
 
     Source(int shard, Lane lane) {
       this.shard = shard;
       this.lane = lane;
-      key = Key.of(Table.INBOX_MARK.key().i32(shard).u8(lane.ordinal()));
-      context.rows.get(key, this::restore);
-    }
-
-    Key eraKey() {
-      return Key.of(Table.HISTORY.key().u8(2).i32(shard).u8(lane.ordinal()));
+      mark = marks.of(shard, lane);
+      committed = expected = mark.handled;
+      committedEra = mark.era;
     }
 
     boolean isOwn() {
       return shard == context.shard.id();
-    }
-
-    private Source restore(Input in) {
-      handled = committed = expected = in.varlong();
-      handledBytes = in.varint();
-      return this;
-    }
-
-    @Override
-    public void writeTo(Output out) {
-      out.varint(handled).varint(handledBytes);
     }
   }
 
@@ -124,20 +118,29 @@ public final class Inbox {
   }
 
   private final BatchContext context;
-  private final Consumer<Receipt> ownReceipts;
-  private final Map<Long, Source> sources = new HashMap<>();
+  private final ObjIntConsumer<Receipt> receipts;
+  private final Marks marks;
+
+  /** By shard, and then by lane. */
+  private final Map<Integer, Source[]> sources = new TreeMap<>();
+
   private final Queue[] queues;
-  private final SequencedSet<Source> owedReceipts = new LinkedHashSet<>();
+  private final List<Source> owed = new ArrayList<>();
   private long ticks;
 
-  /** {@code ownReceipts} takes the receipts for what this shard has sent itself. */
-  public Inbox(BatchContext context, Consumer<Receipt> ownReceipts) {
+  /**
+   * {@code receipts} takes each receipt for what this shard has sent, and the node that gave it.
+   */
+  public Inbox(BatchContext context, ObjIntConsumer<Receipt> receipts) {
     this.context = context;
-    this.ownReceipts = ownReceipts;
+    this.receipts = receipts;
+    marks = context.resident(Resident.Kind.INBOX_MARKS, Marks::new);
     queues = new Queue[] {new Queue(), new Queue()};
   }
 
-  /** Queues a parcel once it is the next on its channel. */
+  /**
+   * Queues a parcel once it is the next on its channel, and passes on the receipts that it bears.
+   */
   public void receive(int node, Input frame) {
     int shard = frame.i32();
     Lane lane = Lane.read(frame);
@@ -146,12 +149,33 @@ public final class Inbox {
     long confirmed = number - frame.varint();
     Restarts restarts = Restarts.read(frame);
     Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
+    List<Receipt> riding = frame.list(Receipt::read);
+    if (shard < 0 || shard >= Address.HASHES) {
+      throw new MalformedException("a parcel is from no shard");
+    }
     Source source = source(shard, lane);
     source.node = node;
     if (context.cuts.admits(stamp)) {
       queue(source, number, confirmed, restarts, first, frame);
     } else {
       context.cuts.hold(stamp, () -> queue(source, number, confirmed, restarts, first, frame));
+    }
+    for (Receipt receipt : riding) {
+      passOn(receipt, node, stamp);
+    }
+  }
+
+  /** Passes on a receipt that has come alone. */
+  public void receiveReceipt(int node, Input frame) {
+    long stamp = frame.varlong();
+    passOn(Receipt.read(frame), node, stamp);
+  }
+
+  private void passOn(Receipt receipt, int node, long stamp) {
+    if (context.cuts.admits(stamp)) {
+      receipts.accept(receipt, node);
+    } else {
+      context.cuts.hold(stamp, () -> receipts.accept(receipt, node));
     }
   }
 
@@ -161,31 +185,25 @@ public final class Inbox {
    */
   private boolean align(Source source, long confirmed, Restarts restarts) {
     int era = restarts.era();
-    if (era > 0 && source.era == 0) {
-      Row.Raw stored = context.rows.get(source.eraKey(), Row.Raw::read);
-      source.era = source.committedEra = stored == null ? 0 : new Input(stored.bytes()).varint();
-    }
-    if (era > source.era) {
-      long reused = restarts.firstReusedAfter(source.era);
-      source.era = era;
-      context.rows.put(source.eraKey(), new Row.Raw(new Output(5).varint(era).toBytes()));
-      moveMark(source, Math.min(source.handled, reused), source.handled < reused);
+    Marks.Mark mark = source.mark;
+    if (era > mark.era) {
+      long reused = restarts.firstReusedAfter(mark.era);
+      moveMark(source, era, Math.min(mark.handled, reused), mark.handled < reused);
     }
     if (confirmed > source.expected && context.lineage.era() > 0) {
-      moveMark(source, confirmed, false);
+      moveMark(source, mark.era, confirmed, false);
     }
-    return era == source.era;
+    return era == mark.era;
   }
 
-  private void moveMark(Source source, long handled, boolean keepsPart) {
+  private void moveMark(Source source, int era, long handled, boolean keepsPart) {
     Queue queue = queues[source.lane.ordinal()];
     source.overtaking.values().forEach(kept -> queue.overtakingBytes -= overtakingCost(kept));
     source.overtaking.clear();
-    source.handled = handled;
-    forgetQueued(source, keepsPart ? source.handledBytes : 0);
-    int era = source.era;
+    marks.move(source.mark, era, handled, keepsPart ? source.mark.handledBytes : 0);
+    forgetQueued(source);
     if (source.isOwn()) {
-      source.committedEra = era; // The sender's rows commit with the mark.
+      source.committedEra = era; // The sender's backlog commits with the mark.
       return;
     }
     context.afterEventualCommit(
@@ -199,8 +217,9 @@ public final class Inbox {
     return OVERTAKING_OVERHEAD + parcel.remaining();
   }
 
-  void receiveOwn(Lane lane, long number, Restarts restarts, Predecessor first, Input messages) {
-    queue(source(context.shard.id(), lane), number, 0, restarts, first, messages);
+  void receiveOwn(ChannelSpec channel, long number, Input messages) {
+    Predecessor first = number == 0 ? channel.predecessor() : Predecessor.NONE;
+    queue(source(channel.source(), channel.lane()), number, 0, channel.restarts(), first, messages);
   }
 
   private void queue(
@@ -236,8 +255,8 @@ public final class Inbox {
       Arrival arrival =
           new Arrival(
               source, frame, frame.position(), frame.remaining(), context.loop.millis(), rows);
-      if (number == source.handled) {
-        frame.skip(source.handledBytes);
+      if (number == source.mark.handled) {
+        frame.skip(source.mark.handledBytes);
       }
       queue.arrivals.add(arrival);
       queue.bytes += arrival.size();
@@ -246,7 +265,7 @@ public final class Inbox {
       if (early || number > source.expected) {
         source.tooEarly = Math.max(source.tooEarly, number);
       }
-      owe(source);
+      owe(source, 1); // Its sender is repeating itself, or should be.
     }
   }
 
@@ -270,7 +289,12 @@ public final class Inbox {
   }
 
   private Source source(int shard, Lane lane) {
-    return sources.computeIfAbsent(2L * shard + lane.ordinal(), id -> new Source(shard, lane));
+    Source[] lanes = sources.get(shard);
+    if (lanes == null) {
+      lanes = new Source[] {new Source(shard, Lane.URGENT), new Source(shard, Lane.ORDINARY)};
+      sources.put(shard, lanes);
+    }
+    return lanes[lane.ordinal()];
   }
 
   public boolean hasWork(Lane lane) {
@@ -300,23 +324,25 @@ public final class Inbox {
         queue.congestion.served(messages.position() - at);
         room = context.hasRoom();
       }
+      Marks.Mark mark = source.mark;
       if (messages.remaining() > 0) {
-        source.handledBytes = messages.position() - arrival.start();
+        marks.move(mark, mark.era, mark.handled, messages.position() - arrival.start());
       } else {
         queue.arrivals.remove();
         queue.bytes -= arrival.size();
-        source.handledBytes = 0;
-        long handled = ++source.handled;
-        int size = arrival.size();
-        if (source.isOwn()) {
-          // The sender's rows commit with the mark, so it can be told at once.
-          source.committed = handled;
-          sendReceipt(source);
-        } else {
-          context.afterEventualCommit(() -> confirm(source, handled, size));
-        }
+        marks.move(mark, mark.era, mark.handled + 1, 0);
+        confirmOnceCommitted(source, mark.handled, arrival.size());
       }
-      context.rows.put(source.key, source);
+    }
+  }
+
+  private void confirmOnceCommitted(Source source, long handled, int bytes) {
+    if (source.isOwn()) {
+      // The sender's backlog commits with the mark, so it can be told at once.
+      source.committed = handled;
+      sendReceipt(source);
+    } else {
+      context.afterEventualCommit(() -> confirm(source, handled, bytes));
     }
   }
 
@@ -335,16 +361,15 @@ public final class Inbox {
   private void drop(Arrival arrival, int at, BadMessageException cause) {
     Source source = arrival.source();
     LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
-    forgetQueued(source, at - arrival.start());
+    marks.move(source.mark, source.mark.era, source.mark.handled, at - arrival.start());
+    forgetQueued(source);
   }
 
-  private void forgetQueued(Source source, int handledBytes) {
+  private void forgetQueued(Source source) {
     Queue queue = queues[source.lane.ordinal()];
     queue.arrivals.removeIf(queued -> queued.source().equals(source));
     queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();
-    source.expected = source.handled;
-    source.handledBytes = handledBytes;
-    context.rows.put(source.key, source);
+    source.expected = source.mark.handled;
   }
 
   private void confirm(Source source, long handled, int bytes) {
@@ -353,35 +378,56 @@ public final class Inbox {
     if (source.unconfirmedBytes >= PROMPT_RECEIPT_BYTES) {
       sendReceipt(source);
     } else {
-      owe(source);
+      owe(source, TICKS_OWED);
     }
   }
 
-  private void owe(Source source) {
-    if (owedReceipts.add(source)) {
-      source.owedSinceTick = ticks;
+  private void owe(Source source, int withinTicks) {
+    source.receiptDue = Math.min(source.receiptDue, ticks + withinTicks);
+    if (!source.listed) {
+      source.listed = true;
+      owed.add(source);
+    }
+  }
+
+  /**
+   * Adds the receipts that are owed to {@code shard} to a parcel that leaves for it, at {@code
+   * node}.
+   */
+  void writeReceipts(int shard, int node, Output frame) {
+    int count = frame.size();
+    frame.u8(0);
+    for (Source source : sources.getOrDefault(shard, NO_SOURCES)) {
+      if (source.receiptDue != NEVER && source.node == node) {
+        takeReceipt(source).writeTo(frame).array()[count]++;
+      }
     }
   }
 
   private void sendReceipt(Source source) {
-    int window = queues[source.lane.ordinal()].bytes < WIDE_WINDOW ? WIDE_WINDOW : NARROW_WINDOW;
-    Receipt receipt =
-        new Receipt(
-            context.shard.id(),
-            context.shard.end(),
-            source.lane,
-            source.committedEra,
-            source.committed,
-            source.tooEarly >= source.expected ? source.expected : -1,
-            window,
-            (int) excessMillis());
+    Receipt receipt = takeReceipt(source);
     if (source.isOwn()) {
-      ownReceipts.accept(receipt);
+      receipts.accept(receipt, source.node);
     } else {
-      context.loop.send(source.node, receipt.toFrame(source.shard, context.cuts.stamp()));
+      Output frame = Frames.start(Frames.Kind.RECEIPT, source.shard, 32);
+      context.loop.send(source.node, receipt.writeTo(frame.varint(context.cuts.stamp())).toBytes());
     }
+  }
+
+  private Receipt takeReceipt(Source source) {
+    long resendFrom = source.tooEarly >= source.expected ? source.expected : -1;
     source.tooEarly = -1;
     source.unconfirmedBytes = 0;
+    source.receiptDue = NEVER;
+    return new Receipt(
+        context.shard.id(),
+        context.shard.end(),
+        source.lane,
+        source.committedEra,
+        source.committed,
+        resendFrom,
+        queues[source.lane.ordinal()].bytes < WIDE_WINDOW ? WIDE_WINDOW : NARROW_WINDOW,
+        (int) excessMillis());
   }
 
   /** For how long no new work should come this way, or 0 unless the inbox is congested. */
@@ -404,12 +450,14 @@ public final class Inbox {
     for (Queue queue : queues) {
       queue.congestion.observe(now, queue.delayMillis(now));
     }
-    for (int sent = 0; !owedReceipts.isEmpty(); sent++) {
-      long waited = ticks - owedReceipts.getFirst().owedSinceTick;
-      if (sent >= RECEIPTS_PER_TICK && waited < MOST_TICKS_OWED) {
-        return;
+    int sent = 0;
+    for (Source source : owed) {
+      if (ticks - source.receiptDue >= (sent < RECEIPTS_PER_TICK ? 0 : MOST_TICKS_LATE)) {
+        sendReceipt(source);
+        sent++;
       }
-      sendReceipt(owedReceipts.removeFirst());
+      source.listed = source.receiptDue != NEVER;
     }
+    owed.removeIf(source -> !source.listed);
   }
 }

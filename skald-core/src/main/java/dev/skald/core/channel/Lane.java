@@ -11,7 +11,7 @@ public enum Lane {
 
   private static final Lane[] ALL = values();
 
-  static Lane read(Input in) {
+  public static Lane read(Input in) {
     return in.oneOf(ALL);
   }
 }

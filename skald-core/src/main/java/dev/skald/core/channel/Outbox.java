@@ -6,20 +6,23 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's outgoing messages. They are rows of the batch that made them, and leave once it
- * commits.
+ * A shard's outgoing messages. They are logged in the batch that made them, and leave once it
+ * commits. They stay in memory until they are confirmed, unless their receiver is silent or memory
+ * is short, when they spill to rows.
  */
 public final class Outbox {
   /** Beyond this backlog for one shard, new work that needs that shard is refused. */
@@ -30,6 +33,9 @@ public final class Outbox {
 
   /** A shard that has confirmed nothing for this long is down, and not merely changing leader. */
   private static final long OUTAGE_MILLIS = 4000;
+
+  /** The parcels for a shard that has confirmed nothing for this long spill. */
+  private static final long SPILL_MILLIS = 1000;
 
   private static final long MOST_READ_AT_ONCE = 4 << 20;
 
@@ -42,9 +48,19 @@ public final class Outbox {
   private final Leaders leaders;
   private final Supplier<Topology> topology;
 
-  private final PackedRows packedRows;
+  private final Backlogs backlogs;
   private final Routes[] routes = {new Routes(), new Routes()};
-  private final Set<Channel> busy = new LinkedHashSet<>();
+
+  /** For each lane, the channel back to this shard. */
+  private final @Nullable Channel[] own = new Channel[routes.length];
+
+  /** Those that have had a backlog since the last tick. */
+  private final List<Channel> busy = new ArrayList<>();
+
+  /** Those that have had parcels fall due since {@link #sendDue}. */
+  private final ArrayDeque<Channel> ready = new ArrayDeque<>();
+
+  private final Output frameHead = new Output(128);
   private final Map<Address, Long> congestedObjects = new HashMap<>();
   private long backlogBytes;
   private long silenceMillis;
@@ -60,41 +76,100 @@ public final class Outbox {
     this.leaders = leaders;
     this.topology = topology;
     this.context = context;
-
-    packedRows = new PackedRows(context);
-    Map<Parcel.Id, PackedRows.Entry> packed = packedRows.load();
-    context.rows.forEachKey(
-        Table.CHANNEL,
-        key -> {
-          Channel channel =
-              new Channel(context, leaders, Backlog.load(context, packedRows, key, packed));
-          routes[channel.backlog.lane.ordinal()].add(channel);
-          busy.add(channel);
-        });
-    // The upper half learns from the rows alone which parcels its own must follow.
-    context.beforeSplit(() -> busy.forEach(channel -> channel.backlog.save()));
+    backlogs = context.resident(Resident.Kind.CHANNELS, Backlogs::new);
+    for (Backlog backlog : backlogs.all()) {
+      if (backlog.spec.source() != context.shard.id()) {
+        inherit(backlog);
+      }
+      open(backlog, backlog.next);
+    }
   }
 
-  private Channel channel(int hash, Lane lane) {
-    Routes known = routes[lane.ordinal()];
-    Channel channel = known.carrying(hash);
-    if (channel == null) {
-      // Shards split but never merge, so the narrowest range that is known is the latest.
-      ShardSpec shard = topology.get().shardOf(hash);
-      int start = Math.max(shard.id(), known.gapStart(hash));
-      int end = Math.min(shard.end(), known.gapEnd(hash));
-      channel = new Channel(context, leaders, new Backlog(context, packedRows, start, end, lane));
-      known.add(channel);
+  /** This shard was split off from the channel's source, which still sends those parcels. */
+  private void inherit(Backlog backlog) {
+    ChannelSpec spec = backlog.spec;
+    Predecessor first = backlog.next == 0 ? spec.predecessor() : Predecessor.NONE;
+    if (backlog.confirmed < backlog.next) {
+      first = new Predecessor(spec.source(), backlog.next);
     }
+    backlogs.replace(
+        backlog,
+        ChannelSpec.unused(context.shard.id(), spec.destination(), spec.end(), spec.lane(), first));
+  }
+
+  private Channel open(Backlog backlog, long committed) {
+    int era = context.lineage.era();
+    if (backlog.spec.restarts().era() < era) {
+      backlogs.define(backlog.slot, backlog.spec.restarted(era, backlog.next));
+    }
+    Channel channel = new Channel(context, leaders, backlogs, backlog, committed);
+    int lane = backlog.spec.lane().ordinal();
+    routes[lane].add(channel);
+    if (channel.circular) {
+      own[lane] = channel;
+    }
+    noteBusy(channel);
     return channel;
   }
 
-  public void post(Envelope envelope) {
-    Channel channel = channel(envelope.destination(), envelope.lane());
-    if (channel.backlog.bytes() == 0) {
+  private Channel openFor(int hash, Lane lane) {
+    // Shards split but never merge, so the narrowest range that is known is the latest.
+    Routes known = routes[lane.ordinal()];
+    ShardSpec shard = topology.get().shardOf(hash);
+    int start = Math.max(shard.id(), known.gapStart(hash));
+    int end = Math.min(shard.end(), known.gapEnd(hash));
+    backlogs.add(
+        ChannelSpec.unused(context.shard.id(), start, end, lane, Predecessor.NONE), 0, 0, 0);
+    return open(backlogs.all().getLast(), 0);
+  }
+
+  public void post(Envelope message) {
+    int hash = message.destination();
+    Lane lane = message.lane();
+    Channel channel = routes[lane.ordinal()].carrying(hash);
+    if (channel == null) {
+      channel = openFor(hash, lane);
+    }
+    if (channel.needsParcel()) {
+      channel.startParcel();
+      noteBusy(channel);
+      sendOnceCommitted(channel);
+    }
+    channel.append(message);
+  }
+
+  private void sendOnceCommitted(Channel channel) {
+    if (!channel.circular) {
+      long parcels = channel.backlog.next;
+      context.afterEventualCommit(
+          () -> {
+            channel.commit(parcels);
+            noteIfDue(channel);
+          });
+    }
+  }
+
+  private void noteBusy(Channel channel) {
+    if (!channel.busy) {
+      channel.busy = true;
       busy.add(channel);
     }
-    channel.post(envelope);
+  }
+
+  private void noteIfDue(Channel channel) {
+    if (channel.hasDue()) {
+      ready.add(channel);
+    }
+  }
+
+  /**
+   * Sends what commits, receipts and ticks have made due. Call it after a batch's other outputs, so
+   * that the receipts which {@code inbox} owes for that batch can ride along.
+   */
+  public void sendDue(Inbox inbox) {
+    for (Channel channel; (channel = ready.poll()) != null; ) {
+      channel.send(inbox, frameHead);
+    }
   }
 
   /** Whether the shard has sent itself something that {@link #handOwnTo} would hand over. */
@@ -103,13 +178,13 @@ public final class Outbox {
   }
 
   private boolean ownWaits(Lane lane) {
-    Channel circular = routes[lane.ordinal()].to(context.shard.id());
+    Channel circular = own[lane.ordinal()];
     return circular != null && circular.canSend();
   }
 
   /** Gives the shard's inbox what the shard has sent itself. */
   public void handOwnTo(Inbox inbox, Lane lane) {
-    Channel circular = routes[lane.ordinal()].to(context.shard.id());
+    Channel circular = own[lane.ordinal()];
     if (circular == null || !hasOwn(lane)) {
       return;
     }
@@ -122,6 +197,9 @@ public final class Outbox {
 
   /** Call it once a round's turns are over. */
   public void endRound() {
+    if (backlogs.residentBytes() > context.mostResidentBytes) {
+      busy.forEach(Channel::spill);
+    }
     if (ownHops == 0) {
       return;
     }
@@ -132,23 +210,43 @@ public final class Outbox {
     }
   }
 
-  public void receive(Receipt receipt) {
-    Routes known = routes[receipt.lane().ordinal()];
-    Channel channel = known.to(receipt.destination());
+  /** Takes a receipt whose cut this shard has reached. */
+  public void receive(Receipt receipt, int node) {
+    Channel channel = routes[receipt.lane().ordinal()].to(receipt.destination());
     if (channel == null) {
       return;
     }
+    if (!channel.circular) {
+      leaders.answered(receipt.destination(), node);
+      leaders.liveness().answered(node); // It may have come on a parcel, which is no answer itself.
+    }
     // This must come first: the receipt does not speak for messages beyond the receiver's end.
     if (receipt.end() < channel.end()) {
-      Channel upper = channel.divide(receipt.end());
-      known.add(upper);
-      busy.add(upper);
+      divide(channel, receipt.end());
     }
-    channel.receive(receipt, known.all());
+    long now = context.loop.millis();
+    channel.receive(receipt, now);
+    noteIfDue(channel);
     if (receipt.holdMillis() > 0) {
-      heldUntil = Math.max(heldUntil, context.loop.millis() + receipt.holdMillis());
+      heldUntil = Math.max(heldUntil, now + receipt.holdMillis());
       anyHeld = true;
     }
+  }
+
+  /**
+   * The receiver has split at {@code middle}. Its upper half has inherited the mark, and so is sent
+   * the same rows under the same numbers.
+   */
+  private void divide(Channel channel, int middle) {
+    channel.spill();
+    Backlog whole = channel.backlog;
+    ChannelSpec spec = whole.spec;
+    SharedParcels shared = spec.shared().and(spec.destination(), whole.next, whole.confirmed);
+    backlogs.define(whole.slot, spec.narrowed(spec.destination(), middle, shared));
+    backlogs.add(
+        spec.narrowed(middle, spec.end(), shared), whole.confirmed, whole.next, whole.bytes);
+    sendOnceCommitted(open(backlogs.all().getLast(), channel.committed()));
+    context.batch.await();
   }
 
   /** {@code node} does not lead {@code shard}. */
@@ -175,7 +273,7 @@ public final class Outbox {
     }
     Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
     return channel != null
-        && (channel.backlog.bytes() > MAX_BACKLOG_BYTES || channel.held(context.loop.millis()));
+        && (channel.backlog.bytes > MAX_BACKLOG_BYTES || channel.held(context.loop.millis()));
   }
 
   /** Whether that object's shard seems to be down. */
@@ -194,30 +292,33 @@ public final class Outbox {
 
   /** Shows each message that has yet to be confirmed. Gives false if they are too many to read. */
   public boolean forEachUnconfirmed(Consumer<Envelope> visit) {
-    long bytes = busy.stream().mapToLong(channel -> channel.backlog.bytes()).sum();
+    long bytes = busy.stream().mapToLong(channel -> channel.backlog.bytes).sum();
     if (bytes > MOST_READ_AT_ONCE) {
       return false;
     }
     for (Channel channel : busy) {
       Backlog backlog = channel.backlog;
-      for (long number = backlog.confirmed(); number < backlog.next(); number++) {
-        forEachIn(backlog.parcel(number), visit);
+      for (long number = backlog.confirmed; number < backlog.next; number++) {
+        forEachIn(backlog.parcel(number, context.rows), visit);
       }
     }
     return true;
   }
 
-  /** Shows the messages in a stored row. It keeps those of one batch until all are confirmed. */
+  /** Shows the messages in a spilled parcel. */
   public static void forEachStored(Rows rows, Key row, Consumer<Envelope> visit) {
-    if (PackedRows.isPacked(row)) {
-      PackedRows.forEachParcel(rows, row, (id, parcel) -> forEachIn(parcel, visit));
-    } else {
-      forEachIn(rows.require(row, Parcel::read), visit);
+    forEachIn(rows.require(row, Parcel::read), visit);
+  }
+
+  /** Shows the messages in the committed parcels that have not spilled. */
+  public static void forEachResident(Rows rows, Consumer<Envelope> visit) {
+    for (Backlog backlog : rows.replay(Resident.Kind.CHANNELS, Backlogs::new).all()) {
+      backlog.resident.forEach(parcel -> forEachIn(parcel, visit));
     }
   }
 
   private static void forEachIn(Parcel parcel, Consumer<Envelope> visit) {
-    Input messages = new Input(parcel.bytes().toBytes());
+    Input messages = parcel.messages();
     while (messages.remaining() > 0) {
       visit.accept(Envelope.read(messages));
     }
@@ -241,15 +342,17 @@ public final class Outbox {
     long now = context.loop.millis();
     backlogBytes = silenceMillis = 0;
     anyHeld = now < heldUntil;
-    for (Iterator<Channel> each = busy.iterator(); each.hasNext(); ) {
-      Channel channel = each.next();
+    for (Channel channel : busy) {
       channel.tick(now);
-      backlogBytes += channel.backlog.bytes();
-      silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
-      if (channel.backlog.bytes() == 0) {
-        each.remove();
+      noteIfDue(channel);
+      if (channel.silenceMillis(now) > SPILL_MILLIS) {
+        channel.spill();
       }
+      backlogBytes += channel.backlog.bytes;
+      silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
+      channel.busy = channel.backlog.bytes > 0;
     }
+    busy.removeIf(channel -> !channel.busy);
     if (!congestedObjects.isEmpty()) {
       congestedObjects.values().removeIf(until -> until <= now);
     }

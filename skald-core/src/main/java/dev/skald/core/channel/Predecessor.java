@@ -7,10 +7,10 @@ import dev.skald.core.wire.Output;
  * What must reach a receiver before a channel's first parcel: the first {@code parcels} of another
  * shard's channel, on which the same senders wrote before a split gave them to this one.
  */
-record Predecessor(int source, long parcels) {
-  static final Predecessor NONE = new Predecessor(0, 0);
+public record Predecessor(int source, long parcels) {
+  public static final Predecessor NONE = new Predecessor(0, 0);
 
-  static Predecessor read(Input in) {
+  public static Predecessor read(Input in) {
     long parcels = in.varlong();
     return parcels == 0 ? NONE : new Predecessor(in.i32(), parcels);
   }

@@ -1,8 +1,8 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.frame.Frames;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
 
 /**
  * A receiver's word to the sender of a channel.
@@ -41,18 +41,14 @@ public record Receipt(
         in.varint());
   }
 
-  /** The number of the sender's last cut comes first. */
-  byte[] toFrame(int source, long stamp) {
-    return Frames.start(Frames.Kind.RECEIPT, source, 32)
-        .varint(stamp)
-        .i32(destination)
+  Output writeTo(Output out) {
+    return out.i32(destination)
         .i32(end)
         .u8(lane.ordinal())
         .varint(era)
         .varint(handled)
         .varint(resendFrom + 1)
         .varint(window)
-        .varint(holdMillis)
-        .toBytes();
+        .varint(holdMillis);
   }
 }

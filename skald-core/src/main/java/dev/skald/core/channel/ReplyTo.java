@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param epoch that of the turn that asked for it
  */
 public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
-  /** The kinds from 1 up to this are those of formats 1 to 3. */
-  private static final int PRESENT = 4;
+  // The first byte, unless there is no callback. The numbers in between were format 3's.
+  private static final int OF_FIRST_EPOCH = 1;
+  private static final int WITH_EPOCH = 4;
 
   /** Starts the reason for an unknown outcome. A refusal's is UTF-8, which never has this byte. */
   private static final int UNKNOWN = 0xFF;
@@ -28,7 +29,7 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
             Address.read(in),
             in.string(),
             in.bytes(),
-            kind == PRESENT ? (int) in.varlong() : OldKeys.readCallbackTail(kind, in));
+            kind == WITH_EPOCH ? in.varint() - 1 : OldKeys.readCallbackTail(kind, in));
   }
 
   public static void write(@Nullable ReplyTo replyTo, Output out) {
@@ -36,8 +37,11 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
       out.u8(0);
       return;
     }
-    replyTo.object.writeTo(out.u8(PRESENT)).string(replyTo.handler).bytes(replyTo.body);
-    out.varint(replyTo.epoch);
+    out.u8(replyTo.epoch == 0 ? OF_FIRST_EPOCH : WITH_EPOCH);
+    replyTo.object.writeTo(out).string(replyTo.handler).bytes(replyTo.body);
+    if (replyTo.epoch != 0) {
+      out.varint(replyTo.epoch + 1L);
+    }
   }
 
   public Envelope.Event done(Address from, byte[] result) {

@@ -6,36 +6,32 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The parcels that a channel shares with others because its receiver has split. Each stays under
- * the key that it was made with, since a backlog can be far more than one batch could copy.
+ * The spilled parcels that a channel shares with others because its receiver has split. Each stays
+ * under the key that it was made with, since a backlog can be far more than one batch could copy.
  */
-record SharedParcels(List<Range> ranges) {
+public record SharedParcels(List<Range> ranges) {
   static final SharedParcels NONE = new SharedParcels(List.of());
 
   /**
    * The parcels after the previous range's and before {@code until} were made for {@code owner}.
    */
-  record Range(int owner, long until) {}
+  public record Range(int owner, long until) {}
 
-  static SharedParcels read(Input in) {
+  public static SharedParcels read(Input in) {
     return new SharedParcels(in.list(range -> new Range(range.i32(), range.varlong())));
   }
 
-  /** Leaves out the ranges that end by {@code confirmed}. */
-  void writeTo(Output out, long confirmed) {
-    int first = 0;
-    while (first < ranges.size() && ranges.get(first).until() <= confirmed) {
-      first++;
-    }
-    out.varint(ranges.size() - first);
-    for (int i = first; i < ranges.size(); i++) {
-      out.i32(ranges.get(i).owner()).varint(ranges.get(i).until());
-    }
+  Output writeTo(Output out) {
+    out.varint(ranges.size());
+    ranges.forEach(range -> out.i32(range.owner()).varint(range.until()));
+    return out;
   }
 
-  SharedParcels and(int owner, long until) {
+  /** Adds a range, and leaves out those that end by {@code confirmed}. */
+  SharedParcels and(int owner, long until, long confirmed) {
     List<Range> more = new ArrayList<>(ranges);
     more.add(new Range(owner, until));
+    more.removeIf(range -> range.until() <= confirmed);
     return new SharedParcels(more);
   }
 

@@ -105,7 +105,11 @@ public final class Frames {
   private Frames() {}
 
   public static Output start(Kind kind, int target, int capacity) {
-    return new Output(capacity + 16).u8(kind.ordinal()).i32(target);
+    return start(kind, target, new Output(capacity + 16));
+  }
+
+  public static Output start(Kind kind, int target, Output empty) {
+    return empty.u8(kind.ordinal()).i32(target);
   }
 
   /** Tells the shard {@code source} who leads {@code shard}, or -1 if that is not known. */

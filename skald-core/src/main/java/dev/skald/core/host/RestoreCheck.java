@@ -5,6 +5,7 @@ import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.leader.Needs;
+import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
@@ -28,6 +29,7 @@ public final class RestoreCheck {
   /** Reads one of the backup's shards. They may come in any order. */
   public void add(ShardSpec shard, Store store) {
     CommittedState state = new CommittedState(store);
+    Migration.preview(state, shard);
     Rows rows = new Rows(state);
     Schema history = Builds.historyIn(rows);
     unreadable.addAll(history.unreadableBy(build.schema()));

@@ -6,7 +6,6 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Inbox;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
-import dev.skald.core.channel.Receipt;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Workload;
@@ -158,14 +157,7 @@ public final class Leader {
   }
 
   public void receiveReceipt(int node, Input frame) {
-    long stamp = frame.varlong();
-    Receipt receipt = Receipt.read(frame);
-    context.env.leaders().answered(receipt.destination(), node);
-    if (context.cuts.admits(stamp)) {
-      outbox.receive(receipt);
-    } else {
-      context.cuts.hold(stamp, () -> outbox.receive(receipt));
-    }
+    inbox.receiveReceipt(node, frame);
   }
 
   /** {@code node} does not lead {@code shard}, to which this one has sent parcels. */
@@ -178,6 +170,7 @@ public final class Leader {
     List<Runnable> outputs = committedOutputs;
     committedOutputs = List.of();
     outputs.forEach(Runnable::run);
+    outbox.sendDue(inbox);
   }
 
   /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */

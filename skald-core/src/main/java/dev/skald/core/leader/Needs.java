@@ -58,6 +58,7 @@ public final class Needs {
   /** Reads all of a store that no leader runs. */
   public static void forEach(Rows rows, Consumer<String> needed) {
     SagaNeeds.ofResident(rows, needed);
+    Outbox.forEachResident(rows, message -> StoredWork.partsNeeded(message, needed));
     for (Table table : Stream.concat(TABLES.stream(), Stream.of(Table.OUTBOX)).toList()) {
       Key start = Key.of(table.key());
       for (Key from = start; from != null; ) {

@@ -14,6 +14,9 @@ final class KeepSagaIds implements Migration.Step {
 
   @Override
   public void convert(Migration batch, Key key) {
+    if (batch.loop == null) {
+      return; // A preview is only of unfinished work.
+    }
     Names names = new Names(batch.rows, batch.loop);
     names.use(names.rowOf(Address.read(key.from(Table.OWNER_AT))));
   }

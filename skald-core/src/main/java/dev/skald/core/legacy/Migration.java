@@ -2,6 +2,7 @@ package dev.skald.core.legacy;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
+import dev.skald.core.port.Position;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
@@ -33,7 +34,16 @@ public final class Migration {
   private static final int MOST_BYTES = 1 << 20;
 
   /** In order. Progress is stored by place in this list, so never reorder a released one. */
-  private static final List<Step> STEPS = List.of(new KeepSagaIds(), new OldRestoration());
+  private static final List<Step> STEPS =
+      List.of(
+          new KeepSagaIds(),
+          new OldRestoration(),
+          new OldMessages(Table.PARKED_EVENT),
+          new OldMessages(Table.REFUSED_MESSAGE),
+          new OldMessages(Table.SAGA_INPUT),
+          new OldMessages(Table.SAGA_DETAIL),
+          new OldParcels(),
+          new OldChannels());
 
   /** A part of the migration. All its changes go through {@link Migration#rows}. */
   interface Step {
@@ -68,14 +78,16 @@ public final class Migration {
   final Rows rows;
 
   final ShardSpec shard;
-  final Loop loop;
+
+  /** Null in a {@link #preview}. */
+  final @Nullable Loop loop;
 
   /** The latest time that the shard knew to have passed. */
   final long time;
 
   private int format = Format.unmigrated();
 
-  Migration(CommittedState state, ShardSpec spec, Loop loop) {
+  Migration(CommittedState state, ShardSpec spec, @Nullable Loop loop) {
     this.loop = loop;
     rows = new Rows(state, () -> format);
     shard = Placement.get(rows, spec);
@@ -90,6 +102,17 @@ public final class Migration {
   /** The log entry that follows {@code state}, which must hold all that has been proposed. */
   public static byte[] nextBatch(CommittedState state, ShardSpec spec, Loop loop) {
     return new Migration(state, spec, loop).fill(STEPS);
+  }
+
+  /**
+   * Migrates the unfinished work of a store that no leader runs, so that it can be read. That is
+   * done in memory, and {@code state} must never be saved.
+   */
+  public static void preview(CommittedState state, ShardSpec spec) {
+    while (isDue(state)) {
+      Position next = new Position(state.position().term(), state.applied() + 1);
+      state.apply(next, new Migration(state, spec, null).fill(STEPS));
+    }
   }
 
   byte[] fill(List<Step> steps) {

@@ -33,11 +33,11 @@ public enum Table {
   SAGA_DETAIL(10),
   /** Running sagas by their next deadline or retry. */
   SAGA_TIMER(11),
-  /** An outgoing channel's numbers. Packed parcels may follow the last that it counts. */
+  /** An outgoing channel's numbers, in formats 1 to 3. */
   CHANNEL(12),
-  /** A parcel that its receiver has not confirmed, or several packed, by source shard first. */
+  /** An unconfirmed parcel that has spilled, by source shard first. */
   OUTBOX(13),
-  /** An incoming channel's high-water mark. */
+  /** An incoming channel's high-water mark, in formats 1 to 3. */
   INBOX_MARK(14),
   /** An unsettled call to a service, by due time. */
   CALL(15),

@@ -9,10 +9,12 @@ import dev.skald.core.context.LoneShard;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.model.Address;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An outbox and an inbox on two shards, with the test as the network and as both logs. */
@@ -21,18 +23,19 @@ class ChannelTest {
   private final Leaders leaders = new Leaders(new ClusterMap(topology, List.of()));
   private final LoneShard from = new LoneShard(topology.shards().get(0));
   private final LoneShard to = new LoneShard(topology.shards().get(1));
-  private final int destination = topology.shards().get(1).id();
-  private final Address neighbour =
-      IntStream.range(0, 100)
-          .mapToObj(key -> new Address("type", "k" + key))
-          .filter(address -> topology.ordinalOf(address.hash()) == 1)
-          .findFirst()
-          .orElseThrow();
+  private final Address neighbour = objectOn(1);
 
   private BatchContext sender = new BatchContext(from.replica());
   private Outbox outbox = new Outbox(sender, leaders, () -> topology);
+  private Inbox sendersInbox = new Inbox(sender, outbox::receive);
   private BatchContext receiver = new BatchContext(to.replica());
-  private Inbox inbox = new Inbox(receiver, receipt -> {});
+  private Inbox inbox = new Inbox(receiver, (receipt, node) -> {});
+
+  /** A new shard's first batch is always awaited. */
+  @BeforeEach
+  void commitTheFirstBatch() {
+    commit();
+  }
 
   @Test
   void nothingLeavesBeforeItsBatchCommits() {
@@ -40,7 +43,7 @@ class ChannelTest {
     tick(5000);
     assertThat(from.sent).isEmpty();
 
-    from.commit(sender);
+    commit();
     deliver(from.sent);
     assertThat(handle()).containsExactly(1);
   }
@@ -83,7 +86,7 @@ class ChannelTest {
     assertThat(handle()).containsExactly(2);
 
     receiver = new BatchContext(to.replica());
-    inbox = new Inbox(receiver, receipt -> {});
+    inbox = new Inbox(receiver, (receipt, node) -> {});
     deliver(parcels);
     assertThat(handle()).containsExactly(2);
   }
@@ -92,17 +95,86 @@ class ChannelTest {
   void aNewSenderSendsWhatWasCommittedAndForgetsItOnceItIsConfirmed() {
     commitEach(1, 2);
     post(3);
-    sender = new BatchContext(from.replica());
-    outbox = new Outbox(sender, leaders, () -> topology);
+    electSender();
     tick(20);
     deliver(from.sent);
     assertThat(handle()).containsExactly(1, 2);
     assertThat(outbox.backlogBytes()).isPositive();
 
     to.commit(receiver);
-    tick(20);
-    tick(20);
+    ticks(3);
     assertThat(outbox.backlogBytes()).isZero();
+  }
+
+  @Test
+  void parcelsSpillOnceTheirReceiverIsSilentAndComeBeforeLaterOnes() {
+    commitEach(1, 2);
+    tick(900);
+    assertThat(spilled()).isZero();
+    tick(200);
+    commitEach(3);
+    assertThat(spilled()).isEqualTo(2);
+
+    electSender();
+    tick(20);
+    deliver(from.sent);
+    assertThat(handle()).containsExactly(1, 2, 3);
+    to.commit(receiver);
+    ticks(3);
+    assertThat(spilled()).isZero();
+    assertThat(outbox.backlogBytes()).isZero();
+  }
+
+  @Test
+  void parcelsSpillWhenMemoryIsShort() {
+    int bytes = sender.mostResidentBytes / 10;
+    for (int i = 0; i < 25; i++) {
+      outbox.post(step(neighbour, i, bytes));
+      commit();
+    }
+
+    List<Envelope> resident = new ArrayList<>();
+    Outbox.forEachResident(sender.rows, resident::add);
+    assertThat(resident).hasSize(5);
+    assertThat(spilled()).isEqualTo(20);
+  }
+
+  @Test
+  void aReceiptRidesOnAParcelOfTheBatchThatItConfirms() {
+    Outbox replies = new Outbox(receiver, leaders, () -> topology);
+    replies.post(step(objectOn(0), 7, 0));
+    deliver(commitEach(1));
+    assertThat(handle()).containsExactly(1);
+    to.commit(receiver);
+    replies.sendDue(inbox);
+    IntStream.range(0, 10).forEach(tick -> inbox.tick());
+
+    assertThat(to.sent).hasSize(1);
+    sendersInbox.receive(0, body(to.sent.getFirst()));
+    outbox.tick();
+    assertThat(outbox.backlogBytes()).isZero();
+    assertThat(sender.batch.due(false)).isFalse();
+  }
+
+  @Test
+  void aReleaseHurriesNoCommitAndLeavesWithTheNextParcel() {
+    release(1);
+    assertThat(sender.batch.due(false)).isFalse();
+    commit();
+    tick(20);
+    assertThat(from.sent).isEmpty();
+
+    deliver(commitEach(2));
+    assertThat(handle()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aReleaseThatNothingFollowsLeavesAfterAWholeTick() {
+    release(1);
+    commit();
+    ticks(2);
+    deliver(from.sent);
+    assertThat(handle()).containsExactly(1);
   }
 
   @Test
@@ -118,12 +190,44 @@ class ChannelTest {
 
     assertThat(handle()).hasSize(100);
     to.commit(receiver);
-    tick(20);
+    ticks(2);
     assertThat(outbox.congested(neighbour)).isFalse();
   }
 
   private void post(int number) {
-    outbox.post(new Envelope.FreeKey(destination, new StepKey(0, number)));
+    outbox.post(step(neighbour, number, 0));
+  }
+
+  private Envelope step(Address object, int number, int bytes) {
+    return new Envelope.Step(object, object, new StepKey(0, number), "h", new byte[bytes], true, 0);
+  }
+
+  private void release(int number) {
+    outbox.post(new Envelope.FreeKey(neighbour.hash(), new StepKey(0, number)));
+  }
+
+  private void commit() {
+    outbox.endRound();
+    from.commit(sender);
+    outbox.sendDue(sendersInbox);
+  }
+
+  private void electSender() {
+    sender = new BatchContext(from.replica());
+    outbox = new Outbox(sender, leaders, () -> topology);
+    sendersInbox = new Inbox(sender, outbox::receive);
+  }
+
+  private int spilled() {
+    return sender.rows.keys(Table.OUTBOX.key(), Integer.MAX_VALUE).size();
+  }
+
+  private Address objectOn(int shard) {
+    return IntStream.range(0, 100)
+        .mapToObj(key -> new Address("type", "k" + key))
+        .filter(address -> topology.ordinalOf(address.hash()) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Gives the frames, one for each number. */
@@ -131,7 +235,7 @@ class ChannelTest {
     from.sent.clear();
     for (int number : numbers) {
       post(number);
-      from.commit(sender);
+      commit();
     }
     List<byte[]> parcels = List.copyOf(from.sent);
     from.sent.clear();
@@ -145,8 +249,16 @@ class ChannelTest {
   private List<Integer> handle() {
     List<Integer> numbers = new ArrayList<>();
     to.beginRound(receiver, 0);
-    inbox.drain(Lane.ORDINARY, message -> numbers.add(((Envelope.FreeKey) message).key().branch()));
+    inbox.drain(Lane.ORDINARY, message -> numbers.add(keyOf(message).branch()));
     return numbers;
+  }
+
+  private static StepKey keyOf(Envelope message) {
+    return message instanceof Envelope.Step step ? step.key() : ((Envelope.FreeKey) message).key();
+  }
+
+  private void ticks(int count) {
+    IntStream.range(0, count).forEach(tick -> tick(Leaders.TICK_MILLIS));
   }
 
   /** Lets time pass on both sides, and carries the receipts back. */
@@ -155,12 +267,9 @@ class ChannelTest {
     to.beginRound(receiver, millis);
     outbox.tick();
     inbox.tick();
-    for (byte[] frame : to.sent) {
-      Input receipt = body(frame);
-      receipt.varlong(); // The stamp of the last backup.
-      outbox.receive(Receipt.read(receipt));
-    }
+    to.sent.forEach(receipt -> sendersInbox.receiveReceipt(0, body(receipt)));
     to.sent.clear();
+    outbox.sendDue(sendersInbox);
   }
 
   private static Input body(byte[] frame) {

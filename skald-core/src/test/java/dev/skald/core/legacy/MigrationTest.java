@@ -84,7 +84,7 @@ class MigrationTest {
     assertThat(Migration.isDue(state)).isTrue();
   }
 
-  private static byte[] asOldRelease(byte[] batch) {
+  static byte[] asOldRelease(byte[] batch) {
     Input header = new Input(batch, 1, batch.length);
     header.varlong();
     header.varlong();

@@ -4,24 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
 import dev.skald.core.frame.Frames;
+import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
+import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Where unconfirmed parcels are kept: the small ones of a batch together, and the rest alone. */
-class PackedRowsTest {
+/**
+ * Where unconfirmed parcels are kept: in memory at first, and in rows once their receiver is
+ * silent.
+ */
+class SpilledParcelsTest {
   @Test
-  void aBatchsSmallParcelsTakeOneRowAndOutlastTheirLeader() {
+  void residentParcelsOutlastTheirLeader() {
     Stage.play(
-        9,
+        new Layout(3, 2, 9, new Settings(Stage.RETENTION, 64 << 10, 8)),
         stage -> {
           String sender = stage.keyOn(0, "relay");
           List<String> hearers =
@@ -31,9 +35,6 @@ class PackedRowsTest {
           stage.leader(0).submit(emits, answers -> {});
           stage.await(() -> lost.caught().size() >= hearers.size());
 
-          FinalState.awaitCheckpoints(stage.cluster);
-          assertThat(stage.storedRows(0, Table.OUTBOX)).isEqualTo(1);
-
           stage.blackout();
           lost.open();
           stage.finish();
@@ -42,7 +43,7 @@ class PackedRowsTest {
   }
 
   @Test
-  void aSilentReceiverPinsFewPackedRowsAndGetsAllInOrderFromLaterLeaders() {
+  void aSilentReceiversParcelsSpillAndComeInOrderFromLaterLeaders() {
     Stage.play(
         3,
         stage -> {
@@ -60,7 +61,6 @@ class PackedRowsTest {
           }
 
           FinalState.awaitCheckpoints(stage.cluster);
-          assertThat(packedRows(stage)).isEqualTo(64);
           assertThat(stage.storedRows(0, Table.OUTBOX)).isEqualTo(200);
 
           lost.open();
@@ -72,12 +72,6 @@ class PackedRowsTest {
 
   private static Request emit(Stage stage, String sender, String to, int padding) {
     return stage.client.call("relay", sender, new Relay.Emit(to, 1, Flaw.NONE, padding));
-  }
-
-  private static long packedRows(Stage stage) {
-    return stage.leader(0).disk().rows(stage.id(0)).keySet().stream()
-        .filter(key -> key[0] == Table.OUTBOX.id() && Bytes.getInt(key, 5) == -1)
-        .count();
   }
 
   private static void assertHeard(Stage stage, String sender, String hearer, int events) {
