@@ -13,6 +13,7 @@ import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
@@ -27,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +41,6 @@ public final class Calls implements CallIntake {
 
   /** A release makes held calls due at once. This is for those that it misses. */
   private static final long HELD_RECHECK_MILLIS = 120_000;
-
-  /** The queues in which a step that was never sent can be. */
-  private static final List<CallQueue> DROPPABLE =
-      List.of(CallQueue.NEW, CallQueue.HELD_STEPS, CallQueue.RETRIES, CallQueue.FAILING);
 
   /** Hears what becomes of calls, in the batch that records it. */
   public interface Listener {
@@ -95,8 +93,12 @@ public final class Calls implements CallIntake {
   /** Those of {@link #flights} that go on after this leader. */
   private Set<InFlightCall> handedOver = Set.of();
 
-  private final KeyAges ages;
+  private final ResidentCalls resident;
 
+  /** The resident calls up to this number are an earlier leader's. */
+  private final long lastInherited;
+
+  private final KeyAges ages;
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
   private final Resolutions resolutions;
@@ -106,20 +108,36 @@ public final class Calls implements CallIntake {
 
   public Calls(Context context) {
     this.context = context;
+    resident = context.resident(Resident.Kind.CALLS, ResidentCalls::new);
+    lastInherited = resident.lastNumber();
     ages = new KeyAges(context);
-
     outcomes = new Outcomes(context, ages, this);
     inquiries = new RunnerInquiries(context);
     resolutions = new Resolutions(context, ages, outcomes, inquiries);
     openedAt = nextDeadlineCheck = ranAt = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
+    resident.all().forEach(slot -> service(slot.service).calls.adopt(slot));
+    context.beforeSplit(() -> spillWhile(oldest -> true));
+  }
+
+  private void spillWhile(Predicate<Slot> oldestSpills) {
+    while (!resident.all().isEmpty() && oldestSpills.test(resident.all().getFirst())) {
+      Slot oldest = resident.all().getFirst();
+      service(oldest.service).calls.spill(oldest);
+    }
+  }
+
+  /** An earlier leader's attempt is repeated from a row, as one that has failed is. */
+  private boolean mustSpill(Slot oldest) {
+    return resident.bytes() > context.mostResidentBytes
+        || (oldest.number <= lastInherited && context.hasRoom());
   }
 
   private Throttle service(String name) {
     Throttle known = services.get(name);
     return known != null
         ? known
-        : services.computeIfAbsent(name, unused -> new Throttle(context, name));
+        : services.computeIfAbsent(name, unused -> new Throttle(context, name, resident));
   }
 
   @Override
@@ -139,16 +157,12 @@ public final class Calls implements CallIntake {
   @Override
   public boolean drop(String service, long ticket, StepKey key) {
     ServiceQueue calls = service(service).calls;
-    for (CallQueue queue : DROPPABLE) {
-      Key row = calls.find(queue, ticket, key);
-      if (row != null && calls.get(row).history().mayBeDropped()) {
-        Call call = calls.get(row);
-        calls.remove(row);
-        outcomes.forget(call, Outcomes.isListed(queue, call));
-        return true;
-      }
+    Slot slot = calls.findUnsent(ticket, key);
+    if (slot != null) {
+      calls.remove(slot);
+      outcomes.forget(slot.call, Outcomes.isListed(slot.queue, slot.call));
     }
-    return false;
+    return slot != null;
   }
 
   @Override
@@ -221,6 +235,7 @@ public final class Calls implements CallIntake {
       forgetRefusals(throttle.calls);
     }
     permitServers.values().forEach(PermitServer::deal);
+    spillWhile(this::mustSpill);
   }
 
   private BodyBudget bodiesOf(Throttle throttle) {
@@ -231,14 +246,15 @@ public final class Calls implements CallIntake {
     Throttle throttle = choice.throttle();
     ServiceQueue calls = throttle.calls;
     CallQueue from = choice.queue();
+    Slot slot = choice.slot();
     Call call = choice.call();
     if (call.id().status() == CallKey.Status.NAME_TAKEN) {
-      calls.remove(choice.row());
+      calls.remove(slot);
       outcomes.refused(calls, call, false, "a call with its name was already made", listener);
       return;
     }
     if (context.restores.holdsCalls() && !ages.mayHaveAnotherKey(call)) {
-      calls.remove(choice.row());
+      calls.remove(slot);
       outcomes.list(
           calls,
           CallQueue.FAILING,
@@ -253,40 +269,36 @@ public final class Calls implements CallIntake {
         && call.history().mayBeDropped()) {
       long margin = throttle.marginMillis(choice);
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
-        calls.take(choice.row()); // Its saga will drop it.
+        calls.spill(slot);
+        calls.take(slot); // Its saga will drop it.
         return;
       }
     }
-    if (outcomes.putOffIfEarly(calls, choice.row(), call, listener)) {
+    if (outcomes.putOffIfEarly(calls, slot, call, listener)) {
       return;
     }
     if (ages.mayBeForgotten(calls.name, call)) {
-      calls.remove(choice.row());
+      calls.remove(slot);
       holdForItsKey(calls, ages.correct(call), listener);
       return;
     }
-    // A call that has been tried keeps its row, which the list of stalled work may point to.
-    CallQueue to = from.holdsOnlyUntried() ? CallQueue.tried(call) : from;
-    Key row = to == from ? choice.row() : calls.keyOf(to, context.passed(), call);
     Call marked = call.with(call.history().begun(ages.dateOfAttempt(call)));
     InFlightCall flight =
         new InFlightCall(
             homeOf(calls),
             choice,
-            to,
-            row,
             marked,
             ages.millisLeft(calls.name, call),
             bodiesOf(throttle),
             tasks::add);
     flight.prepare();
-    calls.remove(choice.row());
     if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
       flight.discard();
+      calls.remove(slot);
       outcomes.giveUp(calls, call, listener); // Another leader began its last attempt.
       return;
     }
-    calls.addTaken(row, flight.call());
+    calls.mark(slot, flight.call());
     throttle.began(flight, from);
     flights.add(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
@@ -364,7 +376,7 @@ public final class Calls implements CallIntake {
       if (flight.throttle.equals(service(flight.throttle.service()))) {
         flight.throttle.ended(flight, ending);
       }
-      flight.home().calls().remove(flight.row);
+      flight.home().calls().remove(flight.slot());
       resolutions.ended(flight, ending, listener);
     }
   }
@@ -428,11 +440,27 @@ public final class Calls implements CallIntake {
 
   /** Names the code that the call in this row needs. */
   public static void partsNeeded(Rows rows, Key row, Consumer<String> needed) {
-    Call call = rows.require(row, Call::read);
-    needed.accept(Parts.action(ServiceQueue.serviceOf(row), call.action()));
+    partsNeeded(ServiceQueue.serviceOf(row), rows.require(row, Call::read), needed);
+  }
+
+  /** Names the code that the resident calls need, in a store that no leader runs. */
+  public static void residentNeeds(Rows rows, Consumer<String> needed) {
+    partsNeeded(rows.replay(Resident.Kind.CALLS, ResidentCalls::new), needed);
+  }
+
+  public void residentNeeds(Consumer<String> needed) {
+    partsNeeded(resident, needed);
+  }
+
+  private static void partsNeeded(ResidentCalls calls, Consumer<String> needed) {
+    calls.all().forEach(slot -> partsNeeded(slot.service, slot.call, needed));
+  }
+
+  private static void partsNeeded(String service, Call call, Consumer<String> needed) {
+    needed.accept(Parts.action(service, call.action()));
     Successor successor = call.history().trail().successor();
     if (successor != null) {
-      needed.accept(Parts.action(ServiceQueue.serviceOf(row), successor.action()));
+      needed.accept(Parts.action(service, successor.action()));
     }
     if (call.replyTo() != null) {
       needed.accept(Parts.handler(call.replyTo().object().type(), call.replyTo().handler()));
@@ -463,6 +491,9 @@ public final class Calls implements CallIntake {
   }
 
   public long nextDue() {
+    if (!resident.all().isEmpty() && resident.all().getFirst().number <= lastInherited) {
+      return context.passed();
+    }
     return services.values().stream()
         .mapToLong(throttle -> throttle.calls.nextDue())
         .min()
@@ -483,19 +514,19 @@ public final class Calls implements CallIntake {
   public void inherit(Survivors survivors) {
     tasks = survivors.tasks;
     for (InFlightCall flight : survivors.flights) {
-      Call stored = context.rows.get(flight.row, Call::read);
+      ServiceQueue calls = service(flight.throttle.service()).calls;
+      Slot slot = calls.reclaim(flight.slot());
       History history = flight.call().history();
-      if (stored == null
-          || stored.history().trail().handOvers() != history.trail().handOvers()
-          || stored.history().attempts() != history.attempts()
-          || stored.history().failures() != history.failures()) {
+      if (slot == null
+          || slot.call.history().trail().handOvers() != history.trail().handOvers()
+          || slot.call.history().attempts() != history.attempts()
+          || slot.call.history().failures() != history.failures()) {
         flight.orphan();
         continue;
       }
-      ServiceQueue calls = service(flight.throttle.service()).calls;
-      calls.take(flight.row);
+      calls.take(slot);
       flights.add(flight);
-      flight.moveTo(homeOf(calls));
+      flight.moveTo(homeOf(calls), slot);
     }
   }
 

@@ -20,7 +20,6 @@ import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -46,11 +45,6 @@ final class InFlightCall {
   final Throttle throttle;
   final Window window;
   final long markedAt;
-
-  /** The call's row. */
-  final CallQueue queue;
-
-  final Key row;
 
   /** The call's weight when it was chosen. */
   final int weight;
@@ -80,6 +74,7 @@ final class InFlightCall {
   private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
 
   private volatile Home home;
+  private Slot slot;
   private Call call;
   private Retry policy;
   private @Nullable Action<Object, Object> action;
@@ -112,8 +107,6 @@ final class InFlightCall {
   InFlightCall(
       Home home,
       Throttle.Choice choice,
-      CallQueue queue,
-      Key row,
       Call marked,
       long keyMillisLeft,
       BodyBudget bodies,
@@ -121,8 +114,7 @@ final class InFlightCall {
     this.home = home;
     loop = home.context.loop;
     env = home.context.env;
-    this.queue = queue;
-    this.row = row;
+    slot = choice.slot();
     this.inNextTurn = inNextTurn;
     throttle = choice.throttle();
     window = choice.window();
@@ -151,6 +143,10 @@ final class InFlightCall {
   /** The call as its row has it now. */
   Call call() {
     return call;
+  }
+
+  Slot slot() {
+    return slot;
   }
 
   Home home() {
@@ -398,7 +394,8 @@ final class InFlightCall {
   }
 
   /** Its leader has started over, so whatever waited for the dropped batch is done again. */
-  void moveTo(Home next) {
+  void moveTo(Home next, Slot kept) {
+    slot = kept;
     home = next;
     if (ended) {
       next.onEnd.accept(this);
@@ -454,7 +451,7 @@ final class InFlightCall {
   /** Runs {@code then} once the trail is durable, or {@code again} if its batch is dropped. */
   private void save(Trail trail, Runnable again, Runnable then) {
     note(trail);
-    home.context.rows.put(row, call);
+    home.calls.save(slot, call);
     unsaved.add(again);
     home.context.afterCommit(
         () -> {

@@ -9,7 +9,7 @@ import dev.skald.core.state.Key;
 
 /**
  * Decides what follows an attempt: the call is settled, queued again, or parked for an operator. It
- * keeps the list of stalled work in step. Each method takes a call whose row has been removed.
+ * keeps the list of stalled work in step. Each method takes a call that has left its queue.
  */
 final class Outcomes {
   /** A call is listed as stalled from this many failures, or if it must wait this long. */
@@ -40,7 +40,7 @@ final class Outcomes {
     ServiceQueue calls = flight.home().calls();
     Call call = flight.call();
     History history = call.history();
-    boolean listed = isListed(flight.queue, call);
+    boolean listed = isListed(flight.slot().queue, call);
     switch (ending) {
       case Ending.Applied applied -> applied(calls, call, listed, applied.result(), listener);
       case Ending.HandedOver handed -> handOver(calls, call, listed, handed.successor(), listener);
@@ -120,13 +120,13 @@ final class Outcomes {
   }
 
   /** Queues a call again if a clock's leap has made it due within a wait that was asked for. */
-  boolean putOffIfEarly(ServiceQueue calls, Key row, Call call, Calls.Listener listener) {
-    long left = askedWaits.left(call, calls.due(row));
+  boolean putOffIfEarly(ServiceQueue calls, Slot slot, Call call, Calls.Listener listener) {
+    long left = askedWaits.left(call, slot.due);
     if (left == 0) {
       return false;
     }
-    calls.remove(row);
-    boolean listed = isListed(ServiceQueue.queueOf(row), call);
+    calls.remove(slot);
+    boolean listed = isListed(slot.queue, call);
     awaitRetry(calls, askedWaits.begin(call, left, 0), listed, listener);
     return true;
   }

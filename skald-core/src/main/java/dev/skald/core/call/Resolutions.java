@@ -294,7 +294,7 @@ final class Resolutions {
 
   /** Records how an attempt has ended, and then the resolutions that waited for it. */
   void ended(InFlightCall flight, Ending ending, Calls.Listener listener) {
-    List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.row);
+    List<Waiter> waiters = waiting.isEmpty() ? null : waiting.remove(flight.slot().row);
     outcomes.ended(flight, ending, waiters == null ? 0 : REST_MILLIS, listener);
     if (waiters == null) {
       return;

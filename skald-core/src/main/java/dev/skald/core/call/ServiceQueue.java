@@ -14,6 +14,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.Iterator;
@@ -23,8 +24,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored state of one shard's calls to one service: a row for each unsettled call, in one of
- * the {@link CallQueue}s, and a row of totals for the next leader.
+ * One shard's unsettled calls to one service, each in one of the {@link CallQueue}s. A call is
+ * resident while it is new or on its first attempt, and a row otherwise. A row of totals tells the
+ * next leader how many rows there are.
  */
 final class ServiceQueue implements Row {
   private static final CallQueue[] KINDS = CallQueue.values();
@@ -34,6 +36,13 @@ final class ServiceQueue implements Row {
 
   private static final int KEYS_PER_PAGE = 1024;
 
+  /** A new call that has waited this long spills. */
+  private static final long RESIDENT_WAIT_MILLIS = 1000;
+
+  /** The queues in which a step that was never sent can be. */
+  private static final List<CallQueue> DROPPABLE =
+      List.of(CallQueue.NEW, CallQueue.HELD_STEPS, CallQueue.RETRIES, CallQueue.FAILING);
+
   final String name;
 
   private final Context context;
@@ -41,6 +50,14 @@ final class ServiceQueue implements Row {
   private final Map<Integer, CallLine> lines = new LinkedHashMap<>();
   private final Map<CallQueue, List<CallLine>> linesOf = new EnumMap<>(CallQueue.class);
   private final List<String> actions;
+  private final ResidentCalls resident;
+
+  /** The resident calls that are new, the oldest first. Any such row is older still. */
+  private final ArrayDeque<Slot> fresh = new ArrayDeque<>();
+
+  // How many calls each queue has.
+  private final int[] residents = new int[KINDS.length];
+  private final int[] rows = new int[KINDS.length];
 
   /**
    * The first row that the counts leave out, or null once they are exact. The totals that a split
@@ -53,8 +70,11 @@ final class ServiceQueue implements Row {
   /** Stores the missing calls as the time by which the normal rate would bring as many, or 0. */
   private long madeUpAt;
 
-  ServiceQueue(Context context, String name) {
+  private boolean paceSaved;
+
+  ServiceQueue(Context context, String name, ResidentCalls resident) {
     this.context = context;
+    this.resident = resident;
     this.name = name;
     key = Key.of(Table.SERVICE.key().string(name));
     ServiceModel model = context.env.catalog().service(name);
@@ -117,7 +137,7 @@ final class ServiceQueue implements Row {
       for (int i = 0; counts.hasNext(); i++) {
         CallLine line = line(i < KINDS.length ? i : Math.toIntExact(counts.next()));
         int count = Math.toIntExact(counts.next());
-        line.count = isCounting() ? 0 : count;
+        tally(line, isCounting() ? 0 : count);
       }
     }
     return this;
@@ -134,7 +154,7 @@ final class ServiceQueue implements Row {
   void countPage() {
     if (uncounted != null) {
       KeyPage page = context.rows.page(uncounted, firstRow().endOfPrefix(), KEYS_PER_PAGE);
-      page.keys().forEach(row -> lineOf(row).count++);
+      page.keys().forEach(row -> tally(lineOf(row), 1));
       uncounted = page.next();
       if (uncounted == null) {
         context.rows.put(key, this);
@@ -171,7 +191,15 @@ final class ServiceQueue implements Row {
         state.missing() == 0
             ? 0
             : context.passed() + 1000L * state.missing() / Math.max(1, state.normalRate());
+    paceSaved = false;
     if (urgent) {
+      savePace();
+    }
+  }
+
+  private void savePace() {
+    if (!paceSaved) {
+      paceSaved = true;
       context.rows.put(key, this);
     }
   }
@@ -191,28 +219,62 @@ final class ServiceQueue implements Row {
     return in.u8();
   }
 
-  Key keyOf(CallQueue kind, long due, Call call) {
-    return keyOf(lineFor(kind, call), due, call.key());
+  private Key keyOf(Slot slot) {
+    return keyOf(lineFor(slot.queue, slot.call), slot.due, slot.call.key());
   }
 
   private static Key keyOf(CallLine line, long due, StepKey call) {
     return Key.of(call.writeTo(line.rows.key(due)));
   }
 
-  /** The row of that call, if it is in that queue and due at that time. */
-  @Nullable Key find(CallQueue kind, long due, StepKey call) {
-    for (CallLine line : lines(kind)) {
-      Key row = keyOf(line, due, call);
-      if (size(line) > 0 && context.rows.get(row, Call::read) != null) {
-        return row;
+  /** That call, if it is due at that time and was certainly never made. */
+  @Nullable Slot findUnsent(long due, StepKey call) {
+    for (Slot slot : fresh) {
+      if (slot.due > due) {
+        break;
+      }
+      if (slot.due == due && slot.call.key().equals(call)) {
+        return ifUnsent(slot);
+      }
+    }
+    for (CallQueue kind : DROPPABLE) {
+      for (CallLine line : lines(kind)) {
+        Key row = keyOf(line, due, call);
+        if (size(line) > 0 && context.rows.get(row, Call::read) != null) {
+          return ifUnsent(slotOf(row));
+        }
       }
     }
     return null;
   }
 
-  /** A cluster that was lost may have made it, whatever its row says. */
+  private @Nullable Slot ifUnsent(Slot slot) {
+    return get(slot).history().mayBeDropped() ? slot : null;
+  }
+
+  Slot slotOf(Key row) {
+    Slot slot = new Slot(name, 0, queueOf(row), due(row), context.rows.require(row, Call::read));
+    slot.row = row;
+    return slot;
+  }
+
+  /** Where a call that an earlier leader had is now, unless it has left that queue. */
+  @Nullable Slot reclaim(Slot earlier) {
+    Slot slot = resident.get(earlier.number);
+    if (slot != null) {
+      return slot.queue == earlier.queue ? slot : null;
+    }
+    Key row = earlier.row != null ? earlier.row : keyOf(earlier);
+    return context.rows.get(row, Call::read) == null ? null : slotOf(row);
+  }
+
   Call get(Key row) {
-    Call call = context.rows.require(row, Call::read);
+    return get(slotOf(row));
+  }
+
+  /** A cluster that was lost may have made it, whatever was stored. */
+  Call get(Slot slot) {
+    Call call = slot.call;
     Restores restores = context.restores;
     if (restores.movedServices(call.epoch())
         && call.id().status() == CallKey.Status.SOLE
@@ -235,16 +297,97 @@ final class ServiceQueue implements Row {
     return row;
   }
 
-  /** Adds a row that this leader passes over, but the next one would not. */
-  void addTaken(Key row, Call call) {
-    CallLine line = lineOf(row);
-    line.rows.addTaken(row, call);
-    count(line, row, 1);
+  void addNew(long due, Call call) {
+    savePace();
+    adopt(resident.add(name, CallQueue.NEW, due, call));
   }
 
-  /** Makes this leader pass over a row from now on. */
-  void take(Key row) {
-    lineOf(row).rows.take(row);
+  /** Takes a resident call of this service into its queue. */
+  void adopt(Slot slot) {
+    residents[slot.queue.ordinal()]++;
+    if (slot.queue == CallQueue.NEW) {
+      fresh.add(slot);
+    }
+  }
+
+  private void release(Slot slot) {
+    savePace();
+    residents[slot.queue.ordinal()]--;
+    if (slot.queue == CallQueue.NEW) {
+      fresh.remove(slot);
+    }
+  }
+
+  /** Saves a call with the mark of an attempt. This leader passes over it, but the next would not. */
+  void mark(Slot slot, Call marked) {
+    if (slot.row == null) {
+      release(slot);
+      resident.change(slot, CallQueue.tried(marked), context.passed(), marked);
+      adopt(slot);
+    } else if (slot.queue.holdsOnlyUntried()) {
+      remove(slot);
+      slot.queue = CallQueue.tried(marked);
+      slot.due = context.passed();
+      slot.call = marked;
+      slot.taken = true;
+      store(slot);
+    } else {
+      save(slot, marked); // It keeps its row, which the list of stalled work may point to.
+    }
+    take(slot);
+  }
+
+  /** Saves a change to a call that stays where it is. */
+  void save(Slot slot, Call call) {
+    if (slot.row == null) {
+      resident.change(slot, slot.queue, slot.due, call);
+    } else {
+      slot.call = call;
+      context.rows.put(slot.row, call);
+    }
+  }
+
+  /** Makes a row of a call, unless it is one. */
+  void spill(Slot slot) {
+    if (slot.row == null) {
+      remove(slot);
+      store(slot);
+    }
+  }
+
+  void spillWaiting() {
+    while (!fresh.isEmpty()
+        && context.passed() - fresh.getFirst().due >= RESIDENT_WAIT_MILLIS
+        && context.hasRoom()) {
+      spill(fresh.getFirst());
+    }
+  }
+
+  private void store(Slot slot) {
+    if (!slot.taken) {
+      slot.row = add(slot.queue, slot.due, slot.call);
+      return;
+    }
+    Key row = slot.row = keyOf(slot);
+    lineOf(row).rows.addTaken(row, slot.call);
+    count(lineOf(row), row, 1);
+  }
+
+  /** Makes this leader pass over a row, or a call that has been tried, from now on. */
+  void take(Slot slot) {
+    slot.taken = true;
+    if (slot.row != null) {
+      lineOf(slot.row).rows.take(slot.row);
+    }
+  }
+
+  void remove(Slot slot) {
+    if (slot.row == null) {
+      release(slot);
+      resident.remove(slot);
+    } else {
+      remove(slot.row);
+    }
   }
 
   boolean isTaken(Key row) {
@@ -259,11 +402,17 @@ final class ServiceQueue implements Row {
 
   private void count(CallLine line, Key row, int change) {
     boolean counted = uncounted == null || row.compareTo(uncounted) < 0;
-    if (counted && (line.count += change) < 0) {
+    tally(line, counted ? change : 0);
+    if (line.count < 0) {
       throw new IllegalStateException(
           "More calls left " + name + "'s " + queueOf(row) + " than it had");
     }
     context.rows.put(key, this);
+  }
+
+  private void tally(CallLine line, int change) {
+    line.count += change;
+    rows[CallLine.queueOf(line.id).ordinal()] += change;
   }
 
   /**
@@ -271,19 +420,27 @@ final class ServiceQueue implements Row {
    * this may be wrong, but is never 0.
    */
   int size(CallQueue kind) {
-    int size = 0;
-    for (CallLine line : lines(kind)) {
-      size += size(line);
-    }
-    return size;
+    return residents[kind.ordinal()] + Math.max(rows[kind.ordinal()], isCounting() ? 1 : 0);
   }
 
   private int size(CallLine line) {
     return Math.max(line.count, isCounting() ? 1 : 0);
   }
 
-  /** The first call of that queue, if it is due. */
+  @Nullable Slot firstNew() {
+    Key row = firstDue(CallQueue.NEW);
+    return row != null ? slotOf(row) : fresh.peek();
+  }
+
+  boolean hasRows(CallQueue kind) {
+    return rows[kind.ordinal()] > 0 || isCounting();
+  }
+
+  /** The first row of that queue, if it is due. */
   @Nullable Key firstDue(CallQueue kind) {
+    if (!hasRows(kind)) {
+      return null;
+    }
     Key first = null;
     for (CallLine line : lines(kind)) {
       Key row = firstDue(line);
@@ -317,12 +474,17 @@ final class ServiceQueue implements Row {
   /** How long the first call of that queue has been due, or 0. */
   long waitedMillis(CallQueue kind) {
     Key first = firstDue(kind);
-    return first == null ? 0 : Math.max(0, context.passed() - due(first));
+    long due = first != null ? due(first) : kind == CallQueue.NEW ? freshDue() : Long.MAX_VALUE;
+    return Math.max(0, context.passed() - due);
+  }
+
+  private long freshDue() {
+    return fresh.isEmpty() ? Long.MAX_VALUE : fresh.getFirst().due;
   }
 
   /** When a call is next due to be tried. */
   long nextDue() {
-    long next = Long.MAX_VALUE;
+    long next = freshDue();
     for (CallLine line : lines.values()) {
       if (CallLine.queueOf(line.id) != CallQueue.PARKED && size(line) > 0) {
         next = Math.min(next, line.rows.nextDue());

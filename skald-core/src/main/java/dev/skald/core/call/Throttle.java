@@ -39,7 +39,7 @@ final class Throttle {
   private static final int MOST_STEPS_IN_A_ROW = 9;
 
   /** A call that may go now. */
-  record Choice(Throttle throttle, CallQueue queue, Key row, Call call, Window window) {}
+  record Choice(Throttle throttle, CallQueue queue, Slot slot, Call call, Window window) {}
 
   final ServiceQueue calls;
 
@@ -70,9 +70,9 @@ final class Throttle {
   /** What is saved of the pacer's state, even if no queue changes again. */
   private Pacer.State saved;
 
-  Throttle(Context context, String service) {
+  Throttle(Context context, String service, ResidentCalls resident) {
     this.context = context;
-    calls = new ServiceQueue(context, service);
+    calls = new ServiceQueue(context, service, resident);
     ServiceModel model = context.catalog.service(service);
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
@@ -121,8 +121,11 @@ final class Throttle {
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age) {
-    calls.add(
-        arrived(call, age) ? CallQueue.NEW : CallQueue.heldBack(call), context.passed(), call);
+    if (arrived(call, age)) {
+      calls.addNew(context.passed(), call);
+    } else {
+      calls.add(CallQueue.heldBack(call), context.passed(), call);
+    }
     return context.passed();
   }
 
@@ -195,6 +198,7 @@ final class Throttle {
   /** Begins a round of choices. */
   void advance(Calls.Listener listener) {
     long now = context.loop.millis();
+    calls.spillWaiting();
     pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
@@ -257,22 +261,22 @@ final class Throttle {
 
   /** The first new call, if its window has room. It holds back any that can't go soon. */
   private @Nullable Choice firstNew(long now) {
-    for (Key row; (row = calls.firstDue(CallQueue.NEW)) != null; ) {
-      Call call = calls.get(row);
+    for (Slot slot; (slot = calls.firstNew()) != null; ) {
+      Call call = calls.get(slot);
       Window window = windowOf(call);
-      long due = calls.due(row);
+      long due = slot.due;
       boolean stuck =
           window.congested(now)
               || pacer.overflows(calls.size(CallQueue.NEW))
               || (permits != null && context.passed() - due > Pacer.HOLD_UP_MILLIS);
       if (!stuck) {
-        return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, row, call, window) : null;
+        return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, slot, call, window) : null;
       }
       if (!context.hasRoom()) {
         return null;
       }
       heldBackAt = now;
-      calls.remove(row);
+      calls.remove(slot);
       calls.add(CallQueue.heldBack(call), due, call);
     }
     return null;
@@ -289,7 +293,8 @@ final class Throttle {
         Key row = calls.firstDue(line);
         if (row != null && windowOf(line).room(now) > 0) {
           lines.add(lines.remove(at));
-          return new Choice(this, queue, row, calls.get(row), windowOf(line));
+          Slot slot = calls.slotOf(row);
+          return new Choice(this, queue, slot, calls.get(slot), windowOf(line));
         }
       }
     }
@@ -305,7 +310,7 @@ final class Throttle {
    * would probably be made only to be undone.
    */
   long marginMillis(Choice choice) {
-    long waited = context.passed() - calls.due(choice.row);
+    long waited = context.passed() - choice.slot.due;
     return waited > Pacer.HOLD_UP_MILLIS
         ? Math.min(waited / 4, 2 * Pacer.HOLD_UP_MILLIS + (long) (3 * choice.window.usualMillis()))
         : 0;

@@ -32,7 +32,7 @@ class ServiceQueueTest {
   void itCountsItsOwnCallsAPageAtATimeWhileCallsComeAndGoAndLeadersChange() {
     inherit();
     Context context = shard.newContext();
-    ServiceQueue queue = new ServiceQueue(context, "mail");
+    ServiceQueue queue = new ServiceQueue(context, "mail", new ResidentCalls());
     assertThat(store.rowsScanned).isLessThan(CALLS / 4);
 
     for (int page = 0; queue.isCounting(); page++) {
@@ -43,11 +43,11 @@ class ServiceQueueTest {
       shard.commit(context);
       if (page == 3) {
         context = shard.newContext();
-        queue = new ServiceQueue(context, "mail");
+        queue = new ServiceQueue(context, "mail", new ResidentCalls());
       }
     }
 
-    ServiceQueue next = new ServiceQueue(shard.newContext(), "mail");
+    ServiceQueue next = new ServiceQueue(shard.newContext(), "mail", new ResidentCalls());
     assertThat(next.isCounting()).isFalse();
     assertThat(next.size(CallQueue.NEW)).isEqualTo(own.size());
     assertThat(next.size(CallQueue.RETRIES)).isZero();
