@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.HttpAction;
 import dev.skald.api.Service;
+import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.deploy.Parts;
@@ -21,9 +23,9 @@ import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** This build's code for a stored call. Use it only where the application's code may run. */
-record ActionCode(Catalog catalog, String serviceName, Call call) {
+record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call call) {
   Service<?> service() {
-    return requireNonNull(catalog.service(serviceName)).service();
+    return requireNonNull(serviceModel).service();
   }
 
   /** That of the call's first action, whose result the call has. */
@@ -32,8 +34,7 @@ record ActionCode(Catalog catalog, String serviceName, Call call) {
   }
 
   private ActionModel model(String name) throws Failure {
-    ServiceModel service = catalog.service(serviceName);
-    ActionModel action = service == null ? null : service.action(name);
+    ActionModel action = serviceModel == null ? null : serviceModel.action(name);
     if (action == null) {
       throw new Failure(
           ResultCode.FAILED, "this build has no action " + name + " of service " + serviceName);
@@ -49,6 +50,16 @@ record ActionCode(Catalog catalog, String serviceName, Call call) {
   String name() {
     Successor successor = successor();
     return successor == null ? call.action() : successor.action();
+  }
+
+  CodeName codeName() {
+    return new CodeName(serviceName, name());
+  }
+
+  /** Whether what now runs is an {@link HttpAction}'s request. */
+  boolean isOneRequest() {
+    ActionModel action = serviceModel == null ? null : serviceModel.action(name());
+    return action != null && HttpAction.class.isAssignableFrom(action.type()) && !undoes();
   }
 
   byte[] body() {
@@ -81,7 +92,7 @@ record ActionCode(Catalog catalog, String serviceName, Call call) {
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
   }
 
-  Successor encodeSuccessor(Action<?, ?> next, Agreement agreement) throws Failure {
+  Successor encodeSuccessor(Action<?, ?> next, Catalog catalog, Agreement agreement) throws Failure {
     ActionModel model = catalog.actionOf(next);
     if (!model.service().equals(serviceName)) {
       throw new Failure(

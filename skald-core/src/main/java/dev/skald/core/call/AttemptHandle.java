@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an action sees of its {@link InFlightCall}. It notes what became of each thing that the
+ * What an action sees of its {@link CodeAttempt}. It notes what became of each thing that the
  * action sent, so that the runtime can tell what may have reached the service. Any thread may use
  * it.
  */
@@ -24,7 +24,7 @@ final class AttemptHandle implements Attempt {
   static final String NOTHING_FOLLOWS =
       "Nothing may follow attempt.then: return its stage as it is, and do the rest in the successor";
 
-  private final InFlightCall flight;
+  private final CodeAttempt flight;
   private final Requests requests;
   private final int number;
   private final String trace;
@@ -46,7 +46,7 @@ final class AttemptHandle implements Attempt {
 
   private boolean returnedLastChange;
 
-  AttemptHandle(InFlightCall flight, Requests requests, Call call) {
+  AttemptHandle(CodeAttempt flight, Requests requests, Call call) {
     this.flight = flight;
     this.requests = requests;
     number = call.history().attempts();
@@ -112,24 +112,12 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public Http.Request asSent(Http.Request request) {
-    // Only an HttpAction runs before the attempt is opened.
-    return Outgoing.changesNothing(request) ? unsaved(request) : requests.preview(request, !opened);
+    return Outgoing.changesNothing(request) ? unsaved(request) : requests.preview(request, false);
   }
 
   /** A request that changes nothing, as it is sent. */
   private Http.Request unsaved(Http.Request request) {
     return Outgoing.traced(Outgoing.encoded(request), trace);
-  }
-
-  /** What is sent for an {@code HttpAction}'s request. */
-  Requests.Asked sole(Http.Request request) {
-    return Outgoing.changesNothing(request)
-        ? new Requests.Asked(unsaved(request), requests.beginWork())
-        : traced(requests.ask(request, true));
-  }
-
-  private Requests.Asked traced(Requests.Asked asked) {
-    return new Requests.Asked(Outgoing.traced(asked.request(), trace), asked.fate());
   }
 
   @Override
@@ -143,13 +131,9 @@ final class AttemptHandle implements Attempt {
     if (Outgoing.changesNothing(request)) {
       return watch(flight.fetch(unsaved(request)), null, reader::read);
     }
-    Requests.Asked asked = traced(requests.ask(request, false));
-    return change(flight.sendOnceSaved(asked.request()), asked.fate(), reader);
-  }
-
-  /** Watches a request that has been saved. */
-  <T> CompletionStage<T> change(CompletionStage<Http.Response> sent, Fate fate, Reader<T> reader) {
-    return watch(sent, new Change(fate, NotSentException.class::isInstance), reader::read);
+    Requests.Asked asked = requests.ask(request, false);
+    CompletionStage<Http.Response> sent = flight.sendOnceSaved(Outgoing.traced(asked.request(), trace));
+    return watch(sent, new Change(asked.fate(), NotSentException.class::isInstance), reader::read);
   }
 
   @Override
@@ -195,9 +179,6 @@ final class AttemptHandle implements Attempt {
     if (closed || flight.timeIsUp()) {
       throw new IllegalStateException("The attempt has ended, so nothing more of it may begin");
     }
-    if (!opened) {
-      throw new IllegalStateException("An HttpAction's request method may only build the request");
-    }
     if (next != null) {
       throw requests.mistake(NOTHING_FOLLOWS);
     }
@@ -224,9 +205,8 @@ final class AttemptHandle implements Attempt {
         lastChange = watched;
       }
     }
-    stage.whenComplete(
-        (answer, thrown) -> {
-          Throwable cause = Ending.unwrap(thrown);
+    Stages.onEnd(stage,
+        (answer, cause) -> {
           int status = answer instanceof Http.Response response ? response.status() : 0;
           boolean neverLeft = change != null && cause != null && change.neverLeft.test(cause);
           note(change != null, status, cause, neverLeft);
@@ -252,11 +232,10 @@ final class AttemptHandle implements Attempt {
 
   private synchronized void note(
       boolean isChange, int status, @Nullable Throwable cause, boolean neverLeft) {
-    boolean notSent = cause instanceof NotSentException;
-    overload |= notSent || cause instanceof TimeoutException || status == 429 || status == 503;
+    overload |= Ending.showsOverload(status, cause);
     if (isChange) {
       unsent += neverLeft ? 1 : 0;
-      answered += cause instanceof Refusal || (cause == null && status < 500) ? 1 : 0;
+      answered += Ending.tellsOutcome(status, cause) ? 1 : 0;
     }
   }
 }

@@ -33,6 +33,13 @@ final class BodyBudget {
     return new Share(usual);
   }
 
+  /** The share of an attempt whose bodies are known. */
+  Share hold(long bytes) {
+    Share share = new Share(0);
+    share.add(bytes);
+    return share;
+  }
+
   /** What one attempt holds. */
   final class Share {
     private long stillExpected;
@@ -54,13 +61,6 @@ final class BodyBudget {
       }
     }
 
-    /** It will make no more requests. */
-    void complete() {
-      synchronized (BodyBudget.this) {
-        expectLess(stillExpected);
-      }
-    }
-
     private void expectLess(long bytes) {
       stillExpected -= bytes;
       expected -= bytes;
@@ -69,7 +69,7 @@ final class BodyBudget {
     /** {@code typical} says whether the attempt got far enough to show what others will take. */
     void close(boolean typical) {
       synchronized (BodyBudget.this) {
-        complete();
+        expectLess(stillExpected);
         closed = true;
         held -= own;
         usual = typical ? own : usual;

@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
@@ -84,7 +86,8 @@ public record Call(
     byte[] body = in.bytes();
     byte[] result = in.bytes();
     ReplyTo replyTo = ReplyTo.read(in);
-    History history = old ? OldHistory.read(in, body) : History.read(in, body);
+    CallKey id = old ? null : CallKey.read(in);
+    History history = old ? OldHistory.read(in, body) : History.read(in, body, requireNonNull(id).text());
     OldKeys.CallTail tail =
         old
             ? OldKeys.readCallTail(
@@ -93,7 +96,7 @@ public record Call(
                 key.nonce(),
                 key.branch(),
                 history.attempts() == 0 && history.newKeys() == 0)
-            : new OldKeys.CallTail(in.string(), CallKey.read(in), in.bool(), (int) in.varlong());
+            : new OldKeys.CallTail(in.string(), requireNonNull(id), in.bool(), (int) in.varlong());
     boolean waits = old ? in.remaining() > 0 : in.bool();
     return new Call(
         owner,
@@ -115,8 +118,8 @@ public record Call(
     key.writeTo(owner.writeTo(out)).u8(FORMAT_4).u8(purpose.ordinal());
     out.string(action).bytes(body).bytes(result);
     ReplyTo.write(replyTo, out);
-    history.writeTo(out, body);
-    id.writeTo(out.string(trace)).bool(history.leftOpen()).varint(epoch).bool(askedWait != null);
+    history.writeTo(id.writeTo(out), body, id.text());
+    out.string(trace).bool(history.leftOpen()).varint(epoch).bool(askedWait != null);
     if (askedWait != null) {
       askedWait.writeTo(out);
     }
@@ -146,9 +149,8 @@ public record Call(
 
   /** What the service sees, on every attempt and from any node. */
   public String idempotencyKey() {
-    return id.text()
-        + (purpose == Purpose.UNDO ? "-undo" : "")
-        + (history.newKeys() == 0 ? "" : "-r" + history.newKeys());
+    String first = purpose == Purpose.UNDO ? id.text() + "-undo" : id.text();
+    return history.newKeys() == 0 ? first : first + "-r" + history.newKeys();
   }
 
   /** This call as part of a trace, if {@code traceparent} is not empty. */

@@ -78,10 +78,10 @@ public final class Calls implements CallIntake {
   record Task(InFlightCall flight, Runnable work) {}
 
   private final Context context;
-  private final Map<String, Throttle> services = new LinkedHashMap<>();
-  private final Map<String, BodyBudget> bodies = new HashMap<>();
+  private final Map<String, Throttle> services = new HashMap<>();
+  private final List<Throttle> throttles = new ArrayList<>();
   private final Map<String, PermitServer> permitServers = new LinkedHashMap<>();
-  private final Set<InFlightCall> flights = new LinkedHashSet<>();
+  private final List<InFlightCall> flights = new ArrayList<>();
   private final ArrayDeque<InFlightCall> ended = new ArrayDeque<>();
 
   /** The attempts whose ends have been recorded in a batch that is still to commit. */
@@ -93,10 +93,13 @@ public final class Calls implements CallIntake {
   /** Those of {@link #flights} that go on after this leader. */
   private Set<InFlightCall> handedOver = Set.of();
 
+  private InFlightCall.Home home;
   private final ResidentCalls resident;
 
   /** The resident calls up to this number are an earlier leader's. */
   private final long lastInherited;
+
+  private boolean anyInherited;
 
   private final KeyAges ages;
   private final Outcomes outcomes;
@@ -104,12 +107,16 @@ public final class Calls implements CallIntake {
   private final Resolutions resolutions;
   private final long openedAt;
   private long nextDeadlineCheck;
+
+  /** The last reading of the loop's clock. */
   private long ranAt;
 
   public Calls(Context context) {
     this.context = context;
     resident = context.resident(Resident.Kind.CALLS, ResidentCalls::new);
+    home = new InFlightCall.Home(context, ended::add, tasks::add);
     lastInherited = resident.lastNumber();
+    anyInherited = !resident.all().isEmpty();
     ages = new KeyAges(context);
     outcomes = new Outcomes(context, ages, this);
     inquiries = new RunnerInquiries(context);
@@ -125,6 +132,7 @@ public final class Calls implements CallIntake {
       Slot oldest = resident.all().getFirst();
       service(oldest.service).calls.spill(oldest);
     }
+    anyInherited = !resident.all().isEmpty() && resident.all().getFirst().number <= lastInherited;
   }
 
   /** An earlier leader's attempt is repeated from a row, as one that has failed is. */
@@ -134,22 +142,25 @@ public final class Calls implements CallIntake {
   }
 
   private Throttle service(String name) {
-    Throttle known = services.get(name);
-    return known != null
-        ? known
-        : services.computeIfAbsent(name, unused -> new Throttle(context, name, resident));
+    Throttle throttle = services.get(name);
+    if (throttle == null) {
+      throttle = new Throttle(context, name, resident);
+      services.put(name, throttle);
+      throttles.add(throttle);
+    }
+    return throttle;
   }
 
   @Override
   public long add(String service, Call call, long since) {
     noticePause();
-    return service(service).add(call, Math.max(0, context.now() - since));
+    return service(service).add(call, Math.max(0, context.now() - since), ranAt);
   }
 
   private void noticePause() {
     long now = context.loop.millis();
     if (now - ranAt > Pacer.HOLD_UP_MILLIS) {
-      services.values().forEach(throttle -> throttle.pacer.resumed(ranAt, now));
+      throttles.forEach(throttle -> throttle.pacer.resumed(ranAt, now));
     }
     ranAt = now;
   }
@@ -177,7 +188,7 @@ public final class Calls implements CallIntake {
 
   @Override
   public boolean allAdmit(int saga, long deadlineMillis) {
-    for (Throttle throttle : services.values()) {
+    for (Throttle throttle : throttles) {
       if (!throttle.admits(saga, deadlineMillis)) {
         return false;
       }
@@ -214,32 +225,38 @@ public final class Calls implements CallIntake {
   /** Marks the calls that may go now. They are made once the batch commits. */
   public void dispatch(Listener listener) {
     noticePause();
-    // Giving up on a call can run a callback, which may call a service that has had no calls yet.
-    List<Throttle> throttles = List.copyOf(services.values());
-    for (Throttle throttle : throttles) {
-      throttle.advance(listener);
+    boolean any = false;
+    for (int i = 0; i < throttles.size(); i++) {
+      any |= throttles.get(i).advance(listener, ranAt);
     }
+    if (any) {
+      markInTurns(listener);
+    }
+    if (!permitServers.isEmpty()) {
+      permitServers.values().forEach(PermitServer::deal);
+    }
+    if (anyInherited || resident.bytes() > context.mostResidentBytes) {
+      spillWhile(this::mustSpill);
+    }
+  }
+
+  private void markInTurns(Listener listener) {
+    // Giving up on a call can run a callback, which may call a service that has had no calls yet.
+    int advanced = throttles.size();
     for (boolean any = true; any; ) {
       any = false;
-      for (Throttle throttle : throttles) {
-        Throttle.Choice choice =
-            context.hasRoom() && bodiesOf(throttle).hasRoom() ? throttle.next() : null;
+      for (int i = 0; i < advanced; i++) {
+        Throttle.Choice choice = throttles.get(i).next(ranAt);
         if (choice != null) {
           mark(choice, listener);
           any = true;
         }
       }
     }
-    for (Throttle throttle : throttles) {
-      throttle.askForPermits();
-      forgetRefusals(throttle.calls);
+    for (int i = 0; i < advanced; i++) {
+      throttles.get(i).askForPermits();
+      forgetRefusals(throttles.get(i).calls);
     }
-    permitServers.values().forEach(PermitServer::deal);
-    spillWhile(this::mustSpill);
-  }
-
-  private BodyBudget bodiesOf(Throttle throttle) {
-    return bodies.computeIfAbsent(throttle.service(), unused -> new BodyBudget(context.settings));
   }
 
   private void mark(Throttle.Choice choice, Listener listener) {
@@ -277,20 +294,17 @@ public final class Calls implements CallIntake {
     if (outcomes.putOffIfEarly(calls, slot, call, listener)) {
       return;
     }
-    if (ages.mayBeForgotten(calls.name, call)) {
+    if (ages.mayBeForgotten(calls, call)) {
       calls.remove(slot);
       holdForItsKey(calls, ages.correct(call), listener);
       return;
     }
-    Call marked = call.with(call.history().begun(ages.dateOfAttempt(call)));
+    ActionCode code = calls.codeOf(call.with(call.history().begun(ages.dateOfAttempt(call))));
+    long keyMillis = ages.millisLeft(calls, call);
     InFlightCall flight =
-        new InFlightCall(
-            homeOf(calls),
-            choice,
-            marked,
-            ages.millisLeft(calls.name, call),
-            bodiesOf(throttle),
-            tasks::add);
+        code.isOneRequest()
+            ? new HttpAttempt(home, choice, code, ranAt, keyMillis)
+            : new CodeAttempt(home, choice, code, ranAt, keyMillis);
     flight.prepare();
     if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
       flight.discard();
@@ -300,13 +314,21 @@ public final class Calls implements CallIntake {
     }
     calls.mark(slot, flight.call());
     throttle.began(flight, from);
-    flights.add(flight);
+    track(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
   }
 
-  private InFlightCall.Home homeOf(ServiceQueue calls) {
-    return new InFlightCall.Home(context, calls, ended::add);
+  private void track(InFlightCall flight) {
+    flight.index = flights.size();
+    flights.add(flight);
+  }
+
+  private void untrack(InFlightCall flight) {
+    InFlightCall last = flights.getLast();
+    last.index = flight.index;
+    flights.set(last.index, last);
+    flights.removeLast();
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
@@ -322,7 +344,7 @@ public final class Calls implements CallIntake {
                     : "")
                 + ", and resolve it"
                 + (last.isEmpty() ? "" : ". At its last attempt, " + last);
-    long due = context.time.after(ages.recheckMillis(calls.name, call));
+    long due = context.time.after(ages.recheckMillis(calls, call));
     outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
   }
 
@@ -336,7 +358,7 @@ public final class Calls implements CallIntake {
 
   /** Whether any service's calls are still being counted, as they are after a split. */
   public boolean isCounting() {
-    for (Throttle throttle : services.values()) {
+    for (Throttle throttle : throttles) {
       if (throttle.calls.isCounting()) {
         return true;
       }
@@ -345,7 +367,7 @@ public final class Calls implements CallIntake {
   }
 
   public void countPage() {
-    services.values().forEach(throttle -> throttle.calls.countPage());
+    throttles.forEach(throttle -> throttle.calls.countPage());
   }
 
   /** Whether {@link #settle} has anything to do. */
@@ -355,6 +377,7 @@ public final class Calls implements CallIntake {
 
   /** Gives attempts their answers and records how they have ended, while the batch has room. */
   public void settle(Listener listener) {
+    long now = context.loop.millis();
     while (hasOutcomes() && context.hasRoom()) {
       if (inquiries.anyEnded()) {
         inquiries.finishNext();
@@ -369,14 +392,14 @@ public final class Calls implements CallIntake {
       }
       InFlightCall flight = ended.remove();
       Ending ending = flight.ending();
-      flights.remove(flight);
+      untrack(flight);
       settling.add(flight);
       context.afterEventualCommit(settling::remove);
       // An inherited attempt was never counted here. Its first leader's permits still cover it.
-      if (flight.throttle.equals(service(flight.throttle.service()))) {
-        flight.throttle.ended(flight, ending);
+      if (flight.throttle.calls.equals(flight.calls())) {
+        flight.throttle.ended(flight, ending, now);
       }
-      flight.home().calls().remove(flight.slot());
+      flight.calls().remove(flight.slot());
       resolutions.ended(flight, ending, listener);
     }
   }
@@ -469,7 +492,7 @@ public final class Calls implements CallIntake {
 
   public List<ServiceLevels> levels() {
     List<ServiceLevels> levels = new ArrayList<>();
-    for (Throttle throttle : services.values()) {
+    for (Throttle throttle : throttles) {
       int unsettled = 0;
       long waited = 0;
       for (CallQueue queue : CallQueue.values()) {
@@ -487,14 +510,14 @@ public final class Calls implements CallIntake {
   }
 
   public boolean pacing() {
-    return services.values().stream().anyMatch(Throttle::paced);
+    return throttles.stream().anyMatch(Throttle::paced);
   }
 
   public long nextDue() {
-    if (!resident.all().isEmpty() && resident.all().getFirst().number <= lastInherited) {
+    if (anyInherited) {
       return context.passed();
     }
-    return services.values().stream()
+    return throttles.stream()
         .mapToLong(throttle -> throttle.calls.nextDue())
         .min()
         .orElse(Long.MAX_VALUE);
@@ -513,6 +536,7 @@ public final class Calls implements CallIntake {
   /** Before anything else, takes on those attempts whose marks have committed and ends have not. */
   public void inherit(Survivors survivors) {
     tasks = survivors.tasks;
+    home = new InFlightCall.Home(context, ended::add, tasks::add);
     for (InFlightCall flight : survivors.flights) {
       ServiceQueue calls = service(flight.throttle.service()).calls;
       Slot slot = calls.reclaim(flight.slot());
@@ -525,15 +549,15 @@ public final class Calls implements CallIntake {
         continue;
       }
       calls.take(slot);
-      flights.add(flight);
-      flight.moveTo(homeOf(calls), slot);
+      track(flight);
+      flight.moveTo(home, calls, slot);
     }
   }
 
   /** The leader has ended. Its calls in flight go on, and still count against declared limits. */
   public void close() {
     flights.stream().filter(flight -> !handedOver.contains(flight)).forEach(InFlightCall::orphan);
-    for (Throttle throttle : services.values()) {
+    for (Throttle throttle : throttles) {
       if (throttle.permits != null) {
         throttle.permits.close(
             flights.stream().filter(flight -> flight.throttle.equals(throttle)).toList());
@@ -548,7 +572,7 @@ public final class Calls implements CallIntake {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));
       resolutions.tick(now);
-      services.values().forEach(Throttle::tick);
+      throttles.forEach(Throttle::tick);
       permitServers.values().forEach(PermitServer::tick);
     }
   }

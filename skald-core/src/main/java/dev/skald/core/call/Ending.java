@@ -1,11 +1,13 @@
 package dev.skald.core.call;
 
+import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import dev.skald.core.context.Failure;
 import dev.skald.core.port.NotSentException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** How an attempt ended. */
@@ -51,6 +53,16 @@ sealed interface Ending {
         cause instanceof Failure ? Cause.APPLICATION : metOverload ? Cause.OVERLOAD : Cause.OTHER,
         Math.clamp(waitMillis, 0, Integer.MAX_VALUE),
         neverSent);
+  }
+
+  /** {@code status} is that of a request's answer, unless it had none for that {@code cause}. */
+  static boolean showsOverload(int status, @Nullable Throwable cause) {
+    return cause instanceof NotSentException || cause instanceof TimeoutException || status == 429 || status == 503;
+  }
+
+  /** Whether a change that ended so has had an answer that says what became of it. */
+  static boolean tellsOutcome(int status, @Nullable Throwable cause) {
+    return cause instanceof Refusal || (cause == null && status < 500);
   }
 
   static @Nullable Throwable unwrap(@Nullable Throwable thrown) {

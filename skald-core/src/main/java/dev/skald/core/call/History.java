@@ -31,7 +31,7 @@ public record History(
     int earlierAttempts) {
   static final History NONE = new History(0, 0, 0, 0, 0, "", Trail.NONE, false, 0);
 
-  static History read(Input in, byte[] actionBody) {
+  static History read(Input in, byte[] actionBody, String callKey) {
     return new History(
         in.varlong(),
         in.varint(),
@@ -39,14 +39,14 @@ public record History(
         in.varint(),
         in.varint(),
         in.string(),
-        Trail.read(in, actionBody),
+        Trail.read(in, actionBody, callKey),
         false,
         in.varint());
   }
 
-  void writeTo(Output out, byte[] actionBody) {
+  void writeTo(Output out, byte[] actionBody, String callKey) {
     out.varint(firstAt).varint(failures).varint(attempts).varint(attemptsGranted).varint(newKeys);
-    trail.writeTo(out.string(lastFailure), actionBody);
+    trail.writeTo(out.string(lastFailure), actionBody, callKey);
     out.varint(earlierAttempts);
   }
 

@@ -35,12 +35,14 @@ import org.jspecify.annotations.Nullable;
  * One attempt at a call. It is {@linkplain #prepare prepared} in the batch that marks the call as
  * possibly made, and {@linkplain #launch launched} once that batch has committed.
  */
-final class InFlightCall {
+abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   /** The HTTP client times out first, since only it can tell whether a request left. */
-  private static final long DEADLINE_GRACE_MILLIS = 100;
+  static final long DEADLINE_GRACE_MILLIS = 100;
 
-  /** The leader that records the attempt. */
-  record Home(Context context, ServiceQueue calls, Consumer<InFlightCall> onEnd) {}
+  private static final long USUAL_TIMEOUT_MILLIS = Retry.DEFAULT.timeout().toMillis();
+
+  /** The leader that records the attempt. Any thread may use {@code inNextTurn}. */
+  record Home(Context context, Consumer<InFlightCall> onEnd, Consumer<Calls.Task> inNextTurn) {}
 
   final Throttle throttle;
   final Window window;
@@ -52,101 +54,105 @@ final class InFlightCall {
   /** Whether it is the first attempt. */
   final boolean untried;
 
-  private final Loop loop;
-  private final Environment env;
-  private final Consumer<Calls.Task> inNextTurn;
-  private final ActionCode code;
-  private final Requests requests;
-  private final BodyBudget bodies;
-  private final BodyBudget.Share share;
-  private final AttemptHandle attempt;
+  final Loop loop;
+  final ActionCode code;
+
+  /** Its place in its leader's list. */
+  int index;
+
+  /**
+   * Tells its code's runs from others. Those that follow an answer share it with {@link #prepare},
+   * whose commit clears them. So they are not made to wait, which would fail an attempt that has
+   * already had its effect.
+   */
+  final byte[] input;
 
   /** Whether an earlier attempt, under any leader, may have been applied. */
   private final boolean earlierInDoubt;
 
-  /** The requests that the mark's batch saves. Any other must wait for a commit of its own. */
-  private List<SavedRequest> savedAtMark = List.of();
-
-  /** Whether the committed row says that the action may have begun blocking work. */
-  private volatile boolean blockingSaved;
-
-  /** For each request that waits for such a commit, oldest first, what would save it again. */
-  private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
-
-  private volatile Home home;
-  private Slot slot;
-  private Call call;
-  private Retry policy;
-  private @Nullable Action<Object, Object> action;
-
-  /** The request of an {@link HttpAction}. */
-  private Requests.@Nullable Asked request;
+  /** Whether a lost cluster may have run the action. */
+  final boolean restored;
 
   /** On the loop's clock, when the service may forget the key. Nothing may leave after that. */
   private final long keyEndsAt;
 
+  private Home home;
+  private ServiceQueue calls;
+  private Slot slot;
+  private Call call;
+  private Retry policy;
+  private @Nullable Action<Object, Object> action;
   private volatile long deadline = Long.MAX_VALUE;
   private long launchedAt;
   private boolean ended;
-  private boolean orphaned;
-
-  /** Whether it has added this node to the call's {@link Trail#runners}. */
-  private boolean isRunner;
-
-  private final OpenWork open = new OpenWork();
-
-  /** The action's continuations that are waiting for a turn. */
-  private final AtomicInteger awaitingTurn = new AtomicInteger();
-
-  private @Nullable Object value;
+  private boolean timedOut;
   private @Nullable Throwable error;
 
-  /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
-  private volatile @Nullable Runnable completion;
-
-  InFlightCall(
-      Home home,
-      Throttle.Choice choice,
-      Call marked,
-      long keyMillisLeft,
-      BodyBudget bodies,
-      Consumer<Calls.Task> inNextTurn) {
+  /** {@code code} is for the chosen call, with its mark. */
+  InFlightCall(Home home, Throttle.Choice choice, ActionCode code, long now, long keyMillisLeft) {
+    this.code = code;
+    call = code.call();
     this.home = home;
     loop = home.context.loop;
-    env = home.context.env;
-    slot = choice.slot();
-    this.inNextTurn = inNextTurn;
     throttle = choice.throttle();
+    calls = throttle.calls;
+    slot = choice.slot();
     window = choice.window();
     weight = choice.call().weight();
     earlierInDoubt = choice.call().history().inDoubt();
+    restored = home.context.restores.doubts(call.epoch());
     untried = choice.queue().holdsOnlyUntried();
-    call = marked;
-    code = new ActionCode(env.catalog(), throttle.service(), marked);
-    markedAt = loop.millis();
-    keyEndsAt = markedAt + keyMillisLeft;
-    this.bodies = bodies;
-    share = bodies.open();
-    ServiceModel model = env.catalog().service(throttle.service());
-    policy = model == null ? Retry.DEFAULT : model.service().retry();
-    KeyPolicy keys = model == null ? KeyPolicy.DEFAULT : model.service().keys();
-    requests =
-        new Requests(
-            code.key(),
-            keys,
-            marked.history().trail(),
-            earlierInDoubt,
-            home.context().restores.doubts(marked.epoch()));
-    attempt = new AttemptHandle(this, requests, marked);
+    input = UserCode.inputOf(code.undoes() ? "undo of " + code.name() : code.name(), code.body(), call.result());
+    markedAt = now;
+    keyEndsAt = now + keyMillisLeft;
+    policy = calls.usualPolicy();
   }
 
-  /** The call as its row has it now. */
+  /** Does what the action can do without effects. It runs as the application's code. */
+  void plan(Action<Object, Object> decoded) {}
+
+  /** The trail that must be durable before the attempt begins. */
+  abstract Trail marked(Trail trail);
+
+  /** Lets the attempt have its effects. It must see to its own {@link #end}. */
+  abstract void begin();
+
+  /**
+   * What an attempt that ended with no error has come to. It runs as the application's code, and
+   * again if its batch is dropped.
+   */
+  abstract Ending conclude() throws Failure;
+
+  /** Lets nothing more of it begin, and has the node remember what is still going on. */
+  abstract void close();
+
+  abstract BodyBudget.Share share();
+
+  /** Whether anything that the attempt began is known to be going on, even after its end. */
+  abstract boolean hasOpenWork();
+
+  /** The failure with which it ends, whatever its action gave, or null. */
+  abstract @Nullable Exception objection();
+
+  /** Whether it is certain that nothing of it has reached the service. */
+  abstract boolean sentNothing();
+
+  /** Whether a change has left, and had no answer that says what became of it. */
+  abstract boolean leftInDoubt();
+
+  abstract boolean metOverload();
+
+  /** The call as it is saved now. */
   Call call() {
     return call;
   }
 
   Slot slot() {
     return slot;
+  }
+
+  ServiceQueue calls() {
+    return calls;
   }
 
   Home home() {
@@ -157,14 +163,32 @@ final class InFlightCall {
     return launchedAt;
   }
 
+  long deadline() {
+    return deadline;
+  }
+
+  boolean ended() {
+    return ended;
+  }
+
   Retry policy() {
     return policy;
+  }
+
+  Action<Object, Object> action() {
+    return requireNonNull(action);
+  }
+
+  /** What holds this attempt to the rules for repeats. */
+  final Requests newRequests() {
+    return new Requests(
+        code.key(), calls.keys(), code.call().history().trail(), earlierInDoubt, restored);
   }
 
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
   void prepare() {
     try {
-      home.context.user.runFirmly(call.owner(), input(), this::decode);
+      home.context.user.runFirmly(call.owner(), input, this::decode);
     } catch (Failure failure) {
       error = failure;
     }
@@ -175,35 +199,30 @@ final class InFlightCall {
     } else if (call.history().failures() >= call.history().attempts()) {
       noteLeftOpen(); // An uncounted attempt's failure could pass for the end of this one.
     }
-    if (request != null) {
-      charge(request.request());
-      share.complete();
-    } else {
-      isRunner = true;
-      note(trail().runBy(env.node()));
-    }
-    blockingSaved = trail().blocked();
-    savedAtMark = requests.saved();
-    note(trail().sending(savedAtMark));
+    note(marked(trail()));
   }
 
-  private Trail trail() {
+  private Action<Object, Object> decode() throws Failure {
+    Action<Object, Object> decoded = code.decode();
+    policy = requireNonNull(decoded.retry(policy));
+    action = decoded;
+    try {
+      plan(decoded);
+    } catch (RetryLater later) {
+      error = later;
+    }
+    return decoded;
+  }
+
+  Trail trail() {
     return call.history().trail();
   }
 
-  private void note(Trail trail) {
+  void note(Trail trail) {
     call = call.with(call.history().with(trail));
   }
 
-  /**
-   * Continuations share it with {@link #prepare}, whose commit clears them. So they are not made to
-   * wait, which would fail an attempt that has already had its effect.
-   */
-  private byte[] input() {
-    return UserCode.inputOf(call.purpose() + " " + code.name(), code.body(), call.result());
-  }
-
-  private void takeBackCount() {
+  void takeBackCount() {
     call = call.with(call.history().notBegun());
     if (call.history().attempts() > call.history().failures()) {
       noteLeftOpen(); // Its failure would make up for an attempt whose end nobody saw.
@@ -215,27 +234,9 @@ final class InFlightCall {
     call = call.with(call.history().withLeftOpen());
   }
 
-  private void charge(Http.Request outgoing) {
-    share.add(outgoing.body() instanceof byte[] body ? body.length : 0);
-  }
-
   /** It has been prepared, and will not be launched. */
   void discard() {
-    share.close(false);
-  }
-
-  private Action<Object, Object> decode() throws Failure {
-    Action<Object, Object> decoded = code.decode();
-    policy = requireNonNull(decoded.retry(policy));
-    action = decoded;
-    if (decoded instanceof HttpAction<Object, Object> http && !code.undoes()) {
-      try {
-        request = attempt.sole(http.request(code.service().instance(), attempt));
-      } catch (RetryLater later) {
-        error = later;
-      }
-    }
-    return decoded;
+    share().close(false);
   }
 
   /** Makes the call. Its mark must have been committed. */
@@ -246,317 +247,98 @@ final class InFlightCall {
     launchedAt = loop.millis();
     throttle.launched(this);
     deadline = launchedAt + timeout() + DEADLINE_GRACE_MILLIS;
-    if (error != null || heldUpSince(markedAt)) {
-      end(null, error != null ? error : heldUp());
-      return;
-    }
-    if (request == null && bodies.overdrawn()) {
-      takeBackCount();
-      end(null, new NotSentException("the shard's other calls hold too much memory", null));
-      return;
-    }
-    try {
-      beginWhereFit().whenComplete(this::endFromAnyThread);
-    } catch (Refusal | Failure failure) {
-      if (!attempt.opened()) {
-        takeBackCount(); // Its code is paused or put off.
-      }
-      end(null, failure);
+    if (error != null) {
+      end(error);
+    } else if (isHoldUp(launchedAt - markedAt) || launchedAt > sendBy()) {
+      end(heldUp());
+    } else {
+      begin();
     }
   }
 
   /** The last moment at which a change may leave. */
-  private long sendBy() {
+  long sendBy() {
     return Math.min(Math.min(keyEndsAt, deadline), markedAt + sendingMillis(policy));
   }
 
   /** For how long after its mark an attempt may send. A later leader counts on this. */
   static long sendingMillis(Retry policy) {
-    return Math.max(policy.timeout().toMillis(), Retry.DEFAULT.timeout().toMillis())
-        + DEADLINE_GRACE_MILLIS;
-  }
-
-  /** Any thread may call it. */
-  boolean tooLate() {
-    return loop.millis() > sendBy();
+    return Math.max(policy.timeout().toMillis(), USUAL_TIMEOUT_MILLIS) + DEADLINE_GRACE_MILLIS;
   }
 
   /** After a long pause another leader may have settled this call, and the service forgotten it. */
-  private boolean heldUpSince(long millis) {
-    return loop.millis() - millis > Retry.DEFAULT.timeout().toMillis();
+  static boolean isHoldUp(long millis) {
+    return millis > USUAL_TIMEOUT_MILLIS;
   }
 
   static NotSentException heldUp() {
     return new NotSentException("the node was held up before it could make the call", null);
   }
 
-  /** An action that has been slow to return its stage is begun off the loop. */
-  private CompletionStage<?> beginWhereFit() throws Refusal, Failure {
-    Address owner = call.owner();
-    CodeName name = new CodeName(throttle.service(), code.name());
-    SlowCode slowCode = env.slowCode();
-    if (request != null || !slowCode.isSlow(name, owner)) {
-      return home.context.user.run(owner, name, input(), this::begin);
-    }
-    home.context.user.check(owner, name);
-    home.context.counters.ranAside(name);
-    Callable<CompletionStage<?>> timed =
-        () -> {
-          long began = loop.nanos();
-          try {
-            return begin();
-          } catch (RuntimeException thrown) {
-            throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
-          } finally {
-            slowCode.ran(name, owner, loop.nanos() - began);
-          }
-        };
-    return block(timed).thenCompose(stage -> stage);
-  }
-
-  private CompletionStage<?> begin() throws Failure {
-    try {
-      attempt.open();
-    } catch (NotSentException late) {
-      return CompletableFuture.failedFuture(late);
-    }
-    CompletionStage<?> stage = runAction();
-    attempt.returned(stage);
-    return stage;
-  }
-
-  private CompletionStage<?> runAction() throws Failure {
-    try {
-      if (request != null) {
-        HttpAction<Object, Object> http = (HttpAction<Object, Object>) requireNonNull(action);
-        return attempt.change(
-            http(request.request(), timeout(), sendBy()), request.fate(), http::read);
-      }
-      return code.run(requireNonNull(action), attempt);
-    } catch (RetryLater later) {
-      return CompletableFuture.failedFuture(later);
-    }
-  }
-
-  /** Sends a request that changes nothing, at once. Any thread may call it. */
-  CompletionStage<Http.Response> fetch(Http.Request outgoing) {
-    return http(outgoing, timeLeft(), deadline);
-  }
-
-  /** Begins blocking work once the row says so, since no later attempt may hand over without it. */
-  <T> CompletionStage<T> block(Callable<T> work) {
-    if (blockingSaved) {
-      return beginBlocking(work);
-    }
-    CompletableFuture<CompletionStage<T>> begun = new CompletableFuture<>();
-    loop.execute(() -> awaitTurn(() -> saveAndBlock(work, begun)));
-    return begun.thenCompose(result -> result);
-  }
-
-  private <T> void saveAndBlock(Callable<T> work, CompletableFuture<CompletionStage<T>> begun) {
-    if (ended) {
-      begun.complete(CompletableFuture.failedStage(heldUp()));
-      return;
-    }
-    save(
-        trail().blocking(),
-        () -> saveAndBlock(work, begun),
-        () -> {
-          blockingSaved = true;
-          begun.complete(ended ? CompletableFuture.failedStage(heldUp()) : beginBlocking(work));
-        });
-  }
-
-  private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
-    Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), open.thread(work));
-    return open.stage(loop.blocking(code.service(), counted, timeLeft()));
-  }
-
-  private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {
-    return open.stage(loop.http(code.service(), outgoing, millis, sendBy));
-  }
-
-  /** Whether anything that the attempt began is known to be going on, even after its end. */
-  boolean hasOpenWork() {
-    return open.any(loop.millis(), deadline);
-  }
-
-  /** Lets nothing more begin, and has the node remember what is still going on. */
-  private void close() {
-    attempt.close();
-    if (hasOpenWork()) {
-      // These are all that is kept, since blocking code may never return.
-      OpenWork work = open;
-      Loop clock = loop;
-      long until = deadline;
-      env.lingering().add(call.idempotencyKey(), () -> work.any(clock.millis(), until));
-    }
-  }
-
   /** Its leader has started over, so whatever waited for the dropped batch is done again. */
-  void moveTo(Home next, Slot kept) {
-    slot = kept;
+  void moveTo(Home next, ServiceQueue queue, Slot kept) {
     home = next;
+    calls = queue;
+    slot = kept;
     if (ended) {
       next.onEnd.accept(this);
     } else if (deadline == Long.MAX_VALUE) {
       next.context.afterCommit(this::launch);
     }
-    unsaved.forEach(this::awaitTurn);
-    unsaved.clear();
   }
 
   /** Its leader has ended, so nothing more of it may begin. */
   void orphan() {
-    orphaned = true;
     close();
     ended |= deadline == Long.MAX_VALUE;
   }
 
-  /** Whether an {@linkplain #orphan orphan} is over. It gets no more turns. */
+  /** Whether an attempt that has lost its leader is over. */
   boolean orphanIsOver(long now) {
-    return !hasOpenWork() && (ended || (orphaned && awaitingTurn.get() > 0) || now > deadline);
-  }
-
-  /**
-   * Sends a request once all that {@link Requests} has saved is durable. Any thread may call it.
-   */
-  CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
-    charge(outgoing);
-    CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
-    loop.execute(() -> awaitTurn(() -> saveAndSend(outgoing, sent)));
-    return sent.thenCompose(answer -> answer);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Requests makes a new list for each change.
-  private void saveAndSend(
-      Http.Request outgoing, CompletableFuture<CompletionStage<Http.Response>> sent) {
-    long savedAt = loop.millis();
-    Supplier<CompletionStage<Http.Response>> sender =
-        () ->
-            ended || heldUpSince(savedAt)
-                ? CompletableFuture.failedStage(heldUp())
-                : http(outgoing, timeLeft(), sendBy());
-    List<SavedRequest> saved = requests.saved();
-    if (ended || saved == savedAtMark) {
-      sent.complete(sender.get());
-      return;
-    }
-    save(
-        trail().sending(saved),
-        () -> saveAndSend(outgoing, sent),
-        () -> sent.complete(sender.get()));
-  }
-
-  /** Runs {@code then} once the trail is durable, or {@code again} if its batch is dropped. */
-  private void save(Trail trail, Runnable again, Runnable then) {
-    note(trail);
-    home.calls.save(slot, call);
-    unsaved.add(again);
-    home.context.afterCommit(
-        () -> {
-          unsaved.remove();
-          then.run();
-        });
-  }
-
-  /** Runs what the action has chained to a stage, which is its code too and may hang as well. */
-  void continueInTurn(UserCode.Code<Boolean> continuations) {
-    awaitTurn(
-        () -> {
-          try {
-            home.context.user.runFirmly(call.owner(), input(), continuations);
-          } catch (Failure failure) {
-            end(null, failure);
-          }
-          // They have usually completed the action's stage, which need not wait for the next round.
-          Runnable task = completion;
-          if (task != null) {
-            task.run();
-          }
-        });
-  }
-
-  private void awaitTurn(Runnable task) {
-    awaitingTurn.incrementAndGet();
-    Runnable counted =
-        () -> {
-          awaitingTurn.decrementAndGet();
-          task.run();
-        };
-    inNextTurn.accept(new Calls.Task(this, counted));
+    return !hasOpenWork() && (ended || now > deadline);
   }
 
   void checkDeadline(long now) {
-    if (now > deadline) {
-      attempt.timedOut();
-      end(null, new RetryLater("no answer within " + timeout() + " ms", Duration.ZERO));
+    if (now > deadline && !ended) {
+      timedOut = true;
+      end(new RetryLater("no answer within " + timeout() + " ms", Duration.ZERO));
     }
   }
 
-  private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
-    Runnable task = () -> end(result, thrown);
-    completion = task;
-    loop.execute(task);
-  }
-
-  private void end(@Nullable Object result, @Nullable Throwable thrown) {
+  /** Only the first call counts. */
+  void end(@Nullable Throwable thrown) {
     if (!ended) {
       ended = true;
       close();
-      share.close(!attempt.sentNothing());
-      value = result;
+      share().close(!sentNothing());
       error = thrown;
       home.onEnd.accept(this);
     }
   }
 
   Ending ending() {
-    if (isRunner && !open.anyThread()) {
-      isRunner = false;
-      note(trail().finishedBy(env.node()));
-    }
-    Throwable objection = requests.objection();
+    Throwable objection = objection();
     Throwable cause = objection != null ? objection : Ending.unwrap(error);
-    if (cause == null) {
-      try {
-        return home.context.user.runFirmly(call.owner(), input(), this::success);
-      } catch (Failure failure) {
-        cause = failure;
-      }
+    try {
+      return cause != null ? failure(cause) : home.context.user.runFirmly(call.owner(), input, this::conclude);
+    } catch (Failure failure) {
+      return failure(failure);
     }
+  }
+
+  Ending failure(Throwable cause) {
     if (hasOpenWork()) {
       noteLeftOpen();
     }
     if (cause instanceof Refusal refusal) {
       return new Ending.Refused(
           Failure.shorten(refusal.getMessage()),
-          refusal.isKeyChecked() || !(earlierInDoubt || attempt.leftInDoubt()));
+          refusal.isKeyChecked() || !(earlierInDoubt || leftInDoubt()));
     }
-    return Ending.failed(cause, attempt.metOverload(), !earlierInDoubt && attempt.sentNothing());
+    return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt && sentNothing());
   }
 
-  private Ending success() throws Failure {
-    Action<?, ?> next = attempt.next();
-    if (next == null) {
-      return new Ending.Applied(code.encodeResult(value));
-    }
-    if (value != null) {
-      throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
-    }
-    return new Ending.HandedOver(code.encodeSuccessor(next, home.context.agreement()));
-  }
-
-  /** Any thread may call it. */
-  boolean timeIsUp() {
-    return loop.millis() >= deadline - DEADLINE_GRACE_MILLIS;
-  }
-
-  private long timeLeft() {
-    return Math.max(1, deadline - DEADLINE_GRACE_MILLIS - loop.millis());
-  }
-
-  private long timeout() {
+  long timeout() {
     return policy.timeout().toMillis();
   }
 }

@@ -64,9 +64,9 @@ final class KeyAges {
   }
 
   /** Whether the service might take a repeat of this call for a new one. */
-  boolean mayBeForgotten(String service, Call call) {
+  boolean mayBeForgotten(ServiceQueue service, Call call) {
     return mayHaveAnotherKey(call)
-        || (call.history().inDoubt() && most(call) >= oldestMillis(service));
+        || (call.history().inDoubt() && most(call) >= service.oldestKeyMillis);
   }
 
   /** Whether a cluster that was lost may have made this call under a key that is unknown. */
@@ -75,14 +75,14 @@ final class KeyAges {
   }
 
   /** For how long from now an attempt at this call, as it was before that, may still leave. */
-  long millisLeft(String service, Call call) {
+  long millisLeft(ServiceQueue service, Call call) {
     // Half of the margin is for the commit and the connection, and half for the way there.
-    long left = Math.min(oldestMillis(service), Long.MAX_VALUE / 4) / 18 * 19;
+    long left = Math.min(service.oldestKeyMillis, Long.MAX_VALUE / 4) / 18 * 19;
     return call.history().inDoubt() ? left - most(call) : Math.max(left, FIRST_ATTEMPT_MILLIS);
   }
 
   /** When to look again at a call whose key {@link #mayBeForgotten}. */
-  long recheckMillis(String service, Call call) {
+  long recheckMillis(ServiceQueue service, Call call) {
     if (mayHaveAnotherKey(call)) {
       return EXPIRED_RECHECK_MILLIS;
     }
@@ -91,15 +91,9 @@ final class KeyAges {
       doubtfulSince = now;
       doubtful = 0;
     }
-    return least(call) < oldestMillis(service) && doubtful++ < MOST_DOUBTFUL
+    return least(call) < service.oldestKeyMillis && doubtful++ < MOST_DOUBTFUL
         ? DOUBTFUL_RECHECK_MILLIS
         : EXPIRED_RECHECK_MILLIS;
-  }
-
-  /** The age from which a call is no longer repeated. */
-  private long oldestMillis(String service) {
-    ServiceModel model = context.env.catalog().service(service);
-    return model == null ? Long.MAX_VALUE : model.oldestKeyMillis();
   }
 
   /** The most that can have passed since the first attempt. */

@@ -37,7 +37,7 @@ final class Outcomes {
 
   /** Any next attempt waits for {@code restMillis} at least. */
   void ended(InFlightCall flight, Ending ending, long restMillis, Calls.Listener listener) {
-    ServiceQueue calls = flight.home().calls();
+    ServiceQueue calls = flight.calls();
     Call call = flight.call();
     History history = call.history();
     boolean listed = isListed(flight.slot().queue, call);
@@ -106,7 +106,7 @@ final class Outcomes {
       boolean stalled,
       Calls.Listener listener) {
     context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
-    ServiceQueue calls = flight.home().calls();
+    ServiceQueue calls = flight.calls();
     Call call = ages.correct(failed);
     if (hasNoAttemptLeft(call, flight.policy())) {
       giveUp(calls, call, listener);

@@ -59,6 +59,9 @@ final class Outgoing {
   }
 
   static @Nullable String header(Http.Request request, String name) {
+    if (request.headers().isEmpty()) {
+      return null;
+    }
     for (Map.Entry<String, String> header : request.headers().entrySet()) {
       if (header.getKey().equalsIgnoreCase(name)) {
         return header.getValue();

@@ -95,7 +95,11 @@ final class Requests {
 
   /** Lets a changing request through, or throws IllegalStateException. */
   Asked ask(Http.Request request, boolean sole) {
-    SavedRequest fresh = SavedRequest.of(request, keys, actionKey, sole);
+    return ask(request, SavedRequest.of(request, keys, actionKey, sole));
+  }
+
+  /** The same, for a request that {@code fresh} describes. */
+  Asked ask(Http.Request request, SavedRequest fresh) {
     SavedRequest sent;
     Fate fate;
     synchronized (this) {
@@ -241,6 +245,12 @@ final class Requests {
     objection =
         new RetryLater(reason, failure instanceof RetryLater later ? later.delay() : Duration.ZERO);
     return new IllegalStateException(reason);
+  }
+
+  /** Whether an action's first request can be saved as it is. */
+  static boolean isSmall(SavedRequest request) {
+    int weight = request.weight();
+    return weight <= MOST_SAVED_BYTES && weight - request.body().length <= MOST_HEAD_CHARS;
   }
 
   private void save(SavedRequest request) {

@@ -123,7 +123,7 @@ final class Resolutions {
     if (context.restores.holdsCalls()) {
       return "calls are held since a restore, until skald release-calls";
     }
-    return ages.mayBeForgotten(calls.name, calls.get(row))
+    return ages.mayBeForgotten(calls, calls.get(row))
         ? calls.name + " may have forgotten its key: look it up there, and resolve it"
         : null;
   }
@@ -163,7 +163,7 @@ final class Resolutions {
       ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
       throws Failure {
     Call call = calls.get(row);
-    Resolution resolution = check(calls.name, call, body, listener);
+    Resolution resolution = check(calls, call, body, listener);
     if (!resolution.applied()) {
       requireNoEarlierSender(calls, row);
     }
@@ -176,7 +176,7 @@ final class Resolutions {
         obstacle -> {
           try {
             Key moved = rowAfterInquiry(calls, call, obstacle);
-            Resolution rechecked = check(calls.name, calls.get(moved), body, listener);
+            Resolution rechecked = check(calls, calls.get(moved), body, listener);
             recordOrWait(calls, moved, rechecked, answer, listener);
           } catch (Failure failure) {
             answer.accept(failure.toResponse());
@@ -270,7 +270,7 @@ final class Resolutions {
       return;
     }
     long left =
-        openedAt + InFlightCall.sendingMillis(policyOf(calls.name, call)) - context.loop.millis();
+        openedAt + InFlightCall.sendingMillis(policyOf(calls, call)) - context.loop.millis();
     if (left >= 0) {
       throw new Failure(
           ResultCode.CONFLICT,
@@ -280,13 +280,12 @@ final class Resolutions {
   }
 
   /** The action's own or, if this build can't tell, its service's. */
-  private Retry policyOf(String service, Call call) {
-    ServiceModel model = context.env.catalog().service(service);
-    Retry usual = model == null ? Retry.DEFAULT : model.service().retry();
+  private Retry policyOf(ServiceQueue calls, Call call) {
+    Retry usual = calls.usualPolicy();
     try {
-      ActionCode code = new ActionCode(context.env.catalog(), service, call);
+      ActionCode code = calls.codeOf(call);
       return context.user.runFirmly(
-          new Address("service", service), () -> requireNonNull(code.decode().retry(usual)));
+          new Address("service", calls.name), () -> requireNonNull(code.decode().retry(usual)));
     } catch (Failure unreadable) {
       return usual;
     }
@@ -312,7 +311,7 @@ final class Resolutions {
     for (Waiter waiter : waiters) {
       StalledWork.Item item = listingOf(call);
       if (item != null) {
-        ServiceQueue calls = flight.home().calls();
+        ServiceQueue calls = flight.calls();
         Key row = new Key(item.work());
         String obstacle =
             mayBeOvertaken(call, waiter.resolution)
@@ -361,13 +360,13 @@ final class Resolutions {
     }
   }
 
-  private Resolution check(String service, Call call, byte[] body, Calls.Listener listener)
+  private Resolution check(ServiceQueue calls, Call call, byte[] body, Calls.Listener listener)
       throws Failure {
     // The code that reads a result is the service's, so the owner's quarantine does not bar it.
-    Address reader = new Address("service", service);
+    Address reader = new Address("service", calls.name);
     Finding finding = context.user.parse(reader, FINDING, body, Request.MAX_BODY).value();
     Choice choice = finding.choice();
-    String obstacle = choice.whyNot(context, service, call, listener);
+    String obstacle = choice.whyNot(context, calls.name, call, listener);
     if (obstacle != null) {
       throw new Failure(ResultCode.CONFLICT, obstacle);
     }
@@ -375,7 +374,7 @@ final class Resolutions {
       return new Resolution(choice, Bytes.EMPTY, requireNonNullElse(finding.afterAttempt(), 0));
     }
     Codec<Object> codec =
-        new ActionCode(context.env.catalog(), service, call).model().resultCodec();
+        calls.codeOf(call).model().resultCodec();
     JsonNode exact = AnswerJson.tree(body); // The finding's own tree has no negative zero.
     byte[] result = Json.write(exact == null ? finding.result() : exact.get("result"));
     try {
@@ -397,12 +396,12 @@ final class Resolutions {
    * The service may count a key's life from when it first saw it. So a key that it may still have
    * keeps its date, and the call stops again before that key is forgotten.
    */
-  private History historyOfRepeat(String service, Call call, Choice choice) {
+  private History historyOfRepeat(ServiceQueue calls, Call call, Choice choice) {
     History history = call.history();
     if (choice == Choice.NEW_KEY) {
       return history.underNewKey();
     }
-    boolean remembered = Choice.failedInDoubt(call) && !ages.mayBeForgotten(service, call);
+    boolean remembered = Choice.failedInDoubt(call) && !ages.mayBeForgotten(calls, call);
     return history.afresh().dated(remembered ? history.firstAt() : 0);
   }
 
@@ -419,7 +418,7 @@ final class Resolutions {
       listener.applied(calls.name, call, resolution.result);
     } else if (resolution.choice.makesAnotherCall()) {
       listener.stalled(call, "");
-      Call repeat = call.with(historyOfRepeat(calls.name, call, resolution.choice));
+      Call repeat = call.with(historyOfRepeat(calls, call, resolution.choice));
       outcomes.queue(
           calls,
           context.passed(),

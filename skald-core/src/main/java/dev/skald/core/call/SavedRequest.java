@@ -7,6 +7,7 @@ import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
+import dev.skald.core.value.Stored;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
@@ -41,6 +42,7 @@ public record SavedRequest(
   private static final int BODY_IS_ACTION = 4;
   private static final int USUAL_HEADER = 8;
   private static final int POST_OF_JSON = 16;
+  private static final int KEY_IS_CALLS = 32;
   private static final String USUAL_KEY_HEADER = "Idempotency-Key";
 
   /** Describes {@code request}, which is given {@code callKey} if it has no key of its own. */
@@ -63,33 +65,37 @@ public record SavedRequest(
         sole);
   }
 
-  /** Most bodies are the action itself, which the call's row holds already. */
-  static SavedRequest read(Input in, byte[] actionBody) {
+  /** Most bodies are the action itself, and most keys the call's, which are stored already. */
+  static SavedRequest read(Input in, byte[] actionBody, String callKey) {
     int flags = in.u8();
     boolean postOfJson = (flags & POST_OF_JSON) != 0;
     return new SavedRequest(
-        in.string(),
+        (flags & KEY_IS_CALLS) != 0 ? callKey : in.string(),
         (flags & USUAL_HEADER) != 0 ? USUAL_KEY_HEADER : in.string(),
         in.string(),
         postOfJson ? "POST" : in.string(),
         in.string(),
         postOfJson ? JSON : in.string(),
-        (flags & BODY_IS_ACTION) != 0 ? actionBody : in.bytes(),
+        (flags & BODY_IS_ACTION) != 0 ? Arrays.copyOfRange(actionBody, Stored.HEADER, actionBody.length) : in.bytes(),
         (flags & DIGESTED) != 0,
         (flags & SOLE) != 0);
   }
 
-  void writeTo(Output out, byte[] actionBody) {
+  void writeTo(Output out, byte[] actionBody, String callKey) {
     boolean usualHeader = keyHeader.equals(USUAL_KEY_HEADER);
     boolean postOfJson = method.equals("POST") && contentType.equals(JSON);
-    boolean isAction = Arrays.equals(body, actionBody);
+    boolean isAction = actionBody.length > Stored.HEADER && Arrays.equals(body, 0, body.length, actionBody, Stored.HEADER, actionBody.length);
+    boolean keyIsCalls = key.equals(callKey);
     out.u8(
         (digested ? DIGESTED : 0)
             | (sole ? SOLE : 0)
+ | (keyIsCalls ? KEY_IS_CALLS : 0)
             | (isAction ? BODY_IS_ACTION : 0)
             | (usualHeader ? USUAL_HEADER : 0)
             | (postOfJson ? POST_OF_JSON : 0));
-    out.string(key);
+    if (!keyIsCalls) {
+ out.string(key);
+}
     if (!usualHeader) {
       out.string(keyHeader);
     }
@@ -142,10 +148,11 @@ public record SavedRequest(
    * @param fresh describes {@code request}, and has the body if this has only its digest
    */
   Http.Request rebuild(Http.Request request, SavedRequest fresh) {
-    Map<String, String> headers = new LinkedHashMap<>(request.headers());
-    headers
-        .keySet()
-        .removeIf(name -> name.equalsIgnoreCase(keyHeader) || name.equalsIgnoreCase(CONTENT_TYPE));
+    Map<String, String> headers = LinkedHashMap.newLinkedHashMap(request.headers().size() + 2);
+    if (!request.headers().isEmpty()) {
+      headers.putAll(request.headers());
+      headers.keySet().removeIf(name -> name.equalsIgnoreCase(keyHeader) || name.equalsIgnoreCase(CONTENT_TYPE));
+    }
     headers.put(keyHeader, key);
     if (!contentType.isEmpty()) {
       headers.put(CONTENT_TYPE, contentType);

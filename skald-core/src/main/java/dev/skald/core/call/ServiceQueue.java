@@ -2,6 +2,8 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.api.KeyPolicy;
+import dev.skald.api.Retry;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
@@ -45,6 +47,12 @@ final class ServiceQueue implements Row {
 
   final String name;
 
+  /** Null if this build has no such service. */
+  final @Nullable ServiceModel model;
+
+  /** The age from which a call is no longer repeated. */
+  final long oldestKeyMillis;
+
   private final Context context;
   private final Key key;
   private final Map<Integer, CallLine> lines = new LinkedHashMap<>();
@@ -72,12 +80,16 @@ final class ServiceQueue implements Row {
 
   private boolean paceSaved;
 
+  /** The rows that are not parked. */
+  private int rowsToTry;
+
   ServiceQueue(Context context, String name, ResidentCalls resident) {
     this.context = context;
     this.resident = resident;
     this.name = name;
     key = Key.of(Table.SERVICE.key().string(name));
-    ServiceModel model = context.env.catalog().service(name);
+    model = context.catalog.service(name);
+    oldestKeyMillis = model == null ? Long.MAX_VALUE : model.oldestKeyMillis();
     actions =
         model == null
             ? List.of()
@@ -278,15 +290,22 @@ final class ServiceQueue implements Row {
     Restores restores = context.restores;
     if (restores.movedServices(call.epoch())
         && call.id().status() == CallKey.Status.SOLE
-        && !hostsShareKeys()) {
+        && !keys().sharedByHosts()) {
       call = call.with(call.id().with(CallKey.Status.MAY_HAVE_ANOTHER));
     }
     return call.doubtedSince(restores.doubtedSince(call.epoch()));
   }
 
-  private boolean hostsShareKeys() {
-    ServiceModel model = context.catalog.service(name);
-    return model != null && model.service().keys().sharedByHosts();
+  KeyPolicy keys() {
+    return model == null ? KeyPolicy.DEFAULT : model.service().keys();
+  }
+
+  Retry usualPolicy() {
+    return model == null ? Retry.DEFAULT : model.service().retry();
+  }
+
+  ActionCode codeOf(Call call) {
+    return new ActionCode(name, model, call);
   }
 
   Key add(CallQueue kind, long due, Call call) {
@@ -413,6 +432,7 @@ final class ServiceQueue implements Row {
   private void tally(CallLine line, int change) {
     line.count += change;
     rows[CallLine.queueOf(line.id).ordinal()] += change;
+    rowsToTry += CallLine.queueOf(line.id) == CallQueue.PARKED ? 0 : change;
   }
 
   /**
@@ -430,6 +450,15 @@ final class ServiceQueue implements Row {
   @Nullable Slot firstNew() {
     Key row = firstDue(CallQueue.NEW);
     return row != null ? slotOf(row) : fresh.peek();
+  }
+
+  /** Whether any call waits for an attempt, or may do so. */
+  boolean hasAnyToTry() {
+    return !fresh.isEmpty() || hasRowsToTry();
+  }
+
+  boolean hasRowsToTry() {
+    return rowsToTry > 0 || isCounting();
   }
 
   boolean hasRows(CallQueue kind) {

@@ -47,6 +47,7 @@ final class Throttle {
   final @Nullable Permits permits;
 
   final Pacer pacer;
+  final BodyBudget bodies;
 
   private final Context context;
   private final ServiceAdmission admission;
@@ -60,6 +61,7 @@ final class Throttle {
   private int inFlight;
   private int stepsInARow;
   private double turnsOwed;
+  private long advancedAt = Long.MIN_VALUE;
 
   /** When a new call was last held back, on the loop's clock. */
   private long heldBackAt = Long.MIN_VALUE;
@@ -73,7 +75,8 @@ final class Throttle {
   Throttle(Context context, String service, ResidentCalls resident) {
     this.context = context;
     calls = new ServiceQueue(context, service, resident);
-    ServiceModel model = context.catalog.service(service);
+    bodies = new BodyBudget(context.settings);
+    ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, service);
@@ -120,8 +123,8 @@ final class Throttle {
   }
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
-  long add(Call call, long age) {
-    if (arrived(call, age)) {
+  long add(Call call, long age, long now) {
+    if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
       calls.add(CallQueue.heldBack(call), context.passed(), call);
@@ -130,8 +133,7 @@ final class Throttle {
   }
 
   /** Counts a call that has not been tried, and says whether it is new rather than held back. */
-  boolean arrived(Call call, long age) {
-    long now = context.loop.millis();
+  private boolean arrived(Call call, long age, long now) {
     Window window = windowOf(call);
     if (window.congested(now)) {
       pacer.blocked(now);
@@ -195,9 +197,16 @@ final class Throttle {
     return actionWindows.values().stream().anyMatch(window -> window.troubled(now));
   }
 
-  /** Begins a round of choices. */
-  void advance(Calls.Listener listener) {
-    long now = context.loop.millis();
+  /** Begins a round of choices, and says whether it may have any to make. */
+  boolean advance(Calls.Listener listener, long now) {
+    if (now != advancedAt || calls.hasRowsToTry() || pacer.recovering()) {
+      advancedAt = now;
+      review(listener, now);
+    }
+    return calls.hasAnyToTry() || calls.hasRows(CallQueue.PARKED) || permits != null;
+  }
+
+  private void review(Calls.Listener listener, long now) {
     calls.spillWaiting();
     pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
@@ -239,8 +248,10 @@ final class Throttle {
     return least;
   }
 
-  @Nullable Choice next() {
-    long now = context.loop.millis();
+  @Nullable Choice next(long now) {
+    if (!calls.hasAnyToTry() || !context.hasRoom() || !bodies.hasRoom()) {
+      return null;
+    }
     Choice fresh = firstNew(now);
     if ((permits != null && !permits.any()) || !pacer.hasRoomForNew()) {
       return null;
@@ -249,7 +260,7 @@ final class Throttle {
     boolean owed = turnsOwed >= 1;
     boolean heldMayGo =
         pacer.hasRoomForHeld() ? fresh == null || owed : owed && !pacer.recovering();
-    if (!heldMayGo) {
+    if (!heldMayGo || !calls.hasRowsToTry()) {
       return fresh;
     }
     boolean stepsFirst = stepsInARow < MOST_STEPS_IN_A_ROW && admission.pressed(inFlight);
@@ -345,15 +356,15 @@ final class Throttle {
   }
 
   void launched(InFlightCall flight) {
-    pacer.budget.launched(flight.markedAt, context.loop.millis());
+    pacer.budget.launched(flight.markedAt, flight.launchedAt());
     if (permits != null) {
       permits.launched(flight);
     }
   }
 
-  void ended(InFlightCall flight, Ending ending) {
+  void ended(InFlightCall flight, Ending ending, long now) {
     inFlight--;
-    flight.window.ended(flight.markedAt, context.loop.millis(), flight.weight, ending);
+    flight.window.ended(flight.markedAt, now, flight.weight, ending);
     admission.ended(flight.untried, !(ending instanceof Ending.Failed));
     if (permits != null) {
       permits.ended(flight, ending);

@@ -24,24 +24,24 @@ public record Trail(
 
   private static final int MOST_SHOWN_CHARS = 2000;
 
-  public static Trail read(Input in, byte[] actionBody) {
+  public static Trail read(Input in, byte[] actionBody, String callKey) {
     Successor successor = in.bool() ? Successor.read(in) : null;
     byte[] body = successor == null ? actionBody : successor.body();
     return new Trail(
         successor,
-        in.list(item -> SavedRequest.read(item, body)),
+        in.list(item -> SavedRequest.read(item, body, callKey)),
         in.list(Input::varint),
         in.bool());
   }
 
-  void writeTo(Output out, byte[] actionBody) {
+  void writeTo(Output out, byte[] actionBody, String callKey) {
     out.bool(successor != null);
     if (successor != null) {
       successor.writeTo(out);
     }
     out.varint(requests.size());
     for (SavedRequest request : requests) {
-      request.writeTo(out, successor == null ? actionBody : successor.body());
+      request.writeTo(out, successor == null ? actionBody : successor.body(), callKey);
     }
     out.varint(runners.size());
     for (int node : runners) {
@@ -52,8 +52,8 @@ public record Trail(
 
   int weight() {
     int weight = successor == null ? 0 : successor.weight();
-    for (SavedRequest request : requests) {
-      weight += request.weight();
+    for (int i = 0; i < requests.size(); i++) {
+      weight += requests.get(i).weight();
     }
     return weight;
   }

@@ -1,8 +1,9 @@
 package dev.skald.core.identity;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
-import java.util.HexFormat;
 
 /**
  * What a call's idempotency key starts with. It is chosen once, as the call is asked for, and its
@@ -24,6 +25,8 @@ public record CallKey(int high, long low, int suffix, Status status, long seenAt
   }
 
   private static final Status[] STATUSES = Status.values();
+  private static final byte[] HEX = "0123456789abcdef".getBytes(ISO_8859_1);
+  private static final int DIGITS = 24;
 
   public CallKey(int high, long low, int suffix, Status status) {
     this(high, low, suffix, status, 0);
@@ -46,7 +49,13 @@ public record CallKey(int high, long low, int suffix, Status status, long seenAt
   }
 
   public String text() {
-    HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(high) + hex.toHexDigits(low) + "-" + suffix;
+    byte[] text = new byte[DIGITS + 2];
+    for (int i = 0; i < DIGITS; i++) {
+      long digit = i < 8 ? high >>> (28 - 4 * i) : low >>> (92 - 4 * i);
+      text[i] = HEX[(int) digit & 15];
+    }
+    text[DIGITS] = '-';
+    text[DIGITS + 1] = '0';
+    return suffix == 0 ? new String(text, ISO_8859_1) : new String(text, 0, DIGITS + 1, ISO_8859_1) + suffix;
   }
 }

@@ -69,10 +69,10 @@ class OldHistoryTest {
     Input in = new Input(row.toBytes());
     byte[] action = "{}".getBytes(UTF_8);
     Output rewritten = new Output(64);
-    OldHistory.read(in, action).writeTo(rewritten, action);
+    OldHistory.read(in, action).writeTo(rewritten, action, "call");
     assertThat(in.remaining()).isZero();
 
-    History history = History.read(new Input(rewritten.toBytes()), action);
+    History history = History.read(new Input(rewritten.toBytes()), action, "call");
     return new Requests("call", KeyPolicy.DEFAULT, history.trail(), true, false);
   }
 }

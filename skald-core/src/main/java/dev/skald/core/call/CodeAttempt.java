@@ -1,0 +1,357 @@
+package dev.skald.core.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Action;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
+import dev.skald.api.KeyPolicy;
+import dev.skald.api.Refusal;
+import dev.skald.api.Retry;
+import dev.skald.api.RetryLater;
+import dev.skald.core.context.CodeName;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Environment;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.SlowCode;
+import dev.skald.core.context.UserCode;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.ServiceModel;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.NotSentException;
+import dev.skald.core.request.ResultCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt that runs an action's own code, which may send any requests, block and hand over. */
+final class CodeAttempt extends InFlightCall {
+  private final Environment env;
+  private final Consumer<Calls.Task> inNextTurn;
+  private final Requests requests = newRequests();
+  private final BodyBudget.Share share = throttle.bodies.open();
+  private final AttemptHandle attempt;
+
+  /** The requests that were saved by the mark. Any other must wait for a commit of its own. */
+  private final List<SavedRequest> savedAtMark = requests.saved();
+
+  /** Whether the committed call says that the action may have begun blocking work. */
+  private volatile boolean blockingSaved;
+
+  /** For each request that waits for such a commit, oldest first, what would save it again. */
+  private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
+
+  private boolean orphaned;
+
+  /** Whether it has added this node to the call's {@link Trail#runners}. */
+  private boolean isRunner;
+
+  private final OpenWork open = new OpenWork();
+
+  /** The action's continuations that are waiting for a turn. */
+  private final AtomicInteger awaitingTurn = new AtomicInteger();
+
+  private @Nullable Object value;
+
+  /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
+  private volatile @Nullable Runnable completion;
+
+  CodeAttempt(Home home, Throttle.Choice choice, ActionCode code, long now, long keyMillisLeft) {
+    super(home, choice, code, now, keyMillisLeft);
+    env = home.context().env;
+    inNextTurn = home.inNextTurn();
+    attempt = new AttemptHandle(this, requests, code.call());
+    blockingSaved = trail().blocked();
+  }
+
+  @Override
+  Trail marked(Trail trail) {
+    isRunner = true;
+    return trail.runBy(env.node());
+  }
+
+  @Override
+  void begin() {
+    if (throttle.bodies.overdrawn()) {
+      takeBackCount();
+      end(new NotSentException("the shard's other calls hold too much memory", null));
+      return;
+    }
+    try {
+      Stages.onEnd(beginWhereFit(), this::endFromAnyThread);
+    } catch (Refusal | Failure failure) {
+      if (!attempt.opened()) {
+        takeBackCount(); // Its code is paused or put off.
+      }
+      end(failure);
+    }
+  }
+
+  /** An action that has been slow to return its stage is begun off the loop. */
+  private CompletionStage<?> beginWhereFit() throws Refusal, Failure {
+    Address owner = call().owner();
+    CodeName name = code.codeName();
+    SlowCode slowCode = env.slowCode();
+    if (!slowCode.isSlow(name, owner)) {
+      return home().context().user.run(owner, name, input, this::open);
+    }
+    home().context().user.check(owner, name);
+    home().context().counters.ranAside(name);
+    Callable<CompletionStage<?>> timed =
+        () -> {
+          long began = loop.nanos();
+          try {
+            return open();
+          } catch (RuntimeException thrown) {
+            throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
+          } finally {
+            slowCode.ran(name, owner, loop.nanos() - began);
+          }
+        };
+    return block(timed).thenCompose(stage -> stage);
+  }
+
+  private CompletionStage<?> open() throws Failure {
+    try {
+      attempt.open();
+    } catch (NotSentException late) {
+      return CompletableFuture.failedFuture(late);
+    }
+    CompletionStage<?> stage = runAction();
+    attempt.returned(stage);
+    return stage;
+  }
+
+  private CompletionStage<?> runAction() throws Failure {
+    try {
+      return code.run(action(), attempt);
+    } catch (RetryLater later) {
+      return CompletableFuture.failedFuture(later);
+    }
+  }
+
+  /** Sends a request that changes nothing, at once. Any thread may call it. */
+  CompletionStage<Http.Response> fetch(Http.Request outgoing) {
+    return http(outgoing, timeLeft(), deadline());
+  }
+
+  /** Begins blocking work once the row says so, since no later attempt may hand over without it. */
+  <T> CompletionStage<T> block(Callable<T> work) {
+    if (blockingSaved) {
+      return beginBlocking(work);
+    }
+    CompletableFuture<CompletionStage<T>> begun = new CompletableFuture<>();
+    loop.execute(() -> awaitTurn(() -> saveAndBlock(work, begun)));
+    return begun.thenCompose(result -> result);
+  }
+
+  private <T> void saveAndBlock(Callable<T> work, CompletableFuture<CompletionStage<T>> begun) {
+    if (ended()) {
+      begun.complete(CompletableFuture.failedStage(heldUp()));
+      return;
+    }
+    save(
+        trail().blocking(),
+        () -> saveAndBlock(work, begun),
+        () -> {
+          blockingSaved = true;
+          begun.complete(ended() ? CompletableFuture.failedStage(heldUp()) : beginBlocking(work));
+        });
+  }
+
+  private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
+    Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), open.thread(work));
+    return open.stage(loop.blocking(code.service(), counted, timeLeft()));
+  }
+
+  private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {
+    return open.stage(loop.http(code.service(), outgoing, millis, sendBy));
+  }
+
+  /**
+   * Sends a request once all that {@link Requests} has saved is durable. Any thread may call it.
+   */
+  CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
+    charge(outgoing);
+    CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
+    loop.execute(() -> awaitTurn(() -> saveAndSend(outgoing, sent)));
+    return sent.thenCompose(answer -> answer);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Requests makes a new list for each change.
+  private void saveAndSend(
+      Http.Request outgoing, CompletableFuture<CompletionStage<Http.Response>> sent) {
+    long savedAt = loop.millis();
+    Supplier<CompletionStage<Http.Response>> sender =
+        () ->
+            ended() || isHoldUp(loop.millis() - savedAt)
+                ? CompletableFuture.failedStage(heldUp())
+                : http(outgoing, timeLeft(), sendBy());
+    List<SavedRequest> saved = requests.saved();
+    if (ended() || saved == savedAtMark) {
+      sent.complete(sender.get());
+      return;
+    }
+    save(
+        trail().sending(saved),
+        () -> saveAndSend(outgoing, sent),
+        () -> sent.complete(sender.get()));
+  }
+
+  /** Runs {@code then} once the trail is durable, or {@code again} if its batch is dropped. */
+  private void save(Trail trail, Runnable again, Runnable then) {
+    note(trail);
+    calls().save(slot(), call());
+    unsaved.add(again);
+    home().context().afterCommit(
+        () -> {
+          unsaved.remove();
+          then.run();
+        });
+  }
+
+  /** Runs what the action has chained to a stage, which is its code too and may hang as well. */
+  void continueInTurn(UserCode.Code<Boolean> continuations) {
+    awaitTurn(
+        () -> {
+          try {
+            home().context().user.runFirmly(call().owner(), input, continuations);
+          } catch (Failure failure) {
+            end(failure);
+          }
+          // They have usually completed the action's stage, which need not wait for the next round.
+          Runnable task = completion;
+          if (task != null) {
+            task.run();
+          }
+        });
+  }
+
+  private void awaitTurn(Runnable task) {
+    awaitingTurn.incrementAndGet();
+    Runnable counted =
+        () -> {
+          awaitingTurn.decrementAndGet();
+          task.run();
+        };
+    inNextTurn.accept(new Calls.Task(this, counted));
+  }
+
+  private void charge(Http.Request outgoing) {
+    share.add(outgoing.body() instanceof byte[] body ? body.length : 0);
+  }
+
+  /** Any thread may call it. */
+  boolean tooLate() {
+    return loop.millis() > sendBy();
+  }
+
+  /** Any thread may call it. */
+  boolean timeIsUp() {
+    return loop.millis() >= deadline() - DEADLINE_GRACE_MILLIS;
+  }
+
+  private long timeLeft() {
+    return Math.max(1, deadline() - DEADLINE_GRACE_MILLIS - loop.millis());
+  }
+
+  private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
+    Runnable task =
+        () -> {
+          value = result;
+          end(thrown);
+        };
+    completion = task;
+    loop.execute(task);
+  }
+
+  @Override
+  Ending ending() {
+    if (isRunner && !open.anyThread()) {
+      isRunner = false;
+      note(trail().finishedBy(env.node()));
+    }
+    return super.ending();
+  }
+
+  @Override
+  Ending conclude() throws Failure {
+    Action<?, ?> next = attempt.next();
+    if (next == null) {
+      return new Ending.Applied(code.encodeResult(value));
+    }
+    if (value != null) {
+      throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
+    }
+    return new Ending.HandedOver(code.encodeSuccessor(next, env.catalog(), home().context().agreement()));
+  }
+
+  @Override
+  void close() {
+    attempt.close();
+    if (hasOpenWork()) {
+      // These are all that is kept, since blocking code may never return.
+      OpenWork work = open;
+      Loop clock = loop;
+      long until = deadline();
+      env.lingering().add(call().idempotencyKey(), () -> work.any(clock.millis(), until));
+    }
+  }
+
+  @Override
+  void moveTo(Home next, ServiceQueue queue, Slot kept) {
+    super.moveTo(next, queue, kept);
+    unsaved.forEach(this::awaitTurn);
+    unsaved.clear();
+  }
+
+  @Override
+  void orphan() {
+    orphaned = true;
+    super.orphan();
+  }
+
+  /** An orphan gets no more turns. */
+  @Override
+  boolean orphanIsOver(long now) {
+    return super.orphanIsOver(now) || (orphaned && awaitingTurn.get() > 0 && !hasOpenWork());
+  }
+
+  @Override
+  BodyBudget.Share share() {
+    return share;
+  }
+
+  @Override
+  boolean hasOpenWork() {
+    return open.any(loop.millis(), deadline());
+  }
+
+  @Override
+  @Nullable Exception objection() {
+    return requests.objection();
+  }
+
+  @Override
+  boolean sentNothing() {
+    return attempt.sentNothing();
+  }
+
+  @Override
+  boolean leftInDoubt() {
+    return attempt.leftInDoubt();
+  }
+
+  @Override
+  boolean metOverload() {
+    return attempt.metOverload();
+  }
+
+}

@@ -1,0 +1,222 @@
+package dev.skald.core.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.Action;
+import dev.skald.api.Attempt;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
+import dev.skald.api.KeyPolicy;
+import dev.skald.api.Refusal;
+import dev.skald.api.Retry;
+import dev.skald.api.RetryLater;
+import dev.skald.core.context.CodeName;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Environment;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.SlowCode;
+import dev.skald.core.context.UserCode;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.ServiceModel;
+import dev.skald.core.port.Loop;
+import dev.skald.core.port.NotSentException;
+import dev.skald.core.request.ResultCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt at an {@link HttpAction}. Its one request is saved with the mark, and Skald sends it, so
+ * the action's code runs only to build that and to read the answer, and all is done on the loop.
+ */
+final class HttpAttempt extends InFlightCall implements Attempt {
+  private final String key = code.key();
+
+  /** Made only if the rules for repeats could object to the request. */
+  private @Nullable Requests requests;
+
+  private List<SavedRequest> saved = trail().requests();
+  private Http.@Nullable Request request;
+  private BodyBudget.@Nullable Share share;
+  private boolean sent;
+
+  /** Whether the request has yet to end. Any thread may ask. */
+  private final AtomicBoolean open = new AtomicBoolean();
+
+  /** Null once it has been read. */
+  private Http.@Nullable Response answer;
+
+  private int status;
+
+  /** Why the request had no answer. */
+  private @Nullable Throwable unanswered;
+
+  private @Nullable Ending read;
+
+  HttpAttempt(Home home, Throttle.Choice choice, ActionCode code, long now, long keyMillisLeft) {
+    super(home, choice, code, now, keyMillisLeft);
+  }
+
+  @Override
+  void plan(Action<Object, Object> decoded) {
+    Http.Request built = ((HttpAction<Object, Object>) decoded).request(code.service().instance(), this);
+    request = Outgoing.traced(Outgoing.changesNothing(built) ? Outgoing.encoded(built) : save(built), call().trace());
+  }
+
+  private Http.Request save(Http.Request built) {
+    SavedRequest fresh = SavedRequest.of(built, calls().keys(), key, true);
+    if (saved.isEmpty() && !restored && Requests.isSmall(fresh)) {
+      saved = List.of(fresh);
+      return fresh.rebuild(built, fresh);
+    }
+    Http.Request allowed = requests().ask(built, fresh).request();
+    saved = requests().saved();
+    return allowed;
+  }
+
+  private Requests requests() {
+    if (requests == null) {
+      requests = newRequests();
+    }
+    return requests;
+  }
+
+  @Override
+  Trail marked(Trail trail) {
+    share = throttle.bodies.hold(request != null && request.body() instanceof byte[] body ? body.length : 0);
+    return trail.sending(saved);
+  }
+
+  @Override
+  void begin() {
+    try {
+      home().context().user.check(call().owner(), code.codeName());
+    } catch (Failure paused) {
+      takeBackCount();
+      end(paused);
+      return;
+    }
+    sent = true;
+    open.setRelease(true);
+    Stages.onEnd(loop.http(code.service(), requireNonNull(request), timeout(), sendBy()), this::answered);
+  }
+
+  private void answered(Http.@Nullable Response response, @Nullable Throwable cause) {
+    open.setRelease(false);
+    answer = response;
+    status = response == null ? 0 : response.status();
+    unanswered = cause;
+    end(cause);
+  }
+
+  @Override
+  Ending conclude() throws Failure {
+    if (read == null) {
+      read = read(requireNonNull(answer));
+      answer = null;
+    }
+    return read;
+  }
+
+  private Ending read(Http.Response response) throws Failure {
+    Object result;
+    try {
+      result = ((HttpAction<Object, Object>) action()).read(response);
+    } catch (Refusal | RuntimeException notApplied) {
+      return failure(requireNonNull(Ending.unwrap(notApplied)));
+    }
+    return new Ending.Applied(code.encodeResult(result));
+  }
+
+  @Override
+  void close() {
+    if (hasOpenWork()) {
+      // The node keeps only these, since they may long outlast this leader.
+      AtomicBoolean stillOpen = open;
+      Loop clock = loop;
+      long until = deadline();
+      home().context().env.lingering().add(call().idempotencyKey(), () -> stillOpen.get() && clock.millis() <= until);
+    }
+  }
+
+  @Override
+  BodyBudget.Share share() {
+    return requireNonNull(share);
+  }
+
+  @Override
+  boolean hasOpenWork() {
+    return open.get() && loop.millis() <= deadline();
+  }
+
+  @Override
+  @Nullable Exception objection() {
+    return requests == null ? null : requests.objection();
+  }
+
+  @Override
+  boolean sentNothing() {
+    return !sent || unanswered instanceof NotSentException;
+  }
+
+  @Override
+  boolean leftInDoubt() {
+    return !sentNothing() && !Ending.tellsOutcome(status, unanswered);
+  }
+
+  @Override
+  boolean metOverload() {
+    return Ending.showsOverload(status, unanswered);
+  }
+
+  @Override
+  public String idempotencyKey() {
+    return key;
+  }
+
+  @Override
+  public int number() {
+    return code.call().history().attempts();
+  }
+
+  @Override
+  public Http.Request asSent(Http.Request built) {
+    return Outgoing.changesNothing(built) ? Outgoing.traced(Outgoing.encoded(built), call().trace()) : requests().preview(built, true);
+  }
+
+  @Override
+  public CompletionStage<Http.Response> http(Http.Request other) {
+    throw onlyBuilds();
+  }
+
+  @Override
+  public <T> CompletionStage<T> http(Http.Request other, Reader<T> reader) {
+    throw onlyBuilds();
+  }
+
+  @Override
+  public CompletionStage<Http.Response> fetch(Http.Request other) {
+    throw onlyBuilds();
+  }
+
+  @Override
+  public <T> CompletionStage<T> blocking(Callable<T> work) {
+    throw onlyBuilds();
+  }
+
+  @Override
+  public <R> CompletionStage<R> then(Action<?, R> next) {
+    throw onlyBuilds();
+  }
+
+  private static IllegalStateException onlyBuilds() {
+    return new IllegalStateException("An HttpAction's request method may only build the request");
+  }
+}
