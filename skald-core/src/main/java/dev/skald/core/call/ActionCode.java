@@ -92,7 +92,8 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
   }
 
-  Successor encodeSuccessor(Action<?, ?> next, Catalog catalog, Agreement agreement) throws Failure {
+  Successor encodeSuccessor(Action<?, ?> next, Catalog catalog, Agreement agreement)
+      throws Failure {
     ActionModel model = catalog.actionOf(next);
     if (!model.service().equals(serviceName)) {
       throw new Failure(

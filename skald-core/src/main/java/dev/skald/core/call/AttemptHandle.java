@@ -10,7 +10,6 @@ import dev.skald.core.port.NotSentException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +131,8 @@ final class AttemptHandle implements Attempt {
       return watch(flight.fetch(unsaved(request)), null, reader::read);
     }
     Requests.Asked asked = requests.ask(request, false);
-    CompletionStage<Http.Response> sent = flight.sendOnceSaved(Outgoing.traced(asked.request(), trace));
+    CompletionStage<Http.Response> sent =
+        flight.sendOnceSaved(Outgoing.traced(asked.request(), trace));
     return watch(sent, new Change(asked.fate(), NotSentException.class::isInstance), reader::read);
   }
 
@@ -205,7 +205,8 @@ final class AttemptHandle implements Attempt {
         lastChange = watched;
       }
     }
-    Stages.onEnd(stage,
+    Stages.onEnd(
+        stage,
         (answer, cause) -> {
           int status = answer instanceof Http.Response response ? response.status() : 0;
           boolean neverLeft = change != null && cause != null && change.neverLeft.test(cause);

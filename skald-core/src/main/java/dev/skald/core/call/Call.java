@@ -87,7 +87,8 @@ public record Call(
     byte[] result = in.bytes();
     ReplyTo replyTo = ReplyTo.read(in);
     CallKey id = old ? null : CallKey.read(in);
-    History history = old ? OldHistory.read(in, body) : History.read(in, body, requireNonNull(id).text());
+    History history =
+        old ? OldHistory.read(in, body) : History.read(in, body, requireNonNull(id).text());
     OldKeys.CallTail tail =
         old
             ? OldKeys.readCallTail(

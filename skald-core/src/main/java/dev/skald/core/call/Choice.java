@@ -79,7 +79,8 @@ enum Choice {
     String noResult = null;
     if (needsResult(call)) {
       try {
-        describeResult(new ActionCode(service, context.catalog.service(service), call).model(), json);
+        describeResult(
+            new ActionCode(service, context.catalog.service(service), call).model(), json);
       } catch (Failure missing) {
         noResult = missing.reason();
       }

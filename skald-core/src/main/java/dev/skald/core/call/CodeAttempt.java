@@ -1,26 +1,18 @@
 package dev.skald.core.call;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.api.Action;
 import dev.skald.api.Http;
-import dev.skald.api.HttpAction;
-import dev.skald.api.KeyPolicy;
 import dev.skald.api.Refusal;
-import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
 import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.Environment;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.UserCode;
 import dev.skald.core.model.Address;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -210,11 +202,13 @@ final class CodeAttempt extends InFlightCall {
     note(trail);
     calls().save(slot(), call());
     unsaved.add(again);
-    home().context().afterCommit(
-        () -> {
-          unsaved.remove();
-          then.run();
-        });
+    home()
+        .context()
+        .afterCommit(
+            () -> {
+              unsaved.remove();
+              then.run();
+            });
   }
 
   /** Runs what the action has chained to a stage, which is its code too and may hang as well. */
@@ -290,7 +284,8 @@ final class CodeAttempt extends InFlightCall {
     if (value != null) {
       throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
     }
-    return new Ending.HandedOver(code.encodeSuccessor(next, env.catalog(), home().context().agreement()));
+    return new Ending.HandedOver(
+        code.encodeSuccessor(next, env.catalog(), home().context().agreement()));
   }
 
   @Override
@@ -353,5 +348,4 @@ final class CodeAttempt extends InFlightCall {
   boolean metOverload() {
     return attempt.metOverload();
   }
-
 }

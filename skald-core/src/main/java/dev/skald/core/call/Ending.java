@@ -57,7 +57,10 @@ sealed interface Ending {
 
   /** {@code status} is that of a request's answer, unless it had none for that {@code cause}. */
   static boolean showsOverload(int status, @Nullable Throwable cause) {
-    return cause instanceof NotSentException || cause instanceof TimeoutException || status == 429 || status == 503;
+    return cause instanceof NotSentException
+        || cause instanceof TimeoutException
+        || status == 429
+        || status == 503;
   }
 
   /** Whether a change that ended so has had an answer that says what became of it. */

@@ -6,35 +6,19 @@ import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
-import dev.skald.api.KeyPolicy;
 import dev.skald.api.Refusal;
-import dev.skald.api.Retry;
-import dev.skald.api.RetryLater;
-import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Context;
-import dev.skald.core.context.Environment;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.SlowCode;
-import dev.skald.core.context.UserCode;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
-import dev.skald.core.request.ResultCode;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An attempt at an {@link HttpAction}. Its one request is saved with the mark, and Skald sends it, so
- * the action's code runs only to build that and to read the answer, and all is done on the loop.
+ * An attempt at an {@link HttpAction}. Its one request is saved with the mark, and Skald sends it,
+ * so the action's code runs only to build that and to read the answer, and all is done on the loop.
  */
 final class HttpAttempt extends InFlightCall implements Attempt {
   private final String key = code.key();
@@ -66,8 +50,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   @Override
   void plan(Action<Object, Object> decoded) {
-    Http.Request built = ((HttpAction<Object, Object>) decoded).request(code.service().instance(), this);
-    request = Outgoing.traced(Outgoing.changesNothing(built) ? Outgoing.encoded(built) : save(built), call().trace());
+    Http.Request built =
+        ((HttpAction<Object, Object>) decoded).request(code.service().instance(), this);
+    request =
+        Outgoing.traced(
+            Outgoing.changesNothing(built) ? Outgoing.encoded(built) : save(built), call().trace());
   }
 
   private Http.Request save(Http.Request built) {
@@ -90,7 +77,9 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   @Override
   Trail marked(Trail trail) {
-    share = throttle.bodies.hold(request != null && request.body() instanceof byte[] body ? body.length : 0);
+    share =
+        throttle.bodies.hold(
+            request != null && request.body() instanceof byte[] body ? body.length : 0);
     return trail.sending(saved);
   }
 
@@ -105,7 +94,8 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     }
     sent = true;
     open.setRelease(true);
-    Stages.onEnd(loop.http(code.service(), requireNonNull(request), timeout(), sendBy()), this::answered);
+    Stages.onEnd(
+        loop.http(code.service(), requireNonNull(request), timeout(), sendBy()), this::answered);
   }
 
   private void answered(Http.@Nullable Response response, @Nullable Throwable cause) {
@@ -142,7 +132,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
       AtomicBoolean stillOpen = open;
       Loop clock = loop;
       long until = deadline();
-      home().context().env.lingering().add(call().idempotencyKey(), () -> stillOpen.get() && clock.millis() <= until);
+      home()
+          .context()
+          .env
+          .lingering()
+          .add(call().idempotencyKey(), () -> stillOpen.get() && clock.millis() <= until);
     }
   }
 
@@ -188,7 +182,9 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   @Override
   public Http.Request asSent(Http.Request built) {
-    return Outgoing.changesNothing(built) ? Outgoing.traced(Outgoing.encoded(built), call().trace()) : requests().preview(built, true);
+    return Outgoing.changesNothing(built)
+        ? Outgoing.traced(Outgoing.encoded(built), call().trace())
+        : requests().preview(built, true);
   }
 
   @Override

@@ -3,32 +3,16 @@ package dev.skald.core.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Action;
-import dev.skald.api.Http;
-import dev.skald.api.HttpAction;
-import dev.skald.api.KeyPolicy;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
-import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Environment;
 import dev.skald.core.context.Failure;
-import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.UserCode;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
-import dev.skald.core.request.ResultCode;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +86,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     earlierInDoubt = choice.call().history().inDoubt();
     restored = home.context.restores.doubts(call.epoch());
     untried = choice.queue().holdsOnlyUntried();
-    input = UserCode.inputOf(code.undoes() ? "undo of " + code.name() : code.name(), code.body(), call.result());
+    input =
+        UserCode.inputOf(
+            code.undoes() ? "undo of " + code.name() : code.name(), code.body(), call.result());
     markedAt = now;
     keyEndsAt = now + keyMillisLeft;
     policy = calls.usualPolicy();
@@ -320,7 +306,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     Throwable objection = objection();
     Throwable cause = objection != null ? objection : Ending.unwrap(error);
     try {
-      return cause != null ? failure(cause) : home.context.user.runFirmly(call.owner(), input, this::conclude);
+      return cause != null
+          ? failure(cause)
+          : home.context.user.runFirmly(call.owner(), input, this::conclude);
     } catch (Failure failure) {
       return failure(failure);
     }

@@ -2,7 +2,6 @@ package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.model.ServiceModel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 

@@ -13,8 +13,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's calls that are new, or on their first attempt. A call is usually asked for and marked in
- * one batch, so each is logged whole, once for every batch that changes it.
+ * A shard's calls that are new, or on their first attempt. A call is usually asked for and marked
+ * in one batch, so each is logged whole, once for every batch that changes it.
  */
 final class ResidentCalls extends Resident {
   private static final int KEPT = 1;
@@ -109,7 +109,11 @@ final class ResidentCalls extends Resident {
 
   private void recordWhole(Slot slot) {
     slot.call.writeTo(
-        record(KEPT).varint(slot.number).string(slot.service).u8(slot.queue.ordinal()).varint(slot.due));
+        record(KEPT)
+            .varint(slot.number)
+            .string(slot.service)
+            .u8(slot.queue.ordinal())
+            .varint(slot.due));
   }
 
   @Override

@@ -14,7 +14,6 @@ import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.openapi.OpenApi;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
@@ -373,8 +372,7 @@ final class Resolutions {
     if (choice != Choice.APPLIED || !Choice.needsResult(call)) {
       return new Resolution(choice, Bytes.EMPTY, requireNonNullElse(finding.afterAttempt(), 0));
     }
-    Codec<Object> codec =
-        calls.codeOf(call).model().resultCodec();
+    Codec<Object> codec = calls.codeOf(call).model().resultCodec();
     JsonNode exact = AnswerJson.tree(body); // The finding's own tree has no negative zero.
     byte[] result = Json.write(exact == null ? finding.result() : exact.get("result"));
     try {

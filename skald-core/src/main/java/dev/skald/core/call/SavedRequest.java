@@ -76,7 +76,9 @@ public record SavedRequest(
         postOfJson ? "POST" : in.string(),
         in.string(),
         postOfJson ? JSON : in.string(),
-        (flags & BODY_IS_ACTION) != 0 ? Arrays.copyOfRange(actionBody, Stored.HEADER, actionBody.length) : in.bytes(),
+        (flags & BODY_IS_ACTION) != 0
+            ? Arrays.copyOfRange(actionBody, Stored.HEADER, actionBody.length)
+            : in.bytes(),
         (flags & DIGESTED) != 0,
         (flags & SOLE) != 0);
   }
@@ -84,18 +86,20 @@ public record SavedRequest(
   void writeTo(Output out, byte[] actionBody, String callKey) {
     boolean usualHeader = keyHeader.equals(USUAL_KEY_HEADER);
     boolean postOfJson = method.equals("POST") && contentType.equals(JSON);
-    boolean isAction = actionBody.length > Stored.HEADER && Arrays.equals(body, 0, body.length, actionBody, Stored.HEADER, actionBody.length);
+    boolean isAction =
+        actionBody.length > Stored.HEADER
+            && Arrays.equals(body, 0, body.length, actionBody, Stored.HEADER, actionBody.length);
     boolean keyIsCalls = key.equals(callKey);
     out.u8(
         (digested ? DIGESTED : 0)
             | (sole ? SOLE : 0)
- | (keyIsCalls ? KEY_IS_CALLS : 0)
+            | (keyIsCalls ? KEY_IS_CALLS : 0)
             | (isAction ? BODY_IS_ACTION : 0)
             | (usualHeader ? USUAL_HEADER : 0)
             | (postOfJson ? POST_OF_JSON : 0));
     if (!keyIsCalls) {
- out.string(key);
-}
+      out.string(key);
+    }
     if (!usualHeader) {
       out.string(keyHeader);
     }
@@ -151,7 +155,10 @@ public record SavedRequest(
     Map<String, String> headers = LinkedHashMap.newLinkedHashMap(request.headers().size() + 2);
     if (!request.headers().isEmpty()) {
       headers.putAll(request.headers());
-      headers.keySet().removeIf(name -> name.equalsIgnoreCase(keyHeader) || name.equalsIgnoreCase(CONTENT_TYPE));
+      headers
+          .keySet()
+          .removeIf(
+              name -> name.equalsIgnoreCase(keyHeader) || name.equalsIgnoreCase(CONTENT_TYPE));
     }
     headers.put(keyHeader, key);
     if (!contentType.isEmpty()) {

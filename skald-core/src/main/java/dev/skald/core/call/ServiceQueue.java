@@ -337,7 +337,9 @@ final class ServiceQueue implements Row {
     }
   }
 
-  /** Saves a call with the mark of an attempt. This leader passes over it, but the next would not. */
+  /**
+   * Saves a call with the mark of an attempt. This leader passes over it, but the next would not.
+   */
   void mark(Slot slot, Call marked) {
     if (slot.row == null) {
       release(slot);
@@ -387,7 +389,8 @@ final class ServiceQueue implements Row {
       slot.row = add(slot.queue, slot.due, slot.call);
       return;
     }
-    Key row = slot.row = keyOf(slot);
+    Key row = keyOf(slot);
+    slot.row = row;
     lineOf(row).rows.addTaken(row, slot.call);
     count(lineOf(row), row, 1);
   }

@@ -3,7 +3,9 @@ package dev.skald.core.call;
 import dev.skald.core.state.Key;
 import org.jspecify.annotations.Nullable;
 
-/** An unsettled call, and where it is kept. It follows a resident call to the row that it spills to. */
+/**
+ * An unsettled call, and where it is kept. It follows a resident call to the row that it spills to.
+ */
 final class Slot {
   final String service;
 

@@ -4,7 +4,9 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Listens to stages without the stack trace that {@code whenComplete} fills in for each failure. */
+/**
+ * Listens to stages without the stack trace that {@code whenComplete} fills in for each failure.
+ */
 final class Stages {
   private Stages() {}
 

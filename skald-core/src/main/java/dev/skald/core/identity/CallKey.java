@@ -56,6 +56,8 @@ public record CallKey(int high, long low, int suffix, Status status, long seenAt
     }
     text[DIGITS] = '-';
     text[DIGITS + 1] = '0';
-    return suffix == 0 ? new String(text, ISO_8859_1) : new String(text, 0, DIGITS + 1, ISO_8859_1) + suffix;
+    return suffix == 0
+        ? new String(text, ISO_8859_1)
+        : new String(text, 0, DIGITS + 1, ISO_8859_1) + suffix;
   }
 }

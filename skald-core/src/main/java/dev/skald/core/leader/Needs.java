@@ -46,11 +46,13 @@ public final class Needs {
           Table.REFUSED_MESSAGE);
 
   private final Context context;
+  private final Calls calls;
   private final SagaEngine sagas;
   private final Outbox outbox;
 
-  Needs(Context context, SagaEngine sagas, Outbox outbox) {
+  Needs(Context context, Calls calls, SagaEngine sagas, Outbox outbox) {
     this.context = context;
+    this.calls = calls;
     this.sagas = sagas;
     this.outbox = outbox;
   }
@@ -59,6 +61,7 @@ public final class Needs {
   public static void forEach(Rows rows, Consumer<String> needed) {
     SagaNeeds.ofResident(rows, needed);
     Outbox.forEachResident(rows, message -> StoredWork.partsNeeded(message, needed));
+    Calls.residentNeeds(rows, needed);
     for (Table table : Stream.concat(TABLES.stream(), Stream.of(Table.OUTBOX)).toList()) {
       Key start = Key.of(table.key());
       for (Key from = start; from != null; ) {
@@ -86,6 +89,9 @@ public final class Needs {
       Key end = start.endOfPrefix();
       if (from.compareTo(end) >= 0) {
         continue;
+      }
+      if (table == Table.CALL && from.compareTo(start) <= 0) {
+        calls.residentNeeds(needed);
       }
       KeyPage.Source source = table == Table.SAGA_INPUT ? sagas.counts()::page : context.rows::page;
       KeyPage page = source.page(from.compareTo(start) > 0 ? from : start, end, left);
