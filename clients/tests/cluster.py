@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 
 import urllib3
@@ -13,6 +14,8 @@ import urllib3
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / "clients/target"
 PATIENCE = 120
+FIRST_PORT = int(os.environ.get("PORTS", "18000"))
+PORTS = iter(range(FIRST_PORT, FIRST_PORT + 1000))
 
 
 def output(*command):
@@ -37,13 +40,13 @@ def running(command, **options):
 
 
 def free_ports(count=50):
-    first = int(os.environ.get("PORTS", "18000"))
-    for base in range(first, first + 1000, count):
+    """The first of so many in a row. None is given twice, so that no late request reaches another test."""
+    while len(ports := list(islice(PORTS, count))) == count:
         with suppress(OSError):
-            for port in range(base, base + count):
+            for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
-            return base
-    raise OSError(f"no free ports from {first}")
+            return ports[0]
+    raise OSError(f"no free ports from {FIRST_PORT}")
 
 
 def answers(url):

@@ -1,4 +1,5 @@
 import cluster
+import drivers
 import pytest
 
 
@@ -7,3 +8,9 @@ def node(tmp_path_factory):
     """A real node that runs Notes.java."""
     with cluster.notes(tmp_path_factory.mktemp("notes")) as started:
         yield started
+
+
+@pytest.fixture(scope="session", params=drivers.LANGUAGES)
+def client(request):
+    with drivers.start(request.param) as driver:
+        yield driver

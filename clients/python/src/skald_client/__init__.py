@@ -1,0 +1,24 @@
+"""Calls a Skald application. Generate its types with `python -m skald_client.generate`."""
+
+from ._call import Call, Handler
+from ._client import Client
+from ._errors import Refusal, SkaldError, UnreadableAnswer
+from ._operations import ObjectType, Saga, Signal, SignalValue, Start
+from ._records import JournalEntry, JournalPage, SagaStatus
+
+__all__ = [
+    "Call",
+    "Client",
+    "Handler",
+    "JournalEntry",
+    "JournalPage",
+    "ObjectType",
+    "Refusal",
+    "Saga",
+    "SagaStatus",
+    "Signal",
+    "SignalValue",
+    "SkaldError",
+    "Start",
+    "UnreadableAnswer",
+]

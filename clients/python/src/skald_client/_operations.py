@@ -1,0 +1,73 @@
+"""What a generated module declares.
+
+No name in an application begins with an underscore, so such attributes can stand beside its handlers and signals.
+A value is passed to its operation, and not beside it to the client, since mypy can check a dict literal only so.
+"""
+
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from ._errors import UnreadableAnswer
+from ._json import Text, decode
+from ._request import body_of, path_of
+
+In = TypeVar("In")
+Out = TypeVar("Out")
+
+
+@dataclass(frozen=True)
+class ObjectType(Generic[Out]):
+    """A type of object, with the type of its state."""
+
+    _name: str
+    _form: Any
+    _type_hash: str
+
+
+@dataclass(frozen=True)
+class Start:
+    """The start of one saga."""
+
+    path: str
+    body: bytes
+
+
+@dataclass(frozen=True)
+class Saga(Generic[In]):
+    """A type of saga, with the type of its input."""
+
+    _name: str
+
+    def __call__(self, saga_id: str, value: In) -> Start:
+        """Makes a start for a client to send."""
+        return Start(path_of("sagas", self._name, saga_id), body_of(value))
+
+
+@dataclass(frozen=True)
+class SignalValue:
+    """One signal for one saga."""
+
+    path: str
+    body: bytes
+
+
+@dataclass(frozen=True)
+class Signal(Generic[In]):
+    """A signal that a saga waits for, with the type of its value."""
+
+    owner: str
+    name: str
+
+    def __call__(self, saga_id: str, value: In) -> SignalValue:
+        """Makes a signal for a client to send."""
+        return SignalValue(f"{path_of('sagas', self.owner, saga_id)}/signals/{self.name}", body_of(value))
+
+
+def read(text: Text, type_hash: str, form: Any, expected_hash: str) -> Any:
+    try:
+        value = decode(text, form)
+    except ValueError as error:
+        raise UnreadableAnswer(str(error)) from None
+    if value is not None and type_hash != expected_hash:
+        raise UnreadableAnswer("it has other migrations, or another custom JSON form")
+    return value

@@ -1,0 +1,60 @@
+"""The answers that are the same in every application."""
+
+from typing import Any, Literal
+
+import msgspec
+
+
+class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults=True):
+    """Where a saga stands.
+
+    Attributes:
+        decided: True while it runs past its point of no return.
+        step: The step that it is at, or that refused.
+        reason: Why it is being undone, or was.
+        stalled: What holds it up.
+        result: What a completed saga returned.
+        awaiting: The signal that it waits for, if its plan publishes results.
+        results: What its plan has published so far.
+        purged: True once an operator has removed its result and its reason.
+        type_hash: Changes with the migrations and custom JSON forms of the result.
+        type_hashes: The same, for each published result.
+    """
+
+    status: Literal["running", "compensating", "completed", "compensated"]
+    decided: bool = False
+    step: str | None = None
+    reason: str | None = None
+    stalled: str | None = None
+    result: Any = None
+    awaiting: str | None = None
+    results: dict[str, Any] = msgspec.field(default_factory=dict)
+    purged: bool = False
+    type_hash: str = ""
+    type_hashes: dict[str, str] = msgspec.field(default_factory=dict)
+
+    @property
+    def ended(self) -> bool:
+        """Whether the status is final, so that every effect or undo is visible."""
+        return self.status in ("completed", "compensated")
+
+
+class JournalEntry(msgspec.Struct, frozen=True, repr_omit_defaults=True):
+    """One thing that an object or a saga did. Its time is in epoch milliseconds."""
+
+    number: int
+    time: int
+    sender: str
+    outcome: str
+    message: str | None = None
+    key: str | None = None
+    body: Any = None
+    result: Any = None
+    reason: str | None = None
+
+
+class JournalPage(msgspec.Struct, frozen=True):
+    """Some entries, and the next page's cursor, which is None at the end."""
+
+    entries: list[JournalEntry]
+    next: str | None

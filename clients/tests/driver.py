@@ -1,0 +1,109 @@
+"""Lets the tests use the Python client. drivers.py describes the lines that it reads and writes."""
+
+import json
+import ssl
+import sys
+from decimal import Decimal
+from typing import Any
+
+from notes import NotesKinds, filing, notebook, purse
+from opentelemetry import trace
+from skald_client import Client, Refusal, SkaldError, UnreadableAnswer
+
+
+def outcome(value: object) -> object:
+    match value:
+        case Refusal():
+            return {"refused": str(value)}
+        case SkaldError():
+            return {"status": value.status, "unknown": value.outcome_unknown, "key": value.idempotency_key}
+        case ValueError():
+            return "invalid"
+        case UnreadableAnswer():
+            return "unreadable"
+    return str(value)
+
+
+def perform(skald: Client, step: dict[str, Any]) -> object:
+    key, number = step.get("key", ""), int(step.get("number", 0))
+    match step["do"]:
+        case "traced":
+            ids = int(step["trace"], 16), int(step["span"], 16)
+            span = trace.SpanContext(*ids, False, trace.TraceFlags(1), trace.TraceState([("shop", "1")]))
+            with trace.use_span(trace.NonRecordingSpan(span)):
+                return perform(skald, step["step"])
+        case "append":
+            return str(skald.call(notebook.append(key, {"number": number}, idempotency_key=step.get("idempotencyKey"))))
+        case "appendAll":
+            calls = [notebook.append(call["key"], {"number": int(call["number"])}) for call in step["calls"]]
+            return [outcome(each) for each in skald.call_all(calls)]
+        case "state":
+            return [str(each) for each in skald.state(notebook, key)["numbers"]]
+        case "look":
+            return str(skald.call(purse.look(key, {}))["cents"])
+        case "echo":
+            sent = kinds(step["size"])
+            return skald.call(notebook.echo(key, {"value": sent})) == sent
+        case "inexact":
+            return skald.call(notebook.append(key, {"number": float(number)}))  # type: ignore[typeddict-item]
+        case "notFinite":
+            return skald.call(notebook.echo(key, {"value": {**kinds(0), "raw": [float("nan")]}}))
+        case "run":
+            return skald.run(filing(key, {"notebook": key}), wait=step["wait"]).status
+        case "result":
+            return str(skald.wait(filing, key, 60).result["stamp"])
+        case "inspect":
+            status = skald.inspect(filing, key)
+            return status.status if status else "none"
+        case "signal":
+            return skald.signal(filing.approval(key, {"stamp": number})).status
+        case "cancel":
+            return skald.cancel(filing, key).status
+        case "journal":
+            return len(skald.journal(notebook, key).entries)
+    raise AssertionError(step)
+
+
+def kinds(size: int) -> NotesKinds:
+    return {
+        "large": -(2**63),
+        "small": 7,
+        "real": 1e17,
+        "exact": Decimal("0.12345678901234567890"),
+        "huge": 10**30,
+        'it\'s "from"': '"\\ud8001", 12345678901234567890 \U00010000',
+        "colour": "GREEN",
+        "at": "2030-01-31T09:00:00Z",
+        "totals": {"__proto__": 1} | {f"k{i}": i if i % 10 else 2**63 - 1 - i for i in range(size)},
+        "maybe": None,
+        "tree": {"weight": 1, "children": [{"weight": 2**63 - 1, "children": []}]},
+        "raw": [9007199254740993, 1, Decimal("0.10000000000000000001"), None],
+    }
+
+
+def connect(step: dict[str, Any]) -> Client:
+    return Client(
+        step["nodes"],
+        step["token"],
+        timeout=step["timeoutMs"] / 1000,
+        attempt_timeout=step["attemptTimeoutMs"] / 1000,
+        tls=ssl.create_default_context(cafile=step["authority"]) if "authority" in step else None,
+    )
+
+
+def main() -> None:
+    skald = None
+    for step in map(json.loads, sys.stdin):
+        answer: object = True
+        try:
+            if skald and step["do"] != "connect":
+                answer = perform(skald, step)
+            else:
+                skald = connect(step)
+        except (Refusal, SkaldError, UnreadableAnswer, ValueError) as error:
+            answer = outcome(error)
+        print(json.dumps(answer), flush=True)
+
+
+if __name__ == "__main__":
+    main()

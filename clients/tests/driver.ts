@@ -1,0 +1,105 @@
+// Lets the tests use the TypeScript client. drivers.py describes the lines that it reads and writes.
+
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { isDeepStrictEqual } from "node:util";
+import { context, createTraceState, trace } from "@opentelemetry/api";
+import { AsyncLocalStorageContextManager } from "@opentelemetry/context-async-hooks";
+import { Client, type ClientOptions, Decimal, prepare, Refusal, SkaldError, UnreadableAnswer } from "@skald/client";
+import { filing, notebook, type NotesKinds, purse } from "./notes.js";
+
+interface Step extends ClientOptions {
+  do: string;
+  key: string;
+  number: string;
+  idempotencyKey?: string;
+  authority?: string;
+  calls: Step[];
+  size: number;
+  wait: number;
+  trace: string;
+  span: string;
+  step: Step;
+}
+
+function outcome(error: unknown): unknown {
+  if (error instanceof Refusal) return { refused: error.message };
+  if (error instanceof RangeError) return "invalid";
+  if (error instanceof UnreadableAnswer) return "unreadable";
+  if (!(error instanceof SkaldError)) throw error;
+  return { status: error.status, unknown: error.outcomeUnknown, key: error.idempotencyKey };
+}
+
+let skald: Client;
+
+async function perform(step: Step): Promise<unknown> {
+  const { key, idempotencyKey } = step;
+  const number = BigInt(step.number ?? 0);
+  switch (step.do) {
+    case "connect":
+      await skald?.close();
+      skald = new Client({ ...step, ca: step.authority && readFileSync(step.authority, "utf8") });
+      return true;
+    case "traced": {
+      const span = { traceId: step.trace, spanId: step.span, traceFlags: 1, traceState: createTraceState("shop=1") };
+      return context.with(trace.setSpanContext(context.active(), span), () => perform(step.step));
+    }
+    case "append":
+      return String(await skald.call(notebook.append, key, { number }, { idempotencyKey }));
+    case "appendAll": {
+      const calls = step.calls.map((call) => prepare(notebook.append, call.key, { number: BigInt(call.number) }));
+      const settled = await skald.callAll(calls);
+      return settled.map((each) => (each.status === "fulfilled" ? String(each.value) : outcome(each.reason)));
+    }
+    case "state":
+      return (await skald.state(notebook, key)).numbers.map(String);
+    case "look":
+      return String((await skald.call(purse.look, key, {})).cents);
+    case "echo": {
+      const value = kinds(step.size);
+      return isDeepStrictEqual(await skald.call(notebook.echo, key, { value }), value);
+    }
+    case "inexact":
+      // @ts-expect-error A long is a bigint.
+      return String(await skald.call(notebook.append, key, { number: Number(number) }));
+    case "notFinite":
+      return skald.call(notebook.echo, key, { value: { ...kinds(0), raw: [NaN] } });
+    case "run":
+      return (await skald.run(filing, key, { notebook: key }, step.wait * 1000)).status;
+    case "result":
+      return String(((await skald.wait(filing, key, 60_000)).result as { stamp: bigint }).stamp);
+    case "inspect":
+      return (await skald.inspect(filing, key))?.status ?? "none";
+    case "signal":
+      return (await skald.signal(filing.approval, key, { stamp: number })).status;
+    case "cancel":
+      return (await skald.cancel(filing, key)).status;
+    case "journal":
+      return (await skald.journal(notebook, key)).entries.length;
+  }
+  throw new Error(step.do);
+}
+
+function kinds(size: number): NotesKinds {
+  const totals: Record<string, bigint> = { ["__proto__"]: 1n };
+  for (let i = 0; i < size; i++) totals[`k${i}`] = i % 10 ? BigInt(i) : 2n ** 63n - 1n - BigInt(i);
+  return {
+    large: -(2n ** 63n),
+    small: 7,
+    real: 1e17,
+    exact: new Decimal("0.12345678901234567890"),
+    huge: 10n ** 30n,
+    'it\'s "from"': '"\\ud8001", 12345678901234567890 \u{10000}',
+    colour: "GREEN",
+    at: "2030-01-31T09:00:00Z",
+    totals,
+    maybe: null,
+    tree: { weight: 1n, children: [{ weight: 2n ** 63n - 1n, children: [] }] },
+    raw: [9007199254740993n, 1, new Decimal("0.10000000000000000001"), null, "\u{10000}1", "\\ud8001"],
+  };
+}
+
+context.setGlobalContextManager(new AsyncLocalStorageContextManager());
+for await (const line of createInterface({ input: process.stdin })) {
+  console.log(JSON.stringify(await perform(JSON.parse(line) as Step).catch(outcome)));
+}

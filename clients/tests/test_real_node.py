@@ -1,0 +1,81 @@
+"""Each client against a real node, which shows that the mock nodes speak as it does."""
+
+import os
+
+import pytest
+from notes import notebook
+from skald_client import Client
+
+LARGE = 2**53 + 1
+
+
+@pytest.fixture
+def key(client, node, request):
+    """Connects the client, and gives a key that is this test's own and needs escaping."""
+    client.connect(node.urls, node.token)
+    return request.node.name + " /?%+é"
+
+
+def test_every_kind_of_value_comes_back_exactly(client, key):
+    assert client.do("echo", key, size=20) is True
+    assert client.do("look", key) == "0"  # Its type has a hash.
+
+
+def test_a_call_takes_effect_once(client, key):
+    assert [client.append(LARGE, key=key, idempotencyKey="k") for _ in range(2)] == [str(LARGE)] * 2
+    assert client.append(2, key=key, idempotencyKey="k") == {"status": 409, "unknown": False, "key": "k"}
+    assert client.append(13, key=key) == {"refused": "unlucky"}
+    assert client.do("state", key) == [str(LARGE)]
+    assert client.do("journal", key) == 2
+
+
+@pytest.mark.parametrize("dots", [".", ".."])
+def test_dots_are_keys_like_any_other(client, key, dots):
+    before = client.do("state", dots)
+    assert client.append(5, key=dots) == "5"
+    assert client.do("state", dots) == [*before, "5"]
+
+
+def test_many_calls_keep_their_order(client, key):
+    numbers = [str(number) for number in range(100, 1300)]
+    assert client.append_all((f"{key}{number[-1]}", number) for number in numbers) == numbers
+    assert client.do("state", key + "0") == numbers[::10]
+
+
+def test_a_saga_is_signalled_or_cancelled(client, key):
+    client.append(key=key)
+    assert client.do("inspect", key) == "none"
+    assert client.do("run", key, wait=60) == "running"  # It awaits its signal.
+    client.do("signal", key, number=str(LARGE))
+    assert client.do("result", key) == str(LARGE)
+    assert client.do("cancel", key) == {"status": 409, "unknown": False, "key": ""}
+    client.do("run", key + "2", wait=0)
+    assert client.do("cancel", key + "2") in ("compensating", "compensated")
+
+
+def test_a_wrong_token_has_no_effect(client, node):
+    client.connect(node.urls, "wrong")
+    assert client.append(idempotencyKey="k") == {"status": 401, "unknown": False, "key": "k"}
+
+
+@pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)  # Java's types rule these out.
+def test_a_number_that_may_be_wrong_is_refused(client, key):
+    assert client.do("inexact", key, number=str(LARGE))["status"] == 400
+    assert client.do("notFinite", key) == "invalid"
+
+
+def test_forked_python_workers_get_their_own_answers(node):
+    def work(number):
+        return all(skald.call(notebook.append("forked", {"number": number})) == number for _ in range(50))
+
+    with Client(node.urls, node.token) as skald:
+        assert work(1)
+        child = os.fork()
+        if child == 0:
+            try:
+                os._exit(0 if work(2) else 1)
+            finally:
+                os._exit(1)
+        assert work(3)
+        assert os.waitpid(child, 0)[1] == 0
+        assert len(skald.state(notebook, "forked")["numbers"]) == 150

@@ -1,0 +1,209 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Answer, detailOf, madeUp, says, succeeded } from "./answer.js";
+import { sendAll } from "./batch.js";
+import { type Call, type CallOptions, prepare } from "./call.js";
+import { Doubts, failureOfRead } from "./doubts.js";
+import { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
+import { isRecord, type Json } from "./json.js";
+import type { HttpRequest } from "./node.js";
+import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.js";
+import { bodyOf, currentTrace, pathOf } from "./request.js";
+import { read } from "./shape.js";
+import { backoffMs, type ClientOptions, Transport } from "./transport.js";
+
+/** The longest that a node is asked to hold an answer. It adds to the time that a silent node can cost. */
+const LONGEST_HOLD_SECONDS = 2;
+
+const PHASES = ["running", "compensating", "completed", "compensated"] as const;
+
+/** Where a saga stands. */
+export interface SagaStatus {
+  /** `completed` and `compensated` are final, and mean that every effect or undo is visible. */
+  status: (typeof PHASES)[number];
+  /** True while it runs past its point of no return. */
+  decided?: boolean;
+  /** The step that it is at, or that refused. */
+  step?: string;
+  /** Why it is being undone, or was. */
+  reason?: string;
+  /** What holds it up. */
+  stalled?: string;
+  /** What a completed saga returned. */
+  result?: Json;
+  /** The signal that it waits for, if its plan publishes results. */
+  awaiting?: string;
+  /** What its plan has published so far. */
+  results?: Record<string, Json>;
+  /** True once an operator has removed its result and its reason. */
+  purged?: boolean;
+  /** Changes with the migrations and custom JSON forms of `result`. */
+  typeHash?: string;
+  /** The same, for each of `results`. */
+  typeHashes?: Record<string, string>;
+}
+
+export interface JournalEntry {
+  number: number;
+  /** Epoch milliseconds. */
+  time: number;
+  sender: string;
+  outcome: string;
+  message?: string;
+  key?: string;
+  body?: Json;
+  result?: Json;
+  reason?: string;
+}
+
+export interface JournalPage {
+  entries: JournalEntry[];
+  /** The next page's cursor, or null at the end. */
+  next: string | null;
+}
+
+/** Calls one application. Make one, and share it. */
+export class Client {
+  readonly #transport: Transport;
+  readonly #doubts = new Doubts();
+
+  constructor(options: ClientOptions) {
+    this.#transport = new Transport(options);
+  }
+
+  /** Gives the handler's result, once its effect is durable. */
+  async call<I, R>(handler: Handler<I, R>, key: string, message: NoInfer<I>, options?: CallOptions): Promise<R> {
+    const call = prepare(handler, key, message, options);
+    const headers = handler.$writes ? { ...call.trace, "idempotency-key": call.idempotencyKey } : call.trace;
+    const path = `${call.path}/${handler.$handler}`;
+    return this.#resultOf(call, await this.#transport.send({ method: "POST", path, headers, body: call.body }));
+  }
+
+  /** Sends calls from {@link prepare} in batches, each object's in order. Answers as `Promise.allSettled` does. */
+  async callAll<R>(calls: readonly Call<R>[]): Promise<PromiseSettledResult<R>[]> {
+    return (await sendAll(this.#transport, calls)).map(({ call, last }) => {
+      try {
+        return { status: "fulfilled", value: this.#resultOf(call as Call<R>, last) };
+      } catch (reason) {
+        return { status: "rejected", reason };
+      }
+    });
+  }
+
+  /** Reads an object's state, linearizably. */
+  async state<S>(type: ObjectType<S>, key: string): Promise<S> {
+    const { state, typeHash = "" } = await this.#get(pathOf("objects", type.$object, key), "state");
+    return typed(state, typeHash, type) as S;
+  }
+
+  /** A page of an object's or a saga's journal, newest first. */
+  async journal(type: ObjectType<unknown> | Saga<never>, key: string, cursor = "", limit = 100): Promise<JournalPage> {
+    const owner = "$saga" in type ? pathOf("sagas", type.$saga, key) : pathOf("objects", type.$object, key);
+    const query = new URLSearchParams({ cursor, limit: String(limit) }).toString();
+    return read(await this.#get(`${owner}/journal?${query}`, "entries"), "any") as JournalPage;
+  }
+
+  /** Starts a saga, once for each id, and answers when the start is durable. */
+  start<I>(saga: Saga<I>, id: string, input: NoInfer<I>): Promise<SagaStatus> {
+    return this.run(saga, id, input, 0);
+  }
+
+  /** Starts a saga, and waits until it ends or shows `awaiting`. After `waitMs` it gives the status so far. */
+  async run<I>(saga: Saga<I>, id: string, input: NoInfer<I>, waitMs: number): Promise<SagaStatus> {
+    const path = pathOf("sagas", saga.$saga, id);
+    const until = after(waitMs);
+    const first = await this.#status({ method: "PUT", path, headers: currentTrace(), body: bodyOf(input) }, until);
+    return this.#follow(path, first, until, (status) => ended(status) || status.awaiting !== undefined);
+  }
+
+  /** Waits for the end of a saga that has started. After `waitMs` it gives the status so far. */
+  async wait(saga: Saga<never>, id: string, waitMs: number): Promise<SagaStatus> {
+    const path = pathOf("sagas", saga.$saga, id);
+    const until = after(waitMs);
+    return this.#follow(path, await this.#status({ method: "GET", path }, until), until, ended);
+  }
+
+  /** A saga's status, or undefined if it never started. */
+  async inspect(saga: Saga<never>, id: string): Promise<SagaStatus | undefined> {
+    try {
+      return await this.wait(saga, id, 0);
+    } catch (error) {
+      if (error instanceof SkaldError && error.status === 404) return undefined;
+      throw error;
+    }
+  }
+
+  /** Gives a saga a signal. It fails with 409 if that is too late. */
+  async signal<V>(signal: Signal<V>, id: string, value: NoInfer<V>): Promise<SagaStatus> {
+    const path = `${pathOf("sagas", signal.$owner, id)}/signals/${signal.$signal}`;
+    return this.#status({ method: "POST", path, body: bodyOf(value) });
+  }
+
+  /** Undoes a saga. It fails with 409 if the saga has decided to complete. */
+  async cancel(saga: Saga<never>, id: string): Promise<SagaStatus> {
+    return this.#status({ method: "POST", path: `${pathOf("sagas", saga.$saga, id)}/cancel` });
+  }
+
+  /** Lets the attempts under way finish, makes no more, and closes the connections. */
+  close(): Promise<void> {
+    return this.#transport.close();
+  }
+
+  #resultOf<R>(call: Call<R>, last: Answer): R {
+    if (succeeded(last)) return typed(last.body, last.typeHash, call.handler) as R;
+    if (says(last, 422)) throw new Refusal(detailOf(last));
+    if (!call.handler.$writes) throw failureOfRead(last);
+    const unknown = last.unknown || call.triedBefore;
+    throw this.#doubts.failure(`${call.path} ${call.idempotencyKey}`, { ...last, unknown }, call.idempotencyKey);
+  }
+
+  async #get(path: string, field: string): Promise<Record<string, unknown>> {
+    const last = await this.#transport.send({ method: "GET", path });
+    if (!succeeded(last)) throw failureOfRead(last);
+    if (isRecord(last.body) && field in last.body) return last.body;
+    throw new SkaldError(`The answer has no "${field}"`, 502, false);
+  }
+
+  async #follow(path: string, status: SagaStatus, until: number, done: typeof ended): Promise<SagaStatus> {
+    for (let polls = 0; !done(status) && performance.now() < until; polls++) {
+      await sleep(Math.max(0, Math.min(until - performance.now(), backoffMs(polls))));
+      const last = await this.#askSaga({ method: "GET", path }, until);
+      // A failed poll is a failed read, but the caller must not take it to mean that nothing began.
+      if (!succeeded(last)) throw this.#doubts.failure(path, { ...last, unknown: true });
+      status = last.body as SagaStatus;
+    }
+    return status;
+  }
+
+  async #status(request: HttpRequest, until = 0): Promise<SagaStatus> {
+    const last = await this.#askSaga(request, until);
+    if (succeeded(last)) return last.body as SagaStatus;
+    throw request.method !== "GET" || says(last, 410) ? this.#doubts.failure(request.path, last) : failureOfRead(last);
+  }
+
+  /** If the answer succeeds, its body is a saga's status. */
+  async #askSaga(request: HttpRequest, until: number): Promise<Answer> {
+    const seconds = Math.max(0, Math.min(LONGEST_HOLD_SECONDS, Math.floor((until - performance.now()) / 1000)));
+    const headers = seconds > 0 ? { ...request.headers, prefer: `wait=${seconds}` } : request.headers;
+    const last = await this.#transport.send({ ...request, headers }, seconds * 1000);
+    if (!succeeded(last)) return last;
+    const body = read(last.body, "any");
+    const isStatus = isRecord(body) && PHASES.some((phase) => phase === body.status);
+    return isStatus ? { ...last, body } : madeUp(502, "The answer is no saga's status", true);
+  }
+}
+
+function ended({ status }: SagaStatus): boolean {
+  return status === "completed" || status === "compensated";
+}
+
+function after(waitMs: number): number {
+  if (!(waitMs >= 0)) throw new RangeError("A wait must be zero or more milliseconds");
+  return performance.now() + waitMs;
+}
+
+function typed(value: unknown, hash: unknown, { $shape, $hash }: Answering): unknown {
+  if ($shape !== "void" && value !== null && hash !== $hash) {
+    throw new UnreadableAnswer("has other migrations, or another custom JSON form");
+  }
+  return read(value, $shape);
+}

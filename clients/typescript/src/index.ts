@@ -1,0 +1,7 @@
+export { Client, type JournalEntry, type JournalPage, type SagaStatus } from "./client.js";
+export { prepare, type Call, type CallOptions } from "./call.js";
+export { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
+export { Decimal, type Json } from "./json.js";
+export type { Handler, ObjectType, Saga, Signal } from "./operations.js";
+export type { Shape } from "./shape.js";
+export type { ClientOptions } from "./transport.js";

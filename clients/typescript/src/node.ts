@@ -1,0 +1,84 @@
+import { buildConnector, Pool } from "undici";
+import { type Answer, madeUp, received, worthRetrying } from "./answer.js";
+import { parse } from "./json.js";
+
+const PROBE_EVERY_MS = 1000;
+
+export interface HttpRequest {
+  method: "GET" | "POST" | "PUT";
+  path: string;
+  headers?: Record<string, string>;
+  body?: string;
+}
+
+/** The connections to one node, and what is known of its health. */
+export class Node {
+  readonly #url: URL;
+  readonly #pool: Pool;
+  /** The errors of connections that never opened, and so carried no request. */
+  readonly #unopened = new WeakSet<object>();
+  #avoided = false;
+  #nextProbe = 0;
+
+  constructor(url: URL, connectTimeoutMs: number, ca: string | undefined) {
+    this.#url = url;
+    const connect = buildConnector({ timeout: connectTimeoutMs, ca });
+    this.#pool = new Pool(url.origin, {
+      connect: (target, done) =>
+        connect(target, (...outcome) => {
+          if (outcome[0]) this.#unopened.add(outcome[0]);
+          done(...outcome);
+        }),
+    });
+  }
+
+  /** Whether to send it requests. Checks its health in the background, at most once a second. */
+  usable(): boolean {
+    if (performance.now() >= this.#nextProbe) {
+      this.#nextProbe = performance.now() + PROBE_EVERY_MS;
+      // Any other error is a proxy's that does not pass the probe on, and says nothing of health.
+      void this.attempt({ method: "GET", path: "/health" }, PROBE_EVERY_MS).then((answer) => {
+        this.#avoided = worthRetrying(answer);
+      });
+    }
+    return !this.#avoided;
+  }
+
+  /** Sends the request once. It never rejects. */
+  async attempt({ method, path, headers, body }: HttpRequest, timeoutMs: number): Promise<Answer> {
+    const abort = new AbortController();
+    const timer = setTimeout(() => abort.abort(new Error("it took too long")), timeoutMs);
+    try {
+      path = this.#url.pathname.replace(/\/$/, "") + path;
+      const response = await this.#pool.request({
+        method,
+        path,
+        headers,
+        body,
+        signal: abort.signal,
+        idempotent: false,
+      });
+      const seconds = String(response.headers["retry-after"]);
+      const retryAfterMs = /^\d{1,6}$/.test(seconds) ? Number(seconds) * 1000 : 0;
+      const json = parseIfJson(await response.body.text());
+      return received(response.statusCode, json, retryAfterMs, response.headers["skald-type-hash"]);
+    } catch (error) {
+      this.#avoided = true;
+      return madeUp(503, `${this.#url.origin} did not answer: ${String(error)}`, !this.#unopened.has(error as object));
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  close(): Promise<void> {
+    return this.#pool.close();
+  }
+}
+
+function parseIfJson(text: string): unknown {
+  try {
+    return parse(text);
+  } catch {
+    return undefined;
+  }
+}

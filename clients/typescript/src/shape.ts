@@ -1,0 +1,63 @@
+// Turns parsed JSON into the value that its generated type promises, or throws.
+
+import { UnreadableAnswer } from "./errors.js";
+import { Decimal, digitsOf, isRecord } from "./json.js";
+
+/** What is left of a schema at run time. A record's is given by a function, since it may contain itself. */
+export type Shape =
+  | ("any" | "void" | "null" | "boolean" | "string" | "number" | "bigint" | "decimal")
+  | { oneOf: unknown[] }
+  | { orNull: Shape }
+  | { items: Shape }
+  | { values: Shape }
+  | { fields: [name: string, shape: Shape, required: boolean][] }
+  | (() => Shape);
+
+const WHOLE = /^-?\d+$/;
+
+export function read(value: unknown, shape: Shape, field = "the value"): unknown {
+  const result = typeof shape === "string" ? readSingle(value, shape) : readCompound(value, shape, field);
+  if (result === undefined && shape !== "void") throw new UnreadableAnswer(`lacks ${field}, or has it in another form`);
+  return result;
+}
+
+function readSingle(value: unknown, shape: Shape & string): unknown {
+  if (shape === "bigint" && typeof value === "number") return BigInt(value);
+  const digits = digitsOf(value);
+  if (digits !== undefined) return readNumber(digits, shape);
+  if (shape !== "any") return (value === null ? "null" : typeof value) === shape ? value : undefined;
+  if (Array.isArray(value)) return read(value, { items: "any" });
+  return isRecord(value) ? read(value, { values: "any" }) : value;
+}
+
+function readNumber(digits: string, shape: Shape): unknown {
+  const number = Number(digits);
+  switch (shape) {
+    case "number":
+      return WHOLE.test(digits) && !Number.isSafeInteger(number) ? undefined : number;
+    case "bigint":
+      return WHOLE.test(digits) ? BigInt(digits) : undefined;
+    case "decimal":
+      return new Decimal(digits);
+    case "any":
+      if (WHOLE.test(digits)) return Number.isSafeInteger(number) ? number : BigInt(digits);
+      return new Decimal(digits);
+    default:
+      return undefined;
+  }
+}
+
+function readCompound(value: unknown, shape: Exclude<Shape, string>, field: string): unknown {
+  if (typeof shape === "function") return read(value, shape(), field);
+  if ("oneOf" in shape) return shape.oneOf.includes(value) ? value : undefined;
+  if ("orNull" in shape) return value === null ? null : read(value, shape.orNull, field);
+  if ("items" in shape) return Array.isArray(value) ? value.map((item) => read(item, shape.items, field)) : undefined;
+  if (!isRecord(value)) return undefined;
+  return Object.fromEntries(
+    "values" in shape
+      ? Object.entries(value).map(([key, item]) => [key, read(item, shape.values, field)])
+      : shape.fields
+          .filter(([name, , required]) => required || Object.hasOwn(value, name))
+          .map(([name, ofField]) => [name, read(value[name], ofField, name)]),
+  );
+}
