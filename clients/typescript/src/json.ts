@@ -47,6 +47,7 @@ function exact(field: string, value: unknown): unknown {
   if (!field.isWellFormed() || (typeof value === "string" && !value.isWellFormed())) {
     throw new RangeError(`The field ${JSON.stringify(field)} must be valid Unicode`);
   }
+  if (typeof value === "bigint" && Number.isSafeInteger(Number(value))) return Number(value); // Quicker than a mark.
   if (typeof value === "bigint" || value instanceof Decimal) return MARK + value.toString();
   if (value instanceof Map || value instanceof Set) {
     throw new TypeError(`The field ${JSON.stringify(field)} must be a plain object or an array`);

@@ -15,6 +15,7 @@ export type Shape =
 
 const WHOLE = /^-?\d+$/;
 
+/** It may change `value`, which can't be read again. */
 export function read(value: unknown, shape: Shape, field = "the value"): unknown {
   const result = typeof shape === "string" ? readSingle(value, shape) : readCompound(value, shape, field);
   if (result === undefined && shape !== "void") throw new UnreadableAnswer(`lacks ${field}, or has it in another form`);
@@ -53,11 +54,14 @@ function readCompound(value: unknown, shape: Exclude<Shape, string>, field: stri
   if ("orNull" in shape) return value === null ? null : read(value, shape.orNull, field);
   if ("items" in shape) return Array.isArray(value) ? value.map((item) => read(item, shape.items, field)) : undefined;
   if (!isRecord(value)) return undefined;
+  // In place, since copying a large map takes longer than parsing it.
+  if ("values" in shape) {
+    for (const key of Object.keys(value)) value[key] = read(value[key], shape.values, field);
+    return value;
+  }
   return Object.fromEntries(
-    "values" in shape
-      ? Object.entries(value).map(([key, item]) => [key, read(item, shape.values, field)])
-      : shape.fields
-          .filter(([name, , required]) => required || Object.hasOwn(value, name))
-          .map(([name, ofField]) => [name, read(value[name], ofField, name)]),
+    shape.fields
+      .filter(([name, , required]) => required || Object.hasOwn(value, name))
+      .map(([name, ofField]) => [name, read(value[name], ofField, name)]),
   );
 }
