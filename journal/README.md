@@ -34,6 +34,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Real payment providers](real-providers.md) | A key that the service has forgotten is a new key, whatever it is called. |
 | [Requests that never reached the application](unprocessed-requests.md) | Doubt is costly, so take every promise that the protocol makes. |
 | [An error after a repeat](errors-after-repeats.md) | An error proves nothing while an earlier copy of the request may still arrive. |
+| [Clients for TypeScript and Python](other-languages.md) | A thin client can drop what saves time, but must keep every rule that decides an answer. |
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |

@@ -14,7 +14,7 @@ import urllib3
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / "clients/target"
 PATIENCE = 120
-FIRST_PORT = int(os.environ.get("PORTS", "18000"))
+FIRST_PORT = int(os.environ.get("PORTS", "7000"))
 PORTS = iter(range(FIRST_PORT, FIRST_PORT + 1000))
 
 

@@ -51,7 +51,7 @@ class Attempt:
     key: str | None
     body: object
     trace: tuple
-    time: float = field(default_factory=time.monotonic)
+    at: float = field(default_factory=time.monotonic)
 
 
 class Handler(BaseHTTPRequestHandler):

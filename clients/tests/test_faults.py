@@ -85,7 +85,7 @@ def test_a_node_that_fails_its_health_check_gets_nothing_new(client, nodes):
 def test_retry_after_is_obeyed(client, nodes):
     nodes.will(problem(429, **{"Retry-After": "1"}), DONE)
     assert client.append() == "1"
-    assert nodes.attempts[1].time - nodes.attempts[0].time >= 1
+    assert nodes.attempts[1].at - nodes.attempts[0].at >= 1
 
 
 def test_a_request_that_reached_no_node_had_no_effect(client):
@@ -165,9 +165,10 @@ def test_an_answer_that_is_no_status_leaves_a_start_unknown(client, nodes):
 
 def test_only_the_unfinished_calls_of_a_batch_are_repeated(client, nodes):
     nodes.will(DONE, problem(422), problem(503), DONE)
-    assert client.append_all([("a", 1), ("a", 2), ("a", 3)]) == ["1", {"refused": "scripted"}, "1"]
-    assert [each.body["number"] for each in nodes.attempts] == [1, 2, 3, 3]
-    assert nodes.attempts[2].key == nodes.attempts[3].key
+    outcomes = client.append_all([("a", 0), ("b", 1), ("c", 2)])
+    done, refused, unknown, repeat = nodes.attempts  # In any order, since their objects differ.
+    assert [outcomes[each.body["number"]] for each in (done, refused, unknown)] == ["1", {"refused": "scripted"}, "1"]
+    assert (unknown.key, unknown.body) == (repeat.key, repeat.body)
 
 
 @pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)  # Java's batches form by timing.

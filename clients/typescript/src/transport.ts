@@ -86,7 +86,7 @@ export class Transport {
     if (this.#nodes.length === 1) return this.#nodes[0]!;
     const others = this.#nodes.filter((node) => node !== failed);
     const usable = others.filter((node) => node.usable());
-    const choices = usable.length > 0 ? usable : failed?.usable() ? [failed] : others;
+    const choices = usable.length > 0 ? usable : others;
     return choices[this.#turn++ % choices.length]!;
   }
 
