@@ -36,6 +36,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [An error after a repeat](errors-after-repeats.md) | An error proves nothing while an earlier copy of the request may still arrive. |
 | [Clients for TypeScript and Python](other-languages.md) | A thin client can drop what saves time, but must keep every rule that decides an answer. |
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
+| [Connectors for Kafka](kafka.md) | A record may be passed over only if every repeat of it would be turned away too. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |

@@ -40,6 +40,12 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.skald</groupId>
+      <artifactId>test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>

@@ -7,5 +7,5 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>test-support</artifactId>
-  <description>Generated cases for Skald's own tests.</description>
+  <description>Generated cases and free ports for Skald's own tests.</description>
 </project>

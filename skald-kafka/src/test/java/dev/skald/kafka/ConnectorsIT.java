@@ -11,6 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -60,12 +63,36 @@ class ConnectorsIT extends Rig {
     }
 
     producing.join();
-    traffic.audit(broker, "out");
+    auditChanges();
     second.awaitReady();
     traffic.audit(nodes);
     worker.stop("in");
     worker.stop("out");
     System.out.printf("%d records went in and came out once each, in order%n", produced);
+  }
+
+  /**
+   * A worker that was paused while it started the source's task may wake and fence its successor's
+   * producer. Connect leaves that restart to an operator.
+   */
+  private void auditChanges() throws Exception {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<?> audit =
+          thread.submit(
+              () -> {
+                traffic.audit(broker, "out");
+                return null;
+              });
+      eventually(
+          "all the changes",
+          () -> {
+            if (worker.failures("out").matches("(?s).*(ProducerFenced|InvalidProducerEpoch).*")) {
+              worker.insist("POST", "/connectors/out/tasks/0/restart", "");
+            }
+            return audit.isDone();
+          });
+      audit.get();
+    }
   }
 
   /** Returns once the sink is part of the way through some new records. */

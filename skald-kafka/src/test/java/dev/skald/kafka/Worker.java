@@ -42,7 +42,7 @@ final class Worker {
             group.id=workers
             key.converter=org.apache.kafka.connect.storage.StringConverter
             value.converter=org.apache.kafka.connect.storage.StringConverter
-            exactly.once.source.support=enabled
+            exactly.once.source.support=%s
             config.storage.topic=configs
             config.storage.replication.factor=1
             offset.storage.topic=offsets
@@ -58,7 +58,11 @@ final class Worker {
             consumer.session.timeout.ms=6000
             consumer.heartbeat.interval.ms=500
             """
-                .formatted(broker.address, url, System.getProperty("plugin.path")));
+                .formatted(
+                    broker.address,
+                    url,
+                    System.getProperty("plugin.path"),
+                    System.getProperty("transactions", "enabled")));
     start();
   }
 

@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.json.Json;
+import dev.skald.testsupport.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,15 +15,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Node processes that {@code skald up} started, and plain HTTP to them. */
 final class RealCluster implements AutoCloseable {
-  private static final int PORTS_IN_ROW = 64;
-  private static final List<ServerSocket> CLAIMS = new ArrayList<>();
-
   /** A status, its media type and its JSON. */
   record Answer(int status, String contentType, JsonNode body) {
     String sagaStatus() {
@@ -57,31 +51,8 @@ final class RealCluster implements AutoCloseable {
     return new RealCluster(dir);
   }
 
-  /**
-   * The first of 63 free ports, below those that the kernel hands out. Tests run side by side in
-   * several JVMs, so this one claims the row by listening on the port after it until it exits.
-   */
-  static synchronized int freePorts() {
-    while (true) {
-      int base = PORTS_IN_ROW * ThreadLocalRandom.current().nextInt(235, 500);
-      int last = base + PORTS_IN_ROW - 1;
-      try {
-        CLAIMS.add(new ServerSocket(last, 1, InetAddress.getLoopbackAddress()));
-      } catch (IOException claimed) {
-        continue;
-      }
-      if (IntStream.range(base, last).allMatch(RealCluster::isFree)) {
-        return base;
-      }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
-    }
+  static int freePorts() {
+    return Ports.freeRow();
   }
 
   /** Reads JSON written with single quotes. */
