@@ -76,6 +76,7 @@ final class JsonMappers {
   static final JsonMapper LENIENT =
       common(factory(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .addModule(new SimpleModule("constructors").setDeserializerModifier(new DirectConstructors()))
           .build();
 
   @JsonIgnoreType
