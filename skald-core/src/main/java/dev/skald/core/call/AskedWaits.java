@@ -11,30 +11,13 @@ import dev.skald.core.wire.Output;
  * wait as well, in case that clock leaps.
  */
 final class AskedWaits {
-  /**
-   * A wait that is being timed. The call stores it, from format 3.
-   *
-   * @param due the due time that it gave the row
-   * @param latestEnd when it is over by the later clock
-   * @param timer names the leader on whose monotonic clock it {@code began}
-   */
-  record Wait(long due, long latestEnd, long millis, long timer, long began) {
-    static Wait read(Input in) {
-      return new Wait(in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
-    }
-
-    void writeTo(Output out) {
-      out.i64(due).i64(latestEnd).i64(millis).i64(timer).i64(began);
-    }
-  }
-
   /** A call, and the due time of its row. */
   record Queued(Call call, long due) {}
 
   private final Context context;
   private final long openedAt;
 
-  /** This leader's {@link Wait#timer}, or 0 until it times a wait. */
+  /** This leader's {@link AskedWait#timer}, or 0 until it times a wait. */
   private long timer;
 
   AskedWaits(Context context) {
@@ -52,18 +35,18 @@ final class AskedWaits {
 
     timer = timer != 0 ? timer : context.loop.random().nextLong() | 1;
     return new Queued(
-        call.waiting(new Wait(due, latestEnd, millis, timer, context.loop.millis())), due);
+        call.waiting(new AskedWait(due, latestEnd, millis, timer, context.loop.millis())), due);
   }
 
   /** How much is left of the wait of a call whose row has fallen due. */
   long left(Call call, long due) {
-    Wait wait = call.askedWait();
-    if (wait == null || wait.due != due) { // An operator's retry gives it another due time.
+    AskedWait wait = call.askedWait();
+    if (wait == null || wait.due() != due) { // An operator's retry gives it another due time.
       return 0;
     }
     // All that is sure of another leader's wait is that it began before this one took over.
-    long timed = context.loop.millis() - (wait.timer == timer ? wait.began : openedAt);
-    long byDate = wait.latestEnd - context.time.passedForCalls();
-    return Math.max(0, Math.min(byDate, wait.millis - timed));
+    long timed = context.loop.millis() - (wait.timer() == timer ? wait.began() : openedAt);
+    long byDate = wait.latestEnd() - context.time.passedForCalls();
+    return Math.max(0, Math.min(byDate, wait.millis() - timed));
   }
 }

@@ -7,7 +7,6 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
@@ -18,7 +17,7 @@ import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An unsettled call. It is the value of its row in a service's queue.
+ * An unsettled call. Its row and its record hold the same bytes.
  *
  * @param result for an undo, what the call being undone returned
  * @param trace the W3C traceparent of the request that caused it, or empty
@@ -38,15 +37,20 @@ public record Call(
     History history,
     CallKey id,
     int epoch,
-    AskedWaits.@Nullable Wait askedWait)
+    @Nullable AskedWait askedWait)
     implements Row {
   /** The most bytes in an action's result. */
   public static final int MAX_RESULT = 64 << 10;
 
   private static final int MOST_SHOWN = 4096;
 
-  /** It comes before the purpose, where formats 1 to 3 have a smaller number. */
-  private static final int FORMAT_4 = 0x40;
+  // One byte holds the purpose, and says which of these the call has.
+  private static final int PURPOSE = 3;
+  private static final int RESULT = 8;
+  private static final int CALLBACK = 16;
+  private static final int TRACE = 32;
+  private static final int EPOCH = 64;
+  private static final int WAIT = 128;
 
   /** Stored by position: add only at the end. */
   public enum Purpose {
@@ -79,48 +83,38 @@ public record Call(
   static Call read(Input in) {
     Address owner = Address.read(in);
     StepKey key = StepKey.read(in);
-    boolean old = in.duplicate().u8() != FORMAT_4;
-    in.skip(old ? 0 : 1);
-    Purpose purpose = in.oneOf(PURPOSES);
+    int flags = in.u8();
     String action = in.name();
     byte[] body = in.bytes();
-    byte[] result = in.bytes();
-    ReplyTo replyTo = ReplyTo.read(in);
-    CallKey id = old ? null : CallKey.read(in);
-    History history =
-        old ? OldHistory.read(in, body) : History.read(in, body, requireNonNull(id).text());
-    OldKeys.CallTail tail =
-        old
-            ? OldKeys.readCallTail(
-                in,
-                owner,
-                key.nonce(),
-                key.branch(),
-                history.attempts() == 0 && history.newKeys() == 0)
-            : new OldKeys.CallTail(in.string(), requireNonNull(id), in.bool(), (int) in.varlong());
-    boolean waits = old ? in.remaining() > 0 : in.bool();
-    return new Call(
-        owner,
-        key,
-        purpose,
-        action,
-        body,
-        result,
-        replyTo,
-        tail.trace(),
-        tail.leftOpen() ? history.withLeftOpen() : history,
-        tail.key(),
-        tail.epoch(),
-        waits ? AskedWaits.Wait.read(in) : null);
+    CallKey id = CallKey.read(in);
+    return new Call(owner, key, PURPOSES[flags & PURPOSE], action, body,
+        (flags & RESULT) != 0 ? in.bytes() : Bytes.EMPTY,
+        (flags & CALLBACK) != 0 ? ReplyTo.read(in) : null,
+        (flags & TRACE) != 0 ? in.string() : "",
+        History.read(in, body, id.text()),
+        id,
+        (flags & EPOCH) != 0 ? (int) in.varlong() : 0,
+        (flags & WAIT) != 0 ? AskedWait.read(in) : null);
   }
 
   @Override
   public void writeTo(Output out) {
-    key.writeTo(owner.writeTo(out)).u8(FORMAT_4).u8(purpose.ordinal());
-    out.string(action).bytes(body).bytes(result);
-    ReplyTo.write(replyTo, out);
-    history.writeTo(id.writeTo(out), body, id.text());
-    out.string(trace).bool(history.leftOpen()).varint(epoch).bool(askedWait != null);
+    int flags = purpose.ordinal() | (result.length > 0 ? RESULT : 0) | (replyTo != null ? CALLBACK : 0)
+        | (trace.isEmpty() ? 0 : TRACE) | (epoch != 0 ? EPOCH : 0) | (askedWait != null ? WAIT : 0);
+    id.writeTo(key.writeTo(owner.writeTo(out)).u8(flags).string(action).bytes(body));
+    if (result.length > 0) {
+      out.bytes(result);
+    }
+    if (replyTo != null) {
+      ReplyTo.write(replyTo, out);
+    }
+    if (!trace.isEmpty()) {
+      out.string(trace);
+    }
+    history.writeTo(out, body, id.text());
+    if (epoch != 0) {
+      out.varint(epoch);
+    }
     if (askedWait != null) {
       askedWait.writeTo(out);
     }
@@ -174,8 +168,7 @@ public record Call(
   }
 
   Call with(CallKey changed) {
-    return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, history, changed, epoch,
+    return with(history, changed, epoch,
         askedWait);
   }
 
@@ -183,19 +176,7 @@ public record Call(
   Call doubtedSince(long date) {
     return date == 0 || (history.inDoubt() && history.firstAt() <= date)
         ? this
-        : new Call(
-            owner,
-            key,
-            purpose,
-            action,
-            body,
-            result,
-            replyTo,
-            trace,
-            history.dated(date),
-            id,
-            epoch,
-            askedWait);
+        : with(history.dated(date), id, epoch, askedWait);
   }
 
   /**
@@ -205,16 +186,7 @@ public record Call(
    */
   Call foundNotApplied(Restores restores, long keySeenAt, long now) {
     Call sure =
-        new Call(
-            owner,
-            key,
-            purpose,
-            action,
-            body,
-            result,
-            replyTo,
-            trace,
-            history,
+        with(history,
             id.with(CallKey.Status.SOLE).seenAt(keySeenAt),
             Math.max(epoch, restores.latest()),
             null);
@@ -225,16 +197,7 @@ public record Call(
    * A lost cluster may have handed a call in doubt to another successor, and so used another key.
    */
   Call handedTo(Successor next, Restores restores) {
-    return new Call(
-        owner,
-        key,
-        purpose,
-        action,
-        body,
-        result,
-        replyTo,
-        trace,
-        history.handedTo(next),
+    return with(history.handedTo(next),
         restores.judge(id.seenAt(0), false, epoch),
         epoch,
         null);
@@ -250,14 +213,16 @@ public record Call(
     return first + history.trail().describe(idempotencyKey());
   }
 
-  Call waiting(AskedWaits.Wait wait) {
-    return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, history, id, epoch, wait);
+  Call waiting(AskedWait wait) {
+    return with(history, id, epoch, wait);
   }
 
   /** It has no {@link #askedWait}, which ends with the next attempt. */
   Call with(History changed) {
-    return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, changed, id, epoch, null);
+    return with(changed, id, epoch, null);
+  }
+
+  private Call with(History history, CallKey id, int epoch, @Nullable AskedWait askedWait) {
+    return new Call(owner, key, purpose, action, body, result, replyTo, trace, history, id, epoch, askedWait);
   }
 }

@@ -14,8 +14,7 @@ import dev.skald.core.wire.Output;
  * @param newKeys how often an operator has had it repeated under a new key
  * @param lastFailure why the last attempt failed, or empty
  * @param trail what may have been sent under its present key, and the hand-overs before that
- * @param leftOpen whether an attempt may have gone on unseen though the counts don't show it. The
- *     call stores it.
+ * @param leftOpen whether an attempt may have gone on unseen though the counts don't show it.
  * @param earlierAttempts those before the last hand-over or repeat, where {@code attempts} starts
  *     anew
  */
@@ -32,22 +31,22 @@ public record History(
   static final History NONE = new History(0, 0, 0, 0, 0, "", Trail.NONE, false, 0);
 
   static History read(Input in, byte[] actionBody, String callKey) {
-    return new History(
-        in.varlong(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.string(),
-        Trail.read(in, actionBody, callKey),
-        false,
-        in.varint());
+    long firstAt = in.varlong();
+    int attempts = in.varint();
+    Trail trail = Trail.read(in, actionBody, callKey);
+    return in.bool()
+        ? new History(firstAt, in.varint(), attempts, in.varint(), in.varint(), in.string(), trail, in.bool(), in.varint())
+        : new History(firstAt, 0, attempts, 0, 0, "", trail, false, 0);
   }
 
   void writeTo(Output out, byte[] actionBody, String callKey) {
-    out.varint(firstAt).varint(failures).varint(attempts).varint(attemptsGranted).varint(newKeys);
-    trail.writeTo(out.string(lastFailure), actionBody, callKey);
-    out.varint(earlierAttempts);
+    trail.writeTo(out.varint(firstAt).varint(attempts), actionBody, callKey);
+    boolean troubled = (failures | attemptsGranted | newKeys | earlierAttempts) != 0 || !lastFailure.isEmpty() || leftOpen;
+    out.bool(troubled);
+    if (troubled) {
+      out.varint(failures).varint(attemptsGranted).varint(newKeys).string(lastFailure);
+      out.bool(leftOpen).varint(earlierAttempts);
+    }
   }
 
   /** The number of the last attempt that was begun. No number is used twice in a call. */
@@ -97,7 +96,7 @@ public record History(
         earlierAttempts);
   }
 
-  History withLeftOpen() {
+  public History withLeftOpen() {
     return new History(
         firstAt,
         failures,

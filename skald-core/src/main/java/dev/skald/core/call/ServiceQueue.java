@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class ServiceQueue implements Row {
   private static final CallQueue[] KINDS = CallQueue.values();
 
-  /** The totals of format 1 were five numbers, from the normal rate to the shard's size. */
-  private static final int FORMAT_1_NUMBERS = 5;
-
   private static final int KEYS_PER_PAGE = 1024;
 
   /** A new call that has waited this long spills. */
@@ -129,28 +126,21 @@ final class ServiceQueue implements Row {
   }
 
   private ServiceQueue restore(Input in) {
-    List<Long> numbers = new ArrayList<>();
-    while (in.remaining() > 0) {
-      numbers.add(in.varlong());
-    }
-    boolean format1 = numbers.size() == FORMAT_1_NUMBERS;
-    long savedHashes = format1 ? numbers.getLast() : numbers.get(1);
+    long savedRate = in.varlong();
+    long savedHashes = in.varlong();
+    madeUpAt = in.varlong();
     // After a split, the totals are those of both halves.
-    int normalRate = (int) Math.ceil((double) numbers.getFirst() * hashes() / savedHashes);
-    madeUpAt = format1 ? 0 : numbers.get(2);
+    int normalRate = (int) Math.ceil((double) savedRate * hashes() / savedHashes);
     long lastBatchAt = context.now() - context.time.idleMillis();
     long missingMillis = Math.max(0, madeUpAt - lastBatchAt);
     pace = new Pacer.State(normalRate, (int) (normalRate * (missingMillis / 1000.0)));
-    if (format1 || savedHashes != hashes()) {
+    if (savedHashes != hashes()) {
       uncounted = firstRow();
     }
-    if (!format1) {
-      Iterator<Long> counts = numbers.listIterator(3);
-      for (int i = 0; counts.hasNext(); i++) {
-        CallLine line = line(i < KINDS.length ? i : Math.toIntExact(counts.next()));
-        int count = Math.toIntExact(counts.next());
-        tally(line, isCounting() ? 0 : count);
-      }
+    for (int i = 0; in.remaining() > 0; i++) {
+      CallLine line = line(i < KINDS.length ? i : in.varint());
+      int count = in.varint();
+      tally(line, isCounting() ? 0 : count);
     }
     return this;
   }

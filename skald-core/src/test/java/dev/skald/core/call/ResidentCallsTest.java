@@ -49,6 +49,7 @@ class ResidentCallsTest {
   @Test
   void theNextLeaderFindsAMarkedCallInDoubtUnderItsKey() {
     long ticket = add(0, 10);
+    shard.commit(context);
     round();
     takeOver();
     assertThat(calls.drop("bank", ticket, new StepKey(0, 0))).isFalse();

@@ -1,5 +1,6 @@
 package dev.skald.core.legacy;
 
+import static dev.skald.core.legacy.OldRows.migrated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Envelope;
@@ -163,15 +164,6 @@ class OldChannelsTest {
         .usingRecursiveComparison()
         .withEqualsForType(Address::equals, Address.class)
         .isEqualTo(expected);
-  }
-
-  private static BatchContext migrated(LoneShard shard, Map<Output, Output> oldRows) {
-    CommittedState state = shard.replica().state();
-    Rows rows = new Rows(state);
-    oldRows.forEach((key, value) -> rows.put(Key.of(key), new Row.Raw(value.toBytes())));
-    state.apply(new Position(1, 1), MigrationTest.asOldRelease(rows.seal(0)));
-    Migration.preview(state, shard.replica().shard());
-    return new BatchContext(shard.replica());
   }
 
   /** Of format 3's kind, which ends in a number that is now left out. */

@@ -12,25 +12,7 @@ public final class OldKeys {
   /** The epoch of work that an earlier release had put in doubt after a restore. */
   public static final int DOUBTED = -1;
 
-  /** What follows a call's history, but for a wait that its service asked for. */
-  public record CallTail(String trace, CallKey key, boolean leftOpen, int epoch) {}
-
   private OldKeys() {}
-
-  /** {@code untried} says that the call has had no attempt under any key. */
-  public static CallTail readCallTail(
-      Input in, Address owner, long nonce, int branch, boolean untried) {
-    String trace = in.remaining() == 0 ? "" : in.string();
-    CallKey key = readKey(in, owner, nonce, branch);
-    boolean leftOpen = in.remaining() > 0 && in.bool();
-    long mark = in.remaining() == 0 ? 0 : in.varlong();
-    boolean held = mark > 0 && untried;
-    return new CallTail(
-        trace,
-        held ? key.with(CallKey.Status.MAY_HAVE_ANOTHER) : key,
-        leftOpen,
-        mark == 0 ? 0 : DOUBTED);
-  }
 
   /** Format 3 stored a number for a saga's call. Any other call went by its nonce and branch. */
   public static CallKey readKey(Input in, Address owner, long nonce, int branch) {
