@@ -1,8 +1,6 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
 
 /**
  * Keeps the waits that services and actions ask for, as with {@code Retry-After}. While nothing

@@ -1,7 +1,5 @@
 package dev.skald.core.call;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
@@ -87,7 +85,12 @@ public record Call(
     String action = in.name();
     byte[] body = in.bytes();
     CallKey id = CallKey.read(in);
-    return new Call(owner, key, PURPOSES[flags & PURPOSE], action, body,
+    return new Call(
+        owner,
+        key,
+        PURPOSES[flags & PURPOSE],
+        action,
+        body,
         (flags & RESULT) != 0 ? in.bytes() : Bytes.EMPTY,
         (flags & CALLBACK) != 0 ? ReplyTo.read(in) : null,
         (flags & TRACE) != 0 ? in.string() : "",
@@ -99,8 +102,13 @@ public record Call(
 
   @Override
   public void writeTo(Output out) {
-    int flags = purpose.ordinal() | (result.length > 0 ? RESULT : 0) | (replyTo != null ? CALLBACK : 0)
-        | (trace.isEmpty() ? 0 : TRACE) | (epoch != 0 ? EPOCH : 0) | (askedWait != null ? WAIT : 0);
+    int flags =
+        purpose.ordinal()
+            | (result.length > 0 ? RESULT : 0)
+            | (replyTo != null ? CALLBACK : 0)
+            | (trace.isEmpty() ? 0 : TRACE)
+            | (epoch != 0 ? EPOCH : 0)
+            | (askedWait != null ? WAIT : 0);
     id.writeTo(key.writeTo(owner.writeTo(out)).u8(flags).string(action).bytes(body));
     if (result.length > 0) {
       out.bytes(result);
@@ -168,8 +176,7 @@ public record Call(
   }
 
   Call with(CallKey changed) {
-    return with(history, changed, epoch,
-        askedWait);
+    return with(history, changed, epoch, askedWait);
   }
 
   /** This call as one that may have been made from that time on, unless that is 0. */
@@ -186,7 +193,8 @@ public record Call(
    */
   Call foundNotApplied(Restores restores, long keySeenAt, long now) {
     Call sure =
-        with(history,
+        with(
+            history,
             id.with(CallKey.Status.SOLE).seenAt(keySeenAt),
             Math.max(epoch, restores.latest()),
             null);
@@ -197,10 +205,7 @@ public record Call(
    * A lost cluster may have handed a call in doubt to another successor, and so used another key.
    */
   Call handedTo(Successor next, Restores restores) {
-    return with(history.handedTo(next),
-        restores.judge(id.seenAt(0), false, epoch),
-        epoch,
-        null);
+    return with(history.handedTo(next), restores.judge(id.seenAt(0), false, epoch), epoch, null);
   }
 
   boolean mayBeRefused() {
@@ -223,6 +228,7 @@ public record Call(
   }
 
   private Call with(History history, CallKey id, int epoch, @Nullable AskedWait askedWait) {
-    return new Call(owner, key, purpose, action, body, result, replyTo, trace, history, id, epoch, askedWait);
+    return new Call(
+        owner, key, purpose, action, body, result, replyTo, trace, history, id, epoch, askedWait);
   }
 }

@@ -35,13 +35,25 @@ public record History(
     int attempts = in.varint();
     Trail trail = Trail.read(in, actionBody, callKey);
     return in.bool()
-        ? new History(firstAt, in.varint(), attempts, in.varint(), in.varint(), in.string(), trail, in.bool(), in.varint())
+        ? new History(
+            firstAt,
+            in.varint(),
+            attempts,
+            in.varint(),
+            in.varint(),
+            in.string(),
+            trail,
+            in.bool(),
+            in.varint())
         : new History(firstAt, 0, attempts, 0, 0, "", trail, false, 0);
   }
 
   void writeTo(Output out, byte[] actionBody, String callKey) {
     trail.writeTo(out.varint(firstAt).varint(attempts), actionBody, callKey);
-    boolean troubled = (failures | attemptsGranted | newKeys | earlierAttempts) != 0 || !lastFailure.isEmpty() || leftOpen;
+    boolean troubled =
+        (failures | attemptsGranted | newKeys | earlierAttempts) != 0
+            || !lastFailure.isEmpty()
+            || leftOpen;
     out.bool(troubled);
     if (troubled) {
       out.varint(failures).varint(attemptsGranted).varint(newKeys).string(lastFailure);

@@ -43,7 +43,9 @@ public final class Migration {
           new OldMessages(Table.SAGA_INPUT),
           new OldMessages(Table.SAGA_DETAIL),
           new OldParcels(),
-          new OldChannels(), new OldCalls(), new OldTotals());
+          new OldChannels(),
+          new OldCalls(),
+          new OldTotals());
 
   /** A part of the migration. All its changes go through {@link Migration#rows}. */
   interface Step {

@@ -46,7 +46,15 @@ final class OldCalls implements Migration.Step {
     boolean leftOpen = in.remaining() > 0 && in.bool();
     long mark = in.remaining() == 0 ? 0 : in.varlong();
     boolean held = mark > 0 && history.attempts() == 0 && history.newKeys() == 0;
-    return new Call(owner, key, purpose, action, body, result, replyTo, trace,
+    return new Call(
+        owner,
+        key,
+        purpose,
+        action,
+        body,
+        result,
+        replyTo,
+        trace,
         leftOpen ? history.withLeftOpen() : history,
         held ? id.with(CallKey.Status.MAY_HAVE_ANOTHER) : id,
         mark == 0 ? 0 : OldKeys.DOUBTED,

@@ -21,7 +21,8 @@ final class OldTotals implements Migration.Step {
   @Override
   public void convert(Migration batch, Key key) {
     List<Long> numbers = new ArrayList<>();
-    for (Input in = new Input(batch.rows.require(key, Row.Raw::read).bytes()); in.remaining() > 0; ) {
+    for (Input in = new Input(batch.rows.require(key, Row.Raw::read).bytes());
+        in.remaining() > 0; ) {
       numbers.add(in.varlong());
     }
     if (numbers.size() == NUMBERS) {

@@ -8,7 +8,6 @@ import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.context.Context;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.legacy.OldRows;
@@ -16,9 +15,9 @@ import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import java.util.Map;
 import dev.skald.core.wire.Output;
 import java.net.URI;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Calls and requests that formats 1 to 3 saved keep their keys, and obey the same rules. */

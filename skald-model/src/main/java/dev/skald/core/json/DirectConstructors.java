@@ -18,7 +18,9 @@ final class DirectConstructors extends ValueDeserializerModifier {
 
   @Override
   public BeanDeserializerBuilder updateBuilder(
-      DeserializationConfig config, BeanDescription.Supplier bean, BeanDeserializerBuilder builder) {
+      DeserializationConfig config,
+      BeanDescription.Supplier bean,
+      BeanDeserializerBuilder builder) {
     if (builder.getValueInstantiator() instanceof StdValueInstantiator standard
         && standard.getClass() == StdValueInstantiator.class
         && standard.getWithArgsCreator() instanceof AnnotatedConstructor creator

@@ -76,7 +76,8 @@ final class JsonMappers {
   static final JsonMapper LENIENT =
       common(factory(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .addModule(new SimpleModule("constructors").setDeserializerModifier(new DirectConstructors()))
+          .addModule(
+              new SimpleModule("constructors").setDeserializerModifier(new DirectConstructors()))
           .build();
 
   @JsonIgnoreType

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class DirectConstructorsTest {
-  private record Receipt(String id, long cents, String... notes) {
+  record Receipt(String id, long cents, String... notes) {
     Receipt {
       requireNonNull(id, "it has no id");
     }
@@ -25,7 +25,9 @@ class DirectConstructorsTest {
 
   @Test
   void whatItsConstructorThrowsIsTheReason() {
-    assertThatThrownBy(() -> read("{}")).isInstanceOf(BadJsonException.class).hasMessageContaining("it has no id");
+    assertThatThrownBy(() -> read("{}"))
+        .isInstanceOf(BadJsonException.class)
+        .hasMessageContaining("it has no id");
   }
 
   private static Receipt read(String json) {
