@@ -8,17 +8,18 @@ import dev.skald.core.wire.Output;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * A log entry's payload: the format's version, the batch's number, a time that had passed, a
- * checksum, flags, the changes to rows after their length, and then the sections of {@link
- * RecordStreams}. A change is an operation, a key and, unless it deletes, a value. The version
- * covers the encoding of every row and record too.
+ * checksum, flags, and then the length of its body and the body as one LZ4 block. The body has the
+ * changes to rows, after their length, and then the sections of {@link RecordStreams}. A change is
+ * an operation, a key and, unless it deletes, a value. The version covers every row and record too.
  *
- * <p>Before version 4, the checksum is followed by the length of the changes and by the changes as
- * one LZ4 block. Version 1 has no checksum.
+ * <p>Before version 4 there are no flags, and the body is only changes. Version 1 has no checksum.
  */
 final class BatchFormat {
   static final int PUT = 0;
@@ -75,43 +76,56 @@ final class BatchFormat {
     }
   }
 
-  private BatchFormat() {}
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
 
-  /** Makes a batch in {@code scratch}, to which the two writers add their parts. */
-  static byte[] write(
-      Header header,
-      boolean forFollowers,
-      Consumer<Output> changes,
-      Consumer<Output> sections,
-      Output scratch) {
+  private final Output body = new Output(1024);
+  private final Output packed = new Output(1024);
+
+  /** The batch that {@link #body} belongs to, so that a leader need not unpack its own. */
+  private byte[] latest = Bytes.EMPTY;
+
+  /** Makes a batch, to whose body the two writers add their parts. */
+  byte[] write(
+      Header header, boolean forFollowers, Consumer<Output> changes, Consumer<Output> sections) {
+    latest = Bytes.EMPTY;
+    changes.accept(body.clear().i32(0));
+    Bytes.setInt(body.array(), 0, body.size() - Integer.BYTES);
+    sections.accept(body);
+
     boolean migrating = header.format < FIRST_WITH_RECORDS;
-    Output out =
-        (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(scratch.clear());
-    int checksumAt = out.size();
-    out.i32(0).u8((migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0));
-    int changesAt = out.i32(0).size();
-    changes.accept(out);
-    Bytes.setInt(out.array(), changesAt - Integer.BYTES, out.size() - changesAt);
-    sections.accept(out);
-    byte[] batch = out.toBytes();
-    Bytes.setInt(batch, checksumAt, checksum(batch, checksumAt));
-    return batch;
+    (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(packed.clear());
+    int checksumAt = packed.size();
+    packed.i32(0).u8((migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0));
+    int start = packed.varint(body.size()).size();
+    int room = COMPRESSOR.maxCompressedLength(body.size());
+    byte[] buffer = packed.reserve(room).array();
+    int length = COMPRESSOR.compress(body.array(), 0, body.size(), buffer, start, room);
+    latest = Arrays.copyOf(buffer, start + length);
+    Bytes.setInt(latest, checksumAt, checksum(latest, checksumAt));
+    return latest;
   }
 
-  static Batch read(byte[] batch) {
+  /** What it gives is valid until this reads or writes another batch. */
+  @SuppressWarnings("ReferenceEquality")
+  Batch read(byte[] batch) {
     Input in = new Input(batch);
     Header header = Header.read(in);
     in.skip(header.format >= FIRST_WITH_CHECKSUM ? Integer.BYTES : 0);
-    if (header.format < FIRST_WITH_RECORDS) {
-      return new Batch(header, true, new Input(unpack(in)), new Input(Bytes.EMPTY));
+    boolean hasRecords = header.format >= FIRST_WITH_RECORDS;
+    int flags = hasRecords ? in.u8() : FOR_FOLLOWERS;
+    if (batch != latest) {
+      latest = Bytes.EMPTY;
+      unpack(in);
     }
-    int flags = in.u8();
-    int changesAt = in.skip(in.i32());
+    Input rest = new Input(body.array(), 0, body.size());
+    int changesAt = rest.skip(hasRecords ? rest.i32() : rest.remaining());
     return new Batch(
         (flags & MIGRATING) == 0 ? header : header.inFormat(Format.unmigrated()),
         (flags & FOR_FOLLOWERS) != 0,
-        new Input(batch, changesAt, in.position()),
-        in);
+        new Input(body.array(), changesAt, rest.position()),
+        rest);
   }
 
   /** Covers all of the batch but the four bytes at {@code checksumAt}. */
@@ -128,7 +142,7 @@ final class BatchFormat {
     int format = Header.read(in).format;
     int checksumAt = in.position();
     if (format < FIRST_WITH_CHECKSUM) {
-      read(batch).forEachIn(Table.META, unused -> {});
+      new BatchFormat().read(batch).forEachIn(Table.META, unused -> {});
     } else if (in.i32() != checksum(batch, checksumAt)) {
       throw new MalformedException("a batch fails its checksum");
     }
@@ -146,21 +160,18 @@ final class BatchFormat {
     return keyAt;
   }
 
-  private static byte[] unpack(Input in) {
+  private void unpack(Input in) {
     int length = in.varint();
     if (length > (long) MOST_EXPANSION * in.remaining()) {
       throw new MalformedException("a batch is too long");
     }
-    byte[] changes = new byte[length];
+    byte[] into = body.clear().reserve(length).resize(length).array();
     try {
       int unpacked =
-          LZ4Factory.fastestInstance()
-              .safeDecompressor()
-              .decompress(in.array(), in.position(), in.remaining(), changes, 0, length);
+          DECOMPRESSOR.decompress(in.array(), in.position(), in.remaining(), into, 0, length);
       if (unpacked != length) {
         throw new MalformedException("a batch is shorter than it says");
       }
-      return changes;
     } catch (LZ4Exception garbled) {
       throw new MalformedException("a batch can't be decompressed: " + garbled.getMessage());
     }

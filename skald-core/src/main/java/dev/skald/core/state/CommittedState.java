@@ -20,6 +20,7 @@ public final class CommittedState {
   private static final int MOST_SCANNED_BYTES = 4 << 20;
   private static final int MOST_DELETED_STRETCHES = 64;
 
+  final BatchFormat batches = new BatchFormat();
   private final Store store;
   private final RecordStreams streams;
   private final ReadAhead ahead = new ReadAhead();
@@ -60,7 +61,7 @@ public final class CommittedState {
   /** Applies the next log entry, which is a batch unless it is empty. */
   public void apply(Position position, byte[] batch) {
     if (batch.length > 0) {
-      BatchFormat.Batch parts = BatchFormat.read(batch);
+      BatchFormat.Batch parts = batches.read(batch);
       BatchFormat.Header header = parts.header();
       if (header.number() != last.number() + 1) {
         throw new IllegalStateException(

@@ -36,7 +36,7 @@ public record Placement(ShardSpec spec, int floor, List<Long> founders) implemen
   /** The row that a batch writes, if any. */
   public static @Nullable Placement in(byte[] batch) {
     List<ChangeIndex.Change> changes = new ArrayList<>();
-    BatchFormat.read(batch).forEachIn(Table.PLACEMENT, changes::add);
+    new BatchFormat().read(batch).forEachIn(Table.PLACEMENT, changes::add);
     Input written = changes.isEmpty() ? null : changes.getLast().value();
     return written == null ? null : read(written);
   }

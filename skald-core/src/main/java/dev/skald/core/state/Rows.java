@@ -57,7 +57,6 @@ public final class Rows {
   /** Ranges that somebody waits to scan, and that start with more tombstones than it could pass. */
   private final ArrayDeque<Ownership.Stretch> toExplore = new ArrayDeque<>();
 
-  private final Output batchBuffer = new Output(1024);
   private final Output rowBuffer = new Output(256);
   private Recorder<?>[] recorders = {};
   private boolean forFollowers;
@@ -353,8 +352,7 @@ public final class Rows {
   public byte[] seal(long time) {
     BatchFormat.Header header = new BatchFormat.Header(format(), batch, time);
     byte[] entry =
-        BatchFormat.write(
-            header, forFollowers, this::writeChanges, this::writeRecords, batchBuffer);
+        committed.batches.write(header, forFollowers, this::writeChanges, this::writeRecords);
     batch++;
 
     seals++;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,12 +26,12 @@ public final class BatchFuzz {
   public static void fuzzerTestOneInput(byte[] bytes) {
     assertThat(indexed(bytes)).doesNotHaveDuplicates();
     byte[] batch =
-        BatchFormat.write(
-            new BatchFormat.Header(Format.newest(), 1, 0),
-            true,
-            out -> out.raw(bytes),
-            out -> {},
-            new Output(64));
+        new BatchFormat()
+            .write(
+                new BatchFormat.Header(Format.newest(), 1, 0),
+                true,
+                out -> out.raw(bytes),
+                out -> {});
     assertThat(indexed(batch)).isEqualTo(expected(new Input(bytes)));
   }
 
@@ -40,7 +39,7 @@ public final class BatchFuzz {
     Slabs slabs = new Slabs(0);
     ChangeIndex index = new ChangeIndex(slabs, 0);
     try {
-      slabs.add(BatchFormat.read(batch).changes());
+      slabs.add(new BatchFormat().read(batch).changes());
       index.catchUp(() -> {});
     } catch (MalformedException expected) {
       return List.of("malformed");
