@@ -62,10 +62,14 @@ public final class ChangeFeed {
     long stop = Math.min(open, batch + BATCHES_EXAMINED);
     for (int bytes = 0; batch < stop && entries.size() < limit && bytes < BYTES_EXAMINED; batch++) {
       for (int seconds : retentions) {
-        Input block = journal.entriesOf(seconds, batch);
-        bytes += block.remaining();
-        while (block.remaining() > 0) {
-          StoredEntry stored = StoredEntry.read(block);
+        Block block = journal.load(seconds, batch);
+        if (block == null) {
+          continue;
+        }
+        bytes += block.weight();
+        for (int offset = block.start(); offset < block.weight(); ) {
+          StoredEntry stored = block.read(offset);
+          offset = stored.end();
           if (batch >= firstTrulyDated) {
             time = Math.max(time, Math.min(stored.time(), context.passed()));
           }
@@ -80,7 +84,7 @@ public final class ChangeFeed {
       }
     }
     if (batch == open
-        && retentions.stream().allMatch(each -> journal.entriesOf(each, open).remaining() == 0)) {
+        && retentions.stream().allMatch(each -> journal.load(each, open) == null)) {
       time = context.passed();
     }
 

@@ -1,16 +1,43 @@
 package dev.skald.core.journal;
 
+import dev.skald.core.model.Address;
+import dev.skald.core.wire.Bytes;
 import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that happened to an object or a saga. Parts that don't apply are empty.
  *
  * @param sender a {@link #client}, an object, a saga or a service; for a saga's step, who ran it
+ * @param from if given, it stands for the sender, and saves making its text
  * @param key the idempotency key, the schedule's name or the step's key
  * @param detail a result as JSON, or a reason as text, as the outcome says
  */
 public record Entry(
-    String sender, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+    String sender, @Nullable Address from, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+  private static final String[] FIRST_BRANCHES =
+      IntStream.range(0, 64).mapToObj(Integer::toString).toArray(String[]::new);
+
+  public Entry(String sender, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+    this(sender, null, message, key, body, outcome, detail);
+  }
+
+  /** Its sender is shown as "type/key", or as "type" if the key is empty. */
+  public Entry(Address from, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+    this("", from, message, key, body, outcome, detail);
+  }
+
+  /** The key of the entries for one branch of a saga. */
+  public static String keyOf(int branch) {
+    return branch < FIRST_BRANCHES.length ? FIRST_BRANCHES[branch] : Integer.toString(branch);
+  }
+
+  /** What takes its place if its turn has deleted the object. */
+  public Entry asDeletion() {
+    return new Entry(sender, from, message, "", Bytes.EMPTY, Verdict.DELETED, Bytes.EMPTY);
+  }
+
   /** Stored by position: add only at the end. */
   public enum Verdict {
     APPLIED,

@@ -41,10 +41,6 @@ public final class Journal {
   /** What reading a block costs at the least, in bytes. */
   private static final int BLOCK_COST = 2048;
 
-  /** One batch's entries of one retention, after eight bytes of expiry. */
-  private record Block(Key key, int retentionSeconds, long batch, Output bytes)
-      implements Row.Growing {}
-
   /** Names a search of one owner's journal. */
   private record Search(Address owner, List<?> sought) {}
 
@@ -78,38 +74,28 @@ public final class Journal {
   private Head append(Address owner, boolean isObject, Head head, Duration retention, Entry entry) {
     Block block = openBlock((int) Math.min(Integer.MAX_VALUE, retention.toSeconds() + 1));
     if (isObject) {
-      provenance.writing(owner.type(), block.retentionSeconds());
+      provenance.writing(owner.type(), block.retentionSeconds);
     }
-    Output out = block.bytes();
-    Head appended =
-        new Head(head.number() + 1, block.retentionSeconds(), block.batch(), out.size());
-    StoredEntry.write(out, owner, isObject, head, context.time.date(), entry);
-    long expiry = context.now() + 1000L * block.retentionSeconds();
-    Bytes.setLong(out.array(), 0, Math.max(expiry, Bytes.getLong(out.array(), 0)));
-    context.rows.put(block.key(), block);
+    Head appended = block.append(owner, isObject, head, context.time.date(), entry);
+    block.keepUntil(context.now() + 1000L * block.retentionSeconds);
+    context.rows.put(block.key, block);
     return appended;
   }
 
   private Block openBlock(int retentionSeconds) {
     long batch = context.rows.batch();
     int capacity = 256;
-    if (!open.isEmpty() && open.getFirst().batch() != batch) {
-      capacity += Math.min(64 << 10, open.getFirst().weight());
+    if (!open.isEmpty() && open.getFirst().batch != batch) {
+      capacity += Math.min(64 << 10, open.getFirst().weight() * 5 / 4);
       open.clear();
     }
-    for (Block block : open) {
-      if (block.retentionSeconds() == retentionSeconds) {
-        return block;
+    for (int i = 0; i < open.size(); i++) {
+      if (open.get(i).retentionSeconds == retentionSeconds) {
+        return open.get(i);
       }
     }
-    open.add(
-        new Block(
-            key(retentionSeconds, batch), retentionSeconds, batch, new Output(capacity).i64(0)));
+    open.add(Block.empty(retentionSeconds, batch, context.time.date(), capacity));
     return open.getLast();
-  }
-
-  private static Key key(int retentionSeconds, long batch) {
-    return Key.of(Table.JOURNAL.key().i32(retentionSeconds).i64(batch));
   }
 
   /**
@@ -235,22 +221,20 @@ public final class Journal {
     /** Null if the entry has expired. */
     @Nullable StoredEntry read(Head at) {
       if (block == null
-          || block.batch() != at.batch()
-          || block.retentionSeconds() != at.retentionSeconds()) {
+          || block.batch != at.batch()
+          || block.retentionSeconds != at.retentionSeconds()) {
         block = load(at.retentionSeconds(), at.batch());
         blockBytes += BLOCK_COST + (block == null ? 0 : block.bytes().size());
       }
-      if (block == null || Bytes.getLong(block.bytes().array(), 0) <= context.passed()) {
+      if (block == null || block.expiry() <= context.passed()) {
         return null;
       }
-      Input in = new Input(block.bytes().array(), 0, block.bytes().size());
-      in.skip(at.offset());
-      StoredEntry stored = StoredEntry.read(in);
+      StoredEntry stored = block.read(at.offset());
       // After a restore, a place that was rightly signed may hold something else.
       if (!stored.isOf(owner) || stored.previous().number() + 1 != at.number()) {
         throw new MalformedException("another entry");
       }
-      entryBytes += in.position() - at.offset();
+      entryBytes += stored.end() - at.offset();
       return stored;
     }
   }
@@ -261,21 +245,14 @@ public final class Journal {
     if (block == null) {
       return Head.NONE;
     }
-    Head previous = StoredEntry.blank(block.bytes().array(), at.offset(), block.bytes().size());
-    context.rows.put(block.key(), block);
-    return previous;
+    StoredEntry stored = block.read(at.offset());
+    stored.blank();
+    context.rows.put(block.key, block);
+    return stored.previous();
   }
 
-  /** All of one block's entries, or nothing if there is no such block. */
-  Input entriesOf(int retentionSeconds, long batch) {
-    Block block = load(retentionSeconds, batch);
-    return block == null
-        ? new Input(Bytes.EMPTY)
-        : new Input(block.bytes().array(), Long.BYTES, block.bytes().size());
-  }
-
-  private @Nullable Block load(int retentionSeconds, long batch) {
-    Key key = key(retentionSeconds, batch);
-    return context.rows.get(key, in -> new Block(key, retentionSeconds, batch, in.copyRest()));
+  @Nullable Block load(int retentionSeconds, long batch) {
+    return context.rows.get(
+        Block.key(retentionSeconds, batch), in -> new Block(retentionSeconds, batch, in.copyRest()));
   }
 }

@@ -92,7 +92,7 @@ final class Events {
 
   /** Runs the event's turn, and returns null, unless it fails. A refused one is set aside. */
   private @Nullable Failure handle(ObjectRow object, Envelope.Event event) {
-    String sender = event.from().toString();
+    Address sender = event.from();
     try {
       Handler handler = turns.handler(event.to(), event.handler());
       Turns.Done done =

@@ -277,6 +277,6 @@ final class Steps {
       Entry.Verdict verdict,
       byte[] detail) {
     return new Entry(
-        saga.toString(), handler, Integer.toString(key.branch()), body, verdict, detail);
+        saga, handler, Entry.keyOf(key.branch()), body, verdict, detail);
   }
 }

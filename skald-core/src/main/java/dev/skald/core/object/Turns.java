@@ -169,15 +169,7 @@ final class Turns {
     }
     if (deletes) {
       // Its journal ends here, but the feed of changes must tell of the deletion.
-      addEntry(
-          object,
-          new Entry(
-              entry.sender(),
-              entry.message(),
-              "",
-              Bytes.EMPTY,
-              Entry.Verdict.DELETED,
-              Bytes.EMPTY));
+      addEntry(object, entry.asDeletion());
       purger.add(object);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;

@@ -71,6 +71,13 @@ public final class Address {
     return out.raw(encoded);
   }
 
+  /** Writes its key alone, as {@link Output#string} would. */
+  public Output writeKeyTo(Output out) {
+    Input in = new Input(encoded);
+    in.skip(in.varint());
+    return out.raw(encoded, in.position(), in.remaining());
+  }
+
   /** The bytes that it takes to store. */
   public int size() {
     return encoded.length;

@@ -105,6 +105,11 @@ public final class Input {
     return raw(varint());
   }
 
+  /** As {@link #bytes}, without a copy. */
+  public Input slice() {
+    return new Input(bytes, skip(varint()), at);
+  }
+
   public String string() {
     int length = varint();
     return length == 0 ? "" : new String(bytes, skip(length), length, UTF_8);

@@ -1,0 +1,186 @@
+package dev.skald.core.journal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.legacy.journal.OldEntry;
+import dev.skald.core.model.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch's entries of one retention, after their expiry, a {@link #TAG} and the first one's time.
+ *
+ * <p>An entry is its verdict and flags, its owner, where that owner's previous entry is, its time,
+ * sender, message and key, and then any body and detail. Times and batches count from the block's.
+ * A name is either twice its length and its text, or twice the offset of such a name, plus one.
+ */
+final class Block implements Row.Growing {
+  /** No entry of formats 1 to 3 begins so, because they write a 0 in one byte. */
+  private static final byte[] TAG = {0, 0, 0, 0, (byte) 0x80, 0};
+
+  private static final int TIME_AT = Long.BYTES + TAG.length;
+  private static final int ENTRIES_AT = TIME_AT + Long.BYTES;
+
+  private static final int VERDICT = 0x1F;
+  private static final int OF_OBJECT = 0x20;
+  private static final int HAS_CONTENT = 0x40;
+
+  /** The previous entry has another retention than this block's. */
+  private static final int OTHER_RETENTION = 0x80;
+
+  private static final int NAMES = 64;
+
+  final Key key;
+  final int retentionSeconds;
+  final long batch;
+  private final Output bytes;
+
+  /** The last name that was written with each hash, and where it is. */
+  private final @Nullable String[] names = new String[NAMES];
+
+  private final int[] nameOffsets = new int[NAMES];
+
+  Block(int retentionSeconds, long batch, Output bytes) {
+    key = key(retentionSeconds, batch);
+    this.retentionSeconds = retentionSeconds;
+    this.batch = batch;
+    this.bytes = bytes;
+  }
+
+  static Block empty(int retentionSeconds, long batch, long time, int capacity) {
+    return new Block(retentionSeconds, batch, new Output(capacity).i64(0).raw(TAG).i64(time));
+  }
+
+  static Key key(int retentionSeconds, long batch) {
+    return Key.of(Table.JOURNAL.key().i32(retentionSeconds).i64(batch));
+  }
+
+  @Override
+  public Output bytes() {
+    return bytes;
+  }
+
+  long expiry() {
+    return Bytes.getLong(bytes.array(), 0);
+  }
+
+  void keepUntil(long time) {
+    Bytes.setLong(bytes.array(), 0, Math.max(time, expiry()));
+  }
+
+  private long firstTime() {
+    return Bytes.getLong(bytes.array(), TIME_AT);
+  }
+
+  /** The offset of the first entry. */
+  int start() {
+    return isOld() ? Long.BYTES : ENTRIES_AT;
+  }
+
+  private boolean isOld() {
+    return !Arrays.equals(bytes.array(), Long.BYTES, TIME_AT, TAG, 0, TAG.length);
+  }
+
+  /** Only an object's entry holds its owner's address, which the feed of changes needs. */
+  Head append(Address owner, boolean isObject, Head previous, long time, Entry entry) {
+    int offset = bytes.size();
+    boolean hasContent = entry.body().length + entry.detail().length > 0;
+    boolean otherRetention =
+        previous.number() > 0 && previous.retentionSeconds() != retentionSeconds;
+    bytes.u8(
+        entry.outcome().ordinal()
+            | (isObject ? OF_OBJECT : 0)
+            | (hasContent ? HAS_CONTENT : 0)
+            | (otherRetention ? OTHER_RETENTION : 0));
+    if (isObject) {
+      owner.writeKeyTo(writeName(owner.type()));
+    } else {
+      bytes.i32(owner.checksum());
+    }
+    bytes.varint(previous.number());
+    if (otherRetention) {
+      bytes.varint(previous.retentionSeconds());
+    }
+    if (previous.number() > 0) {
+      bytes.varint(batch - previous.batch()).varint(previous.offset());
+    }
+    bytes.varint(time - firstTime());
+    if (entry.from() != null) {
+      entry.from().writeKeyTo(writeName(entry.from().type()));
+    } else {
+      writeName(entry.sender()).string("");
+    }
+    writeName(entry.message()).string(entry.key());
+    if (hasContent) {
+      bytes.bytes(entry.body()).bytes(entry.detail());
+    }
+    return new Head(previous.number() + 1, retentionSeconds, batch, offset);
+  }
+
+  private Output writeName(String name) {
+    int place = Math.floorMod(Bytes.mix(name.hashCode()), NAMES);
+    if (name.equals(names[place])) {
+      return bytes.varint(2L * nameOffsets[place] + 1);
+    } else if (name.isEmpty()) {
+      return bytes.varint(0);
+    }
+    names[place] = name;
+    nameOffsets[place] = bytes.size();
+    byte[] text = name.getBytes(UTF_8);
+    return bytes.varint(2L * text.length).raw(text);
+  }
+
+  StoredEntry read(int offset) {
+    Input in = from(offset);
+    if (isOld()) {
+      return StoredEntry.of(OldEntry.read(in, Head::read), in.position());
+    }
+    int flags = in.u8();
+    Address object = (flags & OF_OBJECT) == 0 ? null : new Address(readName(in), in.string());
+    boolean hasContent = (flags & HAS_CONTENT) != 0;
+    return new StoredEntry(
+        object,
+        object == null ? in.i32() : 0,
+        readPrevious(in, (flags & OTHER_RETENTION) != 0),
+        firstTime() + in.varlong(),
+        readSender(in),
+        readName(in),
+        in.string(),
+        StoredEntry.verdict(flags & VERDICT),
+        hasContent ? in.slice() : new Input(Bytes.EMPTY),
+        hasContent ? in.slice() : new Input(Bytes.EMPTY),
+        in.position());
+  }
+
+  private Input from(int offset) {
+    Input in = new Input(bytes.array(), 0, bytes.size());
+    in.skip(offset);
+    return in;
+  }
+
+  private Head readPrevious(Input in, boolean otherRetention) {
+    long number = in.varlong();
+    return number == 0
+        ? Head.NONE
+        : new Head(
+            number, otherRetention ? in.varint() : retentionSeconds, batch - in.varlong(), in.varint());
+  }
+
+  private String readSender(Input in) {
+    String name = readName(in);
+    String itsKey = in.string();
+    return itsKey.isEmpty() ? name : name + "/" + itsKey;
+  }
+
+  private String readName(Input in) {
+    int first = in.varint();
+    Input text = first % 2 == 0 ? in : from(first / 2);
+    return new String(text.raw((first % 2 == 0 ? first : text.varint()) / 2), UTF_8);
+  }
+}
