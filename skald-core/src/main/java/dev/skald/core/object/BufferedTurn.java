@@ -157,14 +157,16 @@ final class BufferedTurn implements Turn<Object> {
       throw guard.fail(new NotReadyException(ShardTime.DOUBT));
     }
     if (time == null) {
-      time =
-          useShard(
-              () -> {
-                context.time.handlerRead(offsetOfNow);
-                return Instant.ofEpochMilli(now);
-              });
+      // On the loop it only lowers a number, which no overflow or abandoned thread can leave half done.
+      guard.checkOpen();
+      time = loop == null ? readTime() : useShard(this::readTime);
     }
     return time;
+  }
+
+  private Instant readTime() {
+    context.time.handlerRead(offsetOfNow);
+    return Instant.ofEpochMilli(now);
   }
 
   @Override

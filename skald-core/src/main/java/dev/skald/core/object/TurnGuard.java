@@ -8,29 +8,29 @@ import org.jspecify.annotations.Nullable;
  * handler may catch that exception, but must not then commit as if all were well.
  */
 final class TurnGuard {
-  /** The turn whose handler a thread is in. */
-  private static final ThreadLocal<@Nullable TurnGuard> RUNNING = new ThreadLocal<>();
+  /** Stands for the calling thread, which the core may not touch. */
+  private static final ThreadLocal<Object> THREAD = ThreadLocal.withInitial(Object::new);
 
-  private volatile boolean open;
+  /** Null unless the handler is running. Another thread is refused whichever value it sees. */
+  private @Nullable Object owner;
+
   private volatile @Nullable Throwable failure;
 
   /** The turn belongs to the calling thread. */
   void open() {
-    RUNNING.set(this);
-    open = true;
+    owner = THREAD.get();
   }
 
   void close() {
-    open = false;
-    RUNNING.set(null);
+    owner = null;
   }
 
   void checkOpen() {
-    if (!open) {
+    if (owner == null) {
       throw new IllegalStateException(
           "The turn is over: it is valid only until its handler returns");
     }
-    if (!equals(RUNNING.get())) {
+    if (!THREAD.get().equals(owner)) {
       throw fail(
           new IllegalStateException(
               "Only the handler's own thread may use its turn. Use stream() in place of parallelStream()"));
