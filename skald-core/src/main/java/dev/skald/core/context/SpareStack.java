@@ -24,6 +24,7 @@ public final class SpareStack {
       return 0;
     }
     long below = descend(left - 1, a + 1, b + 1, c + 1, d + 1, e + 1, f + 1, g + 1, h + 1);
-    return ((below ^ a) + (below ^ b) + (below ^ c) + (below ^ d)) | ((below ^ e) + (below ^ f) + (below ^ g) + (below ^ h));
+    return ((below ^ a) + (below ^ b) + (below ^ c) + (below ^ d))
+        | ((below ^ e) + (below ^ f) + (below ^ g) + (below ^ h));
   }
 }

@@ -14,7 +14,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One batch's entries of one retention, after their expiry, a {@link #TAG} and the first one's time.
+ * One batch's entries of one retention, after their expiry, a {@link #TAG} and the first one's
+ * time.
  *
  * <p>An entry is its verdict and flags, its owner, where that owner's previous entry is, its time,
  * sender, message and key, and then any body and detail. Times and batches count from the block's.
@@ -169,7 +170,10 @@ final class Block implements Row.Growing {
     return number == 0
         ? Head.NONE
         : new Head(
-            number, otherRetention ? in.varint() : retentionSeconds, batch - in.varlong(), in.varint());
+            number,
+            otherRetention ? in.varint() : retentionSeconds,
+            batch - in.varlong(),
+            in.varint());
   }
 
   private String readSender(Input in) {

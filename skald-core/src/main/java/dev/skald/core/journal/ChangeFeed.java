@@ -10,7 +10,6 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,8 +82,7 @@ public final class ChangeFeed {
         }
       }
     }
-    if (batch == open
-        && retentions.stream().allMatch(each -> journal.load(each, open) == null)) {
+    if (batch == open && retentions.stream().allMatch(each -> journal.load(each, open) == null)) {
       time = context.passed();
     }
 

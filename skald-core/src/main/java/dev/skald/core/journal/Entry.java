@@ -15,16 +15,24 @@ import org.jspecify.annotations.Nullable;
  * @param detail a result as JSON, or a reason as text, as the outcome says
  */
 public record Entry(
-    String sender, @Nullable Address from, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+    String sender,
+    @Nullable Address from,
+    String message,
+    String key,
+    byte[] body,
+    Verdict outcome,
+    byte[] detail) {
   private static final String[] FIRST_BRANCHES =
       IntStream.range(0, 64).mapToObj(Integer::toString).toArray(String[]::new);
 
-  public Entry(String sender, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+  public Entry(
+      String sender, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
     this(sender, null, message, key, body, outcome, detail);
   }
 
   /** Its sender is shown as "type/key", or as "type" if the key is empty. */
-  public Entry(Address from, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
+  public Entry(
+      Address from, String message, String key, byte[] body, Verdict outcome, byte[] detail) {
     this("", from, message, key, body, outcome, detail);
   }
 

@@ -7,13 +7,7 @@ import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
-import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -253,6 +247,7 @@ public final class Journal {
 
   @Nullable Block load(int retentionSeconds, long batch) {
     return context.rows.get(
-        Block.key(retentionSeconds, batch), in -> new Block(retentionSeconds, batch, in.copyRest()));
+        Block.key(retentionSeconds, batch),
+        in -> new Block(retentionSeconds, batch, in.copyRest()));
   }
 }

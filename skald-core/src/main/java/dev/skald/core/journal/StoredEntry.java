@@ -8,7 +8,6 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,17 @@ record StoredEntry(
 
   static StoredEntry of(OldEntry<Head> old, int end) {
     return new StoredEntry(
-        old.object(), old.checksum(), old.previous(), old.time(), old.sender(), old.message(), old.key(),
-        verdict(old.verdict()), old.body(), old.detail(), end);
+        old.object(),
+        old.checksum(),
+        old.previous(),
+        old.time(),
+        old.sender(),
+        old.message(),
+        old.key(),
+        verdict(old.verdict()),
+        old.body(),
+        old.detail(),
+        end);
   }
 
   static Entry.Verdict verdict(int position) {
@@ -53,7 +61,9 @@ record StoredEntry(
     return new Entry(sender, message, key, unlessBlank(body), outcome, unlessBlank(detail));
   }
 
-  /** Fills its body and its detail with zeros in the block, which leaves every entry where it is. */
+  /**
+   * Fills its body and its detail with zeros in the block, which leaves every entry where it is.
+   */
   void blank() {
     for (Input part : List.of(body, detail)) {
       Arrays.fill(part.array(), part.position(), part.position() + part.remaining(), (byte) 0);

@@ -120,8 +120,8 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   /** The turn's last write, since only then is it known that it would erase nothing. */
-  byte[] writeState(ObjectModel model, Object state) {
-    return model.write(state, leftovers);
+  byte[] writeState(ObjectModel model, Object state, int sizeBefore) {
+    return model.write(state, leftovers, sizeBefore);
   }
 
   List<Effect> effects() {
@@ -157,7 +157,8 @@ final class BufferedTurn implements Turn<Object> {
       throw guard.fail(new NotReadyException(ShardTime.DOUBT));
     }
     if (time == null) {
-      // On the loop it only lowers a number, which no overflow or abandoned thread can leave half done.
+      // On the loop it only lowers a number, which no overflow or abandoned thread can leave half
+      // done.
       guard.checkOpen();
       time = loop == null ? readTime() : useShard(this::readTime);
     }

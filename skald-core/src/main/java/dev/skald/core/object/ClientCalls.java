@@ -49,6 +49,8 @@ final class ClientCalls {
     /** Stands where formats 1 to 3 have the response's status. */
     private static final int HAS_DIGEST = 0;
 
+    private static final int MOST_OTHER_BYTES = RequestDigest.MAX_BYTES + 56;
+
     static Remembered read(Input in) {
       long expiresAt = in.i64();
       long text = in.i64();
@@ -69,6 +71,11 @@ final class ClientCalls {
       response.writeTo(digest.writeAfterText(out.i64(expiresAt).i64(digest.text()).u8(HAS_DIGEST)));
       entry.writeTo(out);
     }
+
+    @Override
+    public int encodedSize(Output scratch) {
+      return response.body().length + MOST_OTHER_BYTES;
+    }
   }
 
   private final TurnContext context;
@@ -84,7 +91,7 @@ final class ClientCalls {
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
     if (request.idempotencyKey().isEmpty()) {
-      return run(address, request, null);
+      return run(ObjectRow.load(context.rows, address), request, null);
     }
     Key key = keyOf(address, request.idempotencyKey());
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
@@ -97,9 +104,9 @@ final class ClientCalls {
       }
       return earlier.response();
     }
-    Response response = run(address, request, body);
-
-    Head entry = journalOf(address);
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    Response response = run(object, request, body);
+    Head entry = object.journal;
     context.rows.put(key, new Remembered(context.expiry(), body.digest(), response, entry));
     return response;
   }
@@ -130,9 +137,10 @@ final class ClientCalls {
   }
 
   /** {@code keyed} is null unless the call has an idempotency key. */
-  private Response run(Address address, Request.Call request, @Nullable RequestBody keyed)
+  private Response run(ObjectRow object, Request.Call request, @Nullable RequestBody keyed)
       throws Failure {
-    ObjectModel model = ObjectEngine.model(context, address);
+    Address address = object.address;
+    ObjectModel model = ObjectEngine.model(context, address.type());
     Handler handler = model.handler(request.handler());
     if (handler == null || !handler.exposed()) {
       throw new Failure(
@@ -147,7 +155,6 @@ final class ClientCalls {
     if (!context.agreement().everyNodeHas(handler.part())) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(handler.part()));
     }
-    ObjectRow object = ObjectRow.load(context.rows, address);
     boolean query = handler.kind() == Handler.Kind.QUERY;
     UserCode.Parsed<Object> message =
         keyed != null
@@ -173,13 +180,7 @@ final class ClientCalls {
         turns.apply(
             object,
             done,
-            new Entry(
-                Entry.client(request.caller()),
-                handler.name(),
-                request.idempotencyKey(),
-                body,
-                Entry.Verdict.APPLIED,
-                done.result()),
+            entry(request, body, Entry.Verdict.APPLIED, done.result()),
             request.trace());
       }
       return done.result().length == 0
@@ -191,14 +192,7 @@ final class ClientCalls {
     } catch (Refusal refusal) {
       if (!query) {
         turns.record(
-            object,
-            new Entry(
-                Entry.client(request.caller()),
-                handler.name(),
-                request.idempotencyKey(),
-                body,
-                Entry.Verdict.REFUSED,
-                Failure.reasonOf(refusal)));
+            object, entry(request, body, Entry.Verdict.REFUSED, Failure.reasonOf(refusal)));
       }
       return Response.problem(ResultCode.REFUSED, Failure.shorten(refusal.getMessage()));
     } catch (Failure failure) {
@@ -207,6 +201,11 @@ final class ClientCalls {
       }
       throw failure;
     }
+  }
+
+  private static Entry entry(Request.Call call, byte[] body, Entry.Verdict verdict, byte[] detail) {
+    return new Entry(
+        Entry.client(call.caller()), call.handler(), call.idempotencyKey(), body, verdict, detail);
   }
 
   /** Nothing is stored of a failed call, so this is all that shows an operator that calls fail. */
@@ -221,7 +220,7 @@ final class ClientCalls {
   void recheck(Address address) {
     ObjectRow object = ObjectRow.load(context.rows, address);
     try {
-      ObjectModel model = ObjectEngine.model(context, address);
+      ObjectModel model = ObjectEngine.model(context, address.type());
       context.user.runFirmly(address, () -> model.read(object.version, object.state));
       context.stalledWork.clear(address, StalledWork.Kind.STATE, "");
     } catch (Failure failure) {
@@ -246,6 +245,8 @@ final class ClientCalls {
   }
 
   static Key keyOf(Address address, String idempotencyKey) {
-    return Key.of(Table.CLIENT_KEY.key(address).raw(idempotencyKey.getBytes(UTF_8)));
+    byte[] name = idempotencyKey.getBytes(UTF_8);
+    Output key = Table.CLIENT_KEY.key(Table.OWNER_AT + address.size() + name.length);
+    return Key.of(address.writeTo(key.i32(address.hash())).raw(name));
   }
 }

@@ -104,7 +104,7 @@ public final class ObjectEngine {
   }
 
   public Response journal(Address address, String cursor, int limit) throws Failure {
-    model(address);
+    model(context, address.type());
     ObjectRow object = ObjectRow.load(context.rows, address);
     return journal.page(address, object.journal, object.journalBegan, cursor, limit);
   }
@@ -190,14 +190,10 @@ public final class ObjectEngine {
     events.retry(item.owner(), Address.read(new Input(item.work())));
   }
 
-  private ObjectModel model(Address address) throws Failure {
-    return model(context, address);
-  }
-
-  static ObjectModel model(TurnContext context, Address address) throws Failure {
-    ObjectModel model = context.catalog.object(address.type());
+  static ObjectModel model(TurnContext context, String type) throws Failure {
+    ObjectModel model = context.catalog.object(type);
     if (model == null) {
-      throw new Failure(ResultCode.NOT_FOUND, "there is no object type \"" + address.type() + "\"");
+      throw new Failure(ResultCode.NOT_FOUND, "there is no object type \"" + type + "\"");
     }
     return model;
   }

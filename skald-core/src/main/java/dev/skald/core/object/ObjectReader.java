@@ -131,6 +131,6 @@ public final class ObjectReader {
   }
 
   private ObjectModel model(String type) throws Failure {
-    return ObjectEngine.model(context, new Address(type, ""));
+    return ObjectEngine.model(context, type);
   }
 }

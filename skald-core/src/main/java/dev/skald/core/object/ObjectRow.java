@@ -13,6 +13,8 @@ import java.util.List;
 
 /** An object's state, and what it needs to find its other rows. */
 final class ObjectRow implements Row {
+  private static final int MOST_OTHER_BYTES = 64;
+
   final Address address;
   private final Key key;
   int version;
@@ -81,6 +83,11 @@ final class ObjectRow implements Row {
   /** Starts the key of one of this life's rows. */
   Output childKey(Table table) {
     return table.key(address).i64(life);
+  }
+
+  @Override
+  public int encodedSize(Output scratch) {
+    return state.length + MOST_OTHER_BYTES;
   }
 
   @Override

@@ -276,7 +276,6 @@ final class Steps {
       byte[] body,
       Entry.Verdict verdict,
       byte[] detail) {
-    return new Entry(
-        saga, handler, Entry.keyOf(key.branch()), body, verdict, detail);
+    return new Entry(saga, handler, Entry.keyOf(key.branch()), body, verdict, detail);
   }
 }

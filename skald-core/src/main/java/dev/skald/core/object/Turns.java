@@ -26,6 +26,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.wire.Bytes;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one message on one object, in two halves. {@link #run} calls the handler and changes
@@ -38,7 +39,7 @@ final class Turns {
   }
 
   /** What a handler did. {@code result} is empty if it has none. */
-  record Done(byte[] state, byte[] result, BufferedTurn turn) {}
+  record Done(ObjectModel model, byte[] state, byte[] result, BufferedTurn turn) {}
 
   private final TurnContext context;
   private final Journal journal;
@@ -108,7 +109,7 @@ final class Turns {
   /** As {@link #run}, but it is for the caller to say whether the turn may delete. */
   Done runUnguarded(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
-    ObjectModel model = model(object);
+    ObjectModel model = requireNonNull(context.catalog.object(handler.owner()));
     BufferedTurn turn = new BufferedTurn(context, object);
     context.counters.turn(object.address);
     // Off the loop, the row may change under it.
@@ -129,11 +130,15 @@ final class Turns {
             returned = reply.state();
           }
           if (handler.kind() == Handler.Kind.QUERY) {
-            return new Done(state, result, turn); // It stores nothing, so it can lose nothing.
+            return new Done(
+                model, state, result, turn); // It stores nothing, so it can lose nothing.
           }
-          byte[] written = turn.writeState(model, returned);
+          byte[] written = turn.writeState(model, returned, state.length);
           return new Done(
-              Failure.checkSize("the object's state", written, Request.MAX_BODY), result, turn);
+              model,
+              Failure.checkSize("the object's state", written, Request.MAX_BODY),
+              result,
+              turn);
         });
   }
 
@@ -169,17 +174,17 @@ final class Turns {
     }
     if (deletes) {
       // Its journal ends here, but the feed of changes must tell of the deletion.
-      addEntry(object, entry.asDeletion());
+      addEntry(object, done.model(), entry.asDeletion());
       purger.add(object);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
       object.life = 0;
-      object.save(context.rows);
     } else {
-      object.version = model(object).version();
+      object.version = done.model().version();
       object.state = done.state();
-      record(object, entry);
+      addEntry(object, done.model(), entry);
     }
+    object.save(context.rows);
   }
 
   private void carryOut(ObjectRow object, Effect effect, String trace) {
@@ -233,22 +238,17 @@ final class Turns {
 
   /** Adds a journal entry, and saves the object's row. */
   void record(ObjectRow object, Entry entry) {
-    addEntry(object, entry);
+    addEntry(object, context.catalog.object(object.address.type()), entry);
     object.save(context.rows);
   }
 
-  private void addEntry(ObjectRow object, Entry entry) {
+  private void addEntry(ObjectRow object, @Nullable ObjectModel model, Entry entry) {
     Duration retention = context.settings.retention();
-    ObjectModel model = context.catalog.object(object.address.type());
     object.journal =
         journal.appendForObject(
             object.address,
             object.journal,
             model == null ? retention : model.journalRetention(retention),
             entry);
-  }
-
-  private ObjectModel model(ObjectRow object) {
-    return requireNonNull(context.catalog.object(object.address.type()));
   }
 }

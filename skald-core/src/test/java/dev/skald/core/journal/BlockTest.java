@@ -36,13 +36,19 @@ class BlockTest {
       Address from = random.nextBoolean() ? address() : null;
       boolean isObject = random.nextBoolean();
       Head previous =
-          n % 3 == 0 ? Head.NONE : new Head(n, 59 + n % 4, random.nextInt(1001), random.nextInt(1 << 20));
-      long time = 4990 + random.nextInt(300);
+          n % 3 == 0
+              ? Head.NONE
+              : new Head(n, 59 + n % 4, random.nextInt(1001), random.nextInt(1 << 20));
+      long time = 4990L + random.nextInt(300);
       Entry.Verdict verdict = Entry.Verdict.values()[n % Entry.Verdict.values().length];
       byte[] body = random.nextBoolean() ? SECRET : Bytes.EMPTY;
       byte[] detail = random.nextBoolean() ? name().getBytes(UTF_8) : Bytes.EMPTY;
-      Entry shown = new Entry(from == null ? name() : from.toString(), name(), name(), body, verdict, detail);
-      Entry given = from == null ? shown : new Entry(from, shown.message(), shown.key(), body, verdict, detail);
+      Entry shown =
+          new Entry(from == null ? name() : from.toString(), name(), name(), body, verdict, detail);
+      Entry given =
+          from == null
+              ? shown
+              : new Entry(from, shown.message(), shown.key(), body, verdict, detail);
 
       Head head = block.append(owner, isObject, previous, time, given);
       int end = block.weight();
@@ -53,7 +59,8 @@ class BlockTest {
             assertThat(read.entry()).usingRecursiveComparison().isEqualTo(shown);
             assertThat(read.isOf(owner)).isTrue();
             assertThat(read.object()).isEqualTo(isObject ? owner : null);
-            assertThat(List.of(read.previous(), read.time(), read.end())).isEqualTo(List.of(previous, time, end));
+            assertThat(List.of(read.previous(), read.time(), read.end()))
+                .isEqualTo(List.of(previous, time, end));
           });
     }
     Block stored = new Block(60, 1000, new Input(block.bytes().toBytes()).copyRest());
@@ -68,7 +75,9 @@ class BlockTest {
 
     block.read(first.offset()).blank();
 
-    assertThat(new String(block.bytes().toBytes(), UTF_8)).doesNotContain("secret").containsOnlyOnce("wallet");
+    assertThat(new String(block.bytes().toBytes(), UTF_8))
+        .doesNotContain("secret")
+        .containsOnlyOnce("wallet");
     assertThat(block.read(second.offset()).sender()).isEqualTo("wallet/ann");
   }
 

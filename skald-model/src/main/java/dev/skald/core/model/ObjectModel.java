@@ -93,8 +93,8 @@ public final class ObjectModel {
   }
 
   /** Gives the bytes to store, unless the turn has {@code read} something that it would erase. */
-  public byte[] write(Object state, Leftovers read) {
-    Output out = new Output(128);
+  public byte[] write(Object state, Leftovers read, int sizeBefore) {
+    Output out = new Output(sizeBefore == 0 ? 256 : sizeBefore + 32 + sizeBefore / 8);
     codec.stored().write(requireNonNull(state, "the handler returned no state"), out, read);
     return out.finish();
   }
