@@ -27,6 +27,7 @@ public final class ObjectEngine {
   private final ScheduleBook schedules;
   private final Purger purger;
   private final ClientCalls clients;
+  private final StepKeys stepKeys;
   private final Steps steps;
   private final Events events;
   private final Alarms alarms;
@@ -47,7 +48,7 @@ public final class ObjectEngine {
     slow = new SlowTurns(context);
     Spacing spacing = new Spacing();
     Parking parking = new Parking(context);
-    StepKeys stepKeys = new StepKeys(context);
+    stepKeys = new StepKeys(context);
     Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
     clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
@@ -93,6 +94,12 @@ public final class ObjectEngine {
   public void tick(boolean inboxCongested) {
     events.tick(inboxCongested);
     alarms.tick();
+    stepKeys.tick();
+  }
+
+  /** Names the code that resident work may need. {@link StoredWork} does so for rows. */
+  public void residentNeeds(Consumer<String> needed) {
+    StoredWork.residentNeeds(stepKeys.resident, needed);
   }
 
   public Response read(Address address) throws Failure {

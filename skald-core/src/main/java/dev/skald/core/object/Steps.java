@@ -16,7 +16,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
-import dev.skald.core.object.StepKeys.Taken;
+
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -28,7 +28,7 @@ import dev.skald.core.wire.Output;
  * undo reverses exactly what was applied, and a step that comes after its undo does nothing.
  */
 final class Steps {
-  /** The most bytes in a step's result. */
+  
   private final TurnContext context;
 
   private final Turns turns;
@@ -45,7 +45,7 @@ final class Steps {
   }
 
   void apply(Envelope.Step step) {
-    Key key = StepKeys.keyOf(step.to().hash(), step.key());
+    Taken.Id key = new Taken.Id(step.to().hash(), step.key());
     if (keys.find(key) != null) {
       return;
     }
@@ -66,10 +66,10 @@ final class Steps {
 
   /** Runs a step that was parked. Its undo would have withdrawn it, so it has no fence. */
   void take(ObjectRow object, Envelope.Step step) {
-    take(object, step, StepKeys.keyOf(step.to().hash(), step.key()));
+    take(object, step, new Taken.Id(step.to().hash(), step.key()));
   }
 
-  private void take(ObjectRow object, Envelope.Step step, Key key) {
+  private void take(ObjectRow object, Envelope.Step step, Taken.Id key) {
     try {
       if (object.parkedEvents > Events.QUOTA) {
         throw new Refusal("the object has too many events waiting");
@@ -167,7 +167,7 @@ final class Steps {
   }
 
   void undo(Envelope.Undo undo) {
-    Key key = StepKeys.keyOf(undo.to().hash(), undo.key());
+    Taken.Id key = new Taken.Id(undo.to().hash(), undo.key());
     Taken taken = keys.find(key);
     if (taken == null) {
       keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
@@ -238,17 +238,17 @@ final class Steps {
    * them.
    */
   private boolean spareOtherSteps(Envelope.Undo undo, BufferedTurn turn) throws Failure {
-    StepKey own = undo.key();
-    if (!keys.anyOtherUndoable(undo.to(), own, (step, other) -> true)) {
+    Taken.Id own = new Taken.Id(undo.to().hash(), undo.key());
+    if (!keys.anyUndoable(undo.to(), (step, other) -> !step.equals(own))) {
       return true;
     }
     turn.keepObject();
-    return !keys.anyOtherUndoable(
-        undo.to(), own, (step, other) -> step.nonce() != own.nonce() && !other.waiting());
+    return !keys.anyUndoable(
+        undo.to(), (step, other) -> step.nonce() != own.nonce() && !other.waiting());
   }
 
   /** Makes the undo wait. Only the first reply says so, since that has the saga mark its steps. */
-  private void putOff(Envelope.Undo undo, Key key, Taken taken) {
+  private void putOff(Envelope.Undo undo, Taken.Id key, Taken taken) {
     keys.replace(key, taken.markedWaiting());
     reply(
         undo,
@@ -257,7 +257,7 @@ final class Steps {
   }
 
   void markWaiting(Envelope.Waiting notice) {
-    Key key = StepKeys.keyOf(notice.destination(), notice.key());
+    Taken.Id key = new Taken.Id(notice.destination(), notice.key());
     Taken taken = keys.find(key);
     if (taken != null) {
       keys.replace(key, taken.markedWaiting());
@@ -266,7 +266,7 @@ final class Steps {
 
   void freeKey(Envelope.FreeKey message) {
 
-    keys.remove(StepKeys.keyOf(message.destination(), message.key()));
+    keys.remove(new Taken.Id(message.destination(), message.key()));
   }
 
   private static Entry entry(

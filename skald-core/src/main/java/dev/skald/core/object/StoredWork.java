@@ -3,6 +3,7 @@ package dev.skald.core.object;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Resident;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
@@ -22,12 +23,7 @@ public final class StoredWork {
         String type = ScheduleBook.readTimer(key.from(1 + Long.BYTES)).object().type();
         needed.accept(Parts.handler(type, rows.require(key, Schedule::read).handler()));
       }
-      case STEP_KEY -> {
-        StepKeys.Taken taken = rows.require(key, StepKeys.Taken::read);
-        if (taken.object() != null) {
-          stepNeeds(taken.object().type(), taken.handler(), needed);
-        }
-      }
+      case STEP_KEY -> keyNeeds(rows.require(key, Row.Raw::read).bytes(), needed);
       case PARKED_EVENT -> partsNeeded(rows.require(key, Envelope.ForHandler::read), needed);
       case REFUSED_MESSAGE ->
           partsNeeded(Envelope.read(new Input(rows.require(key, Row.Raw::read).bytes())), needed);
@@ -45,6 +41,22 @@ public final class StoredWork {
           needed.accept(
               Parts.plan(start.saga().type(), start.terms().version(), start.terms().shape()));
       default -> {}
+    }
+  }
+
+  /** The same for the resident work of a store that no leader runs. */
+  public static void residentNeeds(Rows rows, Consumer<String> needed) {
+    residentNeeds(rows.replay(Resident.Kind.STEP_KEYS, ResidentKeys::new), needed);
+  }
+
+  static void residentNeeds(ResidentKeys keys, Consumer<String> needed) {
+    keys.all().forEach(key -> keyNeeds(key.taken(), needed));
+  }
+
+  private static void keyNeeds(byte[] encoded, Consumer<String> needed) {
+    Taken taken = Taken.read(encoded);
+    if (taken.object() != null) {
+      stepNeeds(taken.object().type(), taken.handler(), needed);
     }
   }
 

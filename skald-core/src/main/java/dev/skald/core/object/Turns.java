@@ -95,7 +95,7 @@ final class Turns {
   Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     Done done = runUnguarded(object, handler, body, invocation);
-    if (done.turn().deletes() && stepKeys.anyUndoable(object.address)) {
+    if (done.turn().deletes() && stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
       throw deletionMustWait();
     }
     return done;

@@ -1,0 +1,158 @@
+package dev.skald.core.object;
+
+import dev.skald.core.object.Taken.Id;
+import dev.skald.core.state.Resident;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The steps' keys that are in a leader's memory, the oldest first. */
+final class ResidentKeys extends Resident {
+  private static final int ADDED = 1;
+  private static final int CHANGED = 2;
+  private static final int DROPPED = 3;
+
+  /** The most that a key adds to its value, in an image or as a row. */
+  private static final int KEY_BYTES = 24;
+
+  private static final Comparator<Id> BY_OBJECT =
+      Comparator.comparingInt(Id::objectHash).thenComparingLong(Id::nonce).thenComparingInt(Id::branch);
+
+  /** One key. */
+  static final class Kept {
+    final Id id;
+
+    /** When this leader took it in, or 0 if an earlier one did. */
+    final long since;
+
+    private byte[] taken;
+    private boolean recorded;
+    private boolean dropped;
+
+    private Kept(Id id, byte[] taken, long since) {
+      this.id = id;
+      this.taken = taken;
+      this.since = since;
+    }
+
+    /** An encoded {@link Taken}, since few are ever read. */
+    byte[] taken() {
+      return taken;
+    }
+  }
+
+  /** The open batch's new keys. One that it also frees, as on its saga's own shard, has no record. */
+  private final List<Kept> added = new ArrayList<>();
+
+  private final SequencedMap<Id, Kept> keys = new LinkedHashMap<>();
+
+  /** Only deletions need it, so the first of them makes it. */
+  private @Nullable NavigableMap<Id, Kept> byObject;
+
+  private int bytes;
+
+  @Nullable Kept find(Id id) {
+    return keys.get(id);
+  }
+
+  SequencedCollection<Kept> all() {
+    return keys.sequencedValues();
+  }
+
+  Collection<Kept> at(int objectHash) {
+    if (byObject == null) {
+      byObject = new TreeMap<>(BY_OBJECT);
+      byObject.putAll(keys);
+    }
+    return byObject
+        .subMap(new Id(objectHash, Long.MIN_VALUE, 0), new Id(objectHash + 1, Long.MIN_VALUE, 0))
+        .values();
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** The key must be new. */
+  void add(Id id, byte[] taken, long since) {
+    Kept key = new Kept(id, taken, since);
+    keys.put(id, key);
+    added.add(key);
+    defer(KEY_BYTES + taken.length);
+    bytes += KEY_BYTES + taken.length;
+    if (byObject != null) {
+      byObject.put(id, key);
+    }
+  }
+
+  /** Returns false if the key is not here. */
+  boolean change(Id id, byte[] taken) {
+    Kept key = keys.get(id);
+    if (key == null) {
+      return false;
+    }
+    bytes += taken.length - key.taken.length;
+    key.taken = taken;
+    if (key.recorded) {
+      write(CHANGED, key);
+    }
+    return true;
+  }
+
+  /** Returns false if the key is not here. */
+  boolean drop(Id id) {
+    Kept key = keys.remove(id);
+    if (key == null) {
+      return false;
+    }
+    key.dropped = true;
+    if (key.recorded) {
+      id.writeTo(record(DROPPED));
+    }
+    bytes -= KEY_BYTES + key.taken.length;
+    if (byObject != null) {
+      byObject.remove(id);
+      byObject = keys.isEmpty() ? null : byObject;
+    }
+    return true;
+  }
+
+  private void write(int tag, Kept key) {
+    key.id.writeTo(record(tag)).bytes(key.taken);
+  }
+
+  @Override
+  protected void recordDeferred() {
+    for (Kept key : added) {
+      key.recorded = true;
+      if (!key.dropped) {
+        write(ADDED, key);
+      }
+    }
+    added.clear();
+  }
+
+  @Override
+  protected void replay(int tag, Input in) {
+    switch (tag) {
+      case ADDED -> add(Id.read(in), in.bytes(), 0);
+      case CHANGED -> change(Id.read(in), in.bytes());
+      case DROPPED -> drop(Id.read(in));
+      default -> throw new MalformedException("unknown record of a step's key: " + tag);
+    }
+  }
+
+  @Override
+  protected void recordImage() {
+    all().forEach(key -> write(ADDED, key));
+  }
+}

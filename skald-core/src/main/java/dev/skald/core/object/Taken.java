@@ -1,0 +1,56 @@
+package dev.skald.core.object;
+
+import dev.skald.core.channel.StepKey;
+import dev.skald.core.model.Address;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one step did to its object.
+ *
+ * @param object null if there is nothing to undo: the step was refused, undone, fenced or final
+ * @param waiting whether its saga is being undone, and has had to wait to delete some object
+ */
+record Taken(@Nullable Address object, String handler, byte[] body, byte[] result, boolean waiting) {
+  static final Taken CLOSED = new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false);
+
+  /** A {@link StepKey} at the object with that hash. */
+  record Id(int objectHash, long nonce, int branch) {
+    Id(int objectHash, StepKey step) {
+      this(objectHash, step.nonce(), step.branch());
+    }
+
+    static Id read(Input in) {
+      return new Id(in.i32(), in.i64(), in.varint());
+    }
+
+    Output writeTo(Output out) {
+      return out.i32(objectHash).i64(nonce).varint(branch);
+    }
+
+    Key rowKey() {
+      return Key.of(writeTo(Table.STEP_KEY.key()));
+    }
+  }
+
+  static Taken read(byte[] encoded) {
+    Input in = new Input(encoded);
+    return in.bool()
+        ? new Taken(Address.read(in), in.name(), in.bytes(), in.bytes(), in.bool())
+        : CLOSED;
+  }
+
+  Output writeTo(Output out) {
+    return object == null
+        ? out.bool(false)
+        : object.writeTo(out.bool(true)).string(handler).bytes(body).bytes(result).bool(waiting);
+  }
+
+  Taken markedWaiting() {
+    return new Taken(object, handler, body, result, true);
+  }
+}
