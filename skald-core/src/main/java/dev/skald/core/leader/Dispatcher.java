@@ -145,7 +145,7 @@ final class Dispatcher {
       case Request.ReleaseCalls unused -> answer.accept(callRelease.release());
       case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
       case Request.ListNeeds page ->
-          answer.accept(new Needs(context, calls, sagas, outbox).page(page.cursor()));
+          answer.accept(new Needs(context, calls, sagas, objects, outbox).page(page.cursor()));
       case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(sagas.listRunning(page.cursor(), pageSize(page)));

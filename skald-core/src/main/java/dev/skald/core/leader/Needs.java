@@ -5,6 +5,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.Address;
+import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.object.StoredWork;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
@@ -48,12 +49,14 @@ public final class Needs {
   private final Context context;
   private final Calls calls;
   private final SagaEngine sagas;
+  private final ObjectEngine objects;
   private final Outbox outbox;
 
-  Needs(Context context, Calls calls, SagaEngine sagas, Outbox outbox) {
+  Needs(Context context, Calls calls, SagaEngine sagas, ObjectEngine objects, Outbox outbox) {
     this.context = context;
     this.calls = calls;
     this.sagas = sagas;
+    this.objects = objects;
     this.outbox = outbox;
   }
 
@@ -62,6 +65,7 @@ public final class Needs {
     SagaNeeds.ofResident(rows, needed);
     Outbox.forEachResident(rows, message -> StoredWork.partsNeeded(message, needed));
     Calls.residentNeeds(rows, needed);
+    StoredWork.residentNeeds(rows, needed);
     for (Table table : Stream.concat(TABLES.stream(), Stream.of(Table.OUTBOX)).toList()) {
       Key start = Key.of(table.key());
       for (Key from = start; from != null; ) {
@@ -89,6 +93,9 @@ public final class Needs {
       Key end = start.endOfPrefix();
       if (from.compareTo(end) >= 0) {
         continue;
+      }
+      if (table == Table.STEP_KEY && from.compareTo(start) <= 0) {
+        objects.residentNeeds(needed);
       }
       if (table == Table.CALL && from.compareTo(start) <= 0) {
         calls.residentNeeds(needed);

@@ -3,61 +3,206 @@ package dev.skald.core.object;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skald.api.App;
-import dev.skald.core.channel.StepKey;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.context.Counters;
+import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.LoneShard;
-import dev.skald.core.context.SlowCode;
-import dev.skald.core.context.TurnContext;
-import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
-import dev.skald.core.port.Observer;
+import dev.skald.core.object.Taken.Id;
+import dev.skald.core.port.PartialStore;
+import dev.skald.core.port.Position;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class StepKeysTest {
-  private final StepKeys keys =
-      new StepKeys(
-          new TurnContext(
-              new LoneShard(Topology.even(1, 1).shards().getFirst()).replica(),
-              new Catalog(App.named("empty")),
-              () -> Agreement.INITIAL,
-              new SlowCode(),
-              Observer.NONE,
-              new Counters()));
+  private static final Address HOT = new Address("stock", "hot");
+
+  private int storeReads;
+  private final LoneShard shard =
+      new LoneShard(
+          Topology.even(1, 1).shards().getFirst(),
+          new PartialStore() {
+            @Override
+            public Position position() {
+              return Position.NONE;
+            }
+
+            @Override
+            public byte[] get(byte[] key) {
+              storeReads++;
+              return null;
+            }
+
+            @Override
+            public void scan(byte[] from, byte[] to, RowVisitor visitor) {
+              storeReads++;
+            }
+          });
+  private BatchContext context = new BatchContext(shard.replica());
+  private StepKeys keys = new StepKeys(context);
+
+  private void failOver() {
+    shard.commit(context);
+    context = new BatchContext(shard.replica());
+    keys = new StepKeys(context);
+  }
+
+  private void tick(long afterMillis) {
+    shard.beginRound(context, afterMillis);
+    context.noteResidentWork();
+    keys.tick();
+    shard.commit(context);
+  }
+
+  private int rows() {
+    return context.rows.keys(Table.STEP_KEY.key(), Integer.MAX_VALUE).size();
+  }
+
+  private boolean anyUndoable(Address object) throws Failure {
+    return keys.anyUndoable(object, (id, taken) -> true);
+  }
+
+  private static Id id(int saga) {
+    return new Id(HOT.hash(), saga, 0);
+  }
+
+  private static Taken undoable(Address object, int bytes) {
+    return new Taken(object, "reserve", new byte[bytes], Bytes.EMPTY, false);
+  }
 
   @Test
   void aDeletionReadsVeryManyKeysOverSeveralTriesAndMissesNoNewStep() throws Failure {
-    Address object = new Address("stock", "hot");
     for (int saga = 1; saga <= 50_000; saga++) {
-      keys.add(StepKeys.keyOf(object.hash(), new StepKey(saga, 0)), StepKeys.Taken.CLOSED);
+      keys.add(id(saga), Taken.CLOSED);
     }
-    assertThatThrownBy(() -> keys.anyUndoable(object))
+    while (keys.resident.bytes() > 0) {
+      tick(5000);
+    }
+    assertThatThrownBy(() -> anyUndoable(HOT))
         .isInstanceOfSatisfying(
             Failure.class, failure -> assertThat(failure.code()).isEqualTo(ResultCode.BUSY));
-    assertThat(keys.anyUndoable(object)).isFalse();
+    assertThat(anyUndoable(HOT)).isFalse();
 
-    Key early = StepKeys.keyOf(object.hash(), new StepKey(0, 0));
-    keys.add(early, new StepKeys.Taken(object, "reserve", Bytes.EMPTY, Bytes.EMPTY, false));
-
-    assertThat(keys.anyUndoable(object)).isTrue();
+    keys.add(id(0), undoable(HOT, 0));
+    assertThat(anyUndoable(HOT)).isTrue();
+    tick(5000);
+    assertThat(keys.resident.all()).isEmpty();
+    assertThat(anyUndoable(HOT)).isTrue();
   }
 
   @Test
   void freeingAKeyTwiceHidesNoLaterFence() {
-    Key key = StepKeys.keyOf(7, new StepKey(1, 0));
-    keys.add(key, StepKeys.Taken.CLOSED);
-    keys.remove(key);
+    keys.add(id(1), Taken.CLOSED);
+    keys.remove(id(1));
 
-    keys.remove(key);
-    assertThat(keys.find(key)).isNull();
+    keys.remove(id(1));
+    assertThat(keys.find(id(1))).isNull();
 
-    keys.add(key, StepKeys.Taken.CLOSED);
-    assertThat(keys.find(key)).isEqualTo(StepKeys.Taken.CLOSED);
+    keys.add(id(1), Taken.CLOSED);
+    assertThat(keys.find(id(1))).isEqualTo(Taken.CLOSED);
+  }
+
+  @Test
+  void aKeyThatIsFreedInItsOwnBatchIsNeverLogged() {
+    keys.add(id(1), undoable(HOT, 10_000));
+    keys.remove(id(1));
+
+    assertThat(context.rows.seal(0)).hasSizeLessThan(1000);
+  }
+
+  @Test
+  void theOldestSpillWhenMemoryIsShort() {
+    for (int saga = 0; saga < 10; saga++) {
+      keys.add(id(saga), undoable(HOT, context.mostResidentBytes / 4));
+    }
+
+    assertThat(keys.resident.all()).map(key -> key.id).containsExactly(id(7), id(8), id(9));
+    assertThat(rows()).isEqualTo(7);
+  }
+
+  @Test
+  void allSpillBeforeASplit() {
+    keys.add(id(1), undoable(HOT, 1));
+    context.prepareSplit();
+    failOver();
+
+    assertThat(keys.resident.all()).isEmpty();
+    assertThat(keys.find(id(1)).object()).isEqualTo(HOT);
+  }
+
+  @Test
+  void spilledKeysDoNotSendNewStepsToTheStore() {
+    for (int saga = 0; saga < 1500; saga++) {
+      keys.add(id(saga), Taken.CLOSED);
+    }
+    tick(5000);
+    tick(20);
+    failOver();
+    tick(20);
+    assertThat(rows()).isEqualTo(1500);
+
+    storeReads = 0;
+    for (int saga = 10_000; saga < 20_000; saga++) {
+      assertThat(keys.find(id(saga))).isNull();
+      keys.remove(id(saga)); // It must not take another key out of the filter.
+    }
+
+    assertThat(storeReads).isBetween(1, 200);
+    for (int saga = 0; saga < 1500; saga++) {
+      assertThat(keys.find(id(saga))).isNotNull();
+    }
+  }
+
+  @Test
+  void aBackupNeedsTheUndosOfItsResidentKeys() {
+    keys.add(id(1), undoable(HOT, 1));
+    shard.commit(context);
+
+    List<String> needed = new ArrayList<>();
+    StoredWork.residentNeeds(context.rows, needed::add);
+
+    assertThat(needed).contains(Parts.undo("stock", "reserve"));
+  }
+
+  /** There are more keys than a new leader counts at once. */
+  @Test
+  void keysAreFoundWhereverSpillsAndTakeoversHaveLeftThem() throws Failure {
+    Random random = new Random(1);
+    Map<Id, Taken> model = new HashMap<>();
+    for (int n = 0; n < 40_000; n++) {
+      int saga = random.nextInt(4000);
+      Address object = new Address("stock", "s" + saga);
+      Id id = new Id(object.hash(), Bytes.mix(saga), saga % 200);
+      Taken known = model.get(id);
+      Taken found = keys.find(id);
+      assertThat(found == null ? null : found.body()).isEqualTo(known == null ? null : known.body());
+      if (n % 16 == 0) {
+        assertThat(anyUndoable(object)).isEqualTo(known != null && known.object() != null);
+      }
+      Taken next = random.nextBoolean() ? Taken.CLOSED : undoable(object, 1 + random.nextInt(50));
+      if (random.nextInt(4) == 0) {
+        model.remove(id);
+        keys.remove(id);
+      } else if (model.put(id, next) == null) {
+        keys.add(id, next);
+      } else {
+        keys.replace(id, next);
+      }
+      switch (random.nextInt(1000)) {
+        case 0 -> failOver();
+        case 1, 2, 3, 4 -> tick(random.nextInt(4000));
+        case 5, 6, 7, 8 -> shard.commit(context);
+        default -> {}
+      }
+    }
+    assertThat(rows()).isGreaterThan(2048).isEqualTo(model.size() - keys.resident.all().size());
   }
 }
