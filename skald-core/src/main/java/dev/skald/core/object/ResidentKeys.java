@@ -1,6 +1,6 @@
 package dev.skald.core.object;
 
-import dev.skald.core.object.Taken.Id;
+import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.state.Resident;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
@@ -24,12 +24,14 @@ final class ResidentKeys extends Resident {
   /** The most that a key adds to its value, in an image or as a row. */
   private static final int KEY_BYTES = 24;
 
-  private static final Comparator<Id> BY_OBJECT =
-      Comparator.comparingInt(Id::objectHash).thenComparingLong(Id::nonce).thenComparingInt(Id::branch);
+  private static final Comparator<StepId> BY_OBJECT =
+      Comparator.comparingInt(StepId::objectHash)
+          .thenComparingLong(StepId::nonce)
+          .thenComparingInt(StepId::branch);
 
   /** One key. */
   static final class Kept {
-    final Id id;
+    final StepId id;
 
     /** When this leader took it in, or 0 if an earlier one did. */
     final long since;
@@ -38,7 +40,7 @@ final class ResidentKeys extends Resident {
     private boolean recorded;
     private boolean dropped;
 
-    private Kept(Id id, byte[] taken, long since) {
+    private Kept(StepId id, byte[] taken, long since) {
       this.id = id;
       this.taken = taken;
       this.since = since;
@@ -50,17 +52,19 @@ final class ResidentKeys extends Resident {
     }
   }
 
-  /** The open batch's new keys. One that it also frees, as on its saga's own shard, has no record. */
+  /**
+   * The open batch's new keys. One that it also frees, as on its saga's own shard, has no record.
+   */
   private final List<Kept> added = new ArrayList<>();
 
-  private final SequencedMap<Id, Kept> keys = new LinkedHashMap<>();
+  private final SequencedMap<StepId, Kept> keys = new LinkedHashMap<>();
 
   /** Only deletions need it, so the first of them makes it. */
-  private @Nullable NavigableMap<Id, Kept> byObject;
+  private @Nullable NavigableMap<StepId, Kept> byObject;
 
   private int bytes;
 
-  @Nullable Kept find(Id id) {
+  @Nullable Kept find(StepId id) {
     return keys.get(id);
   }
 
@@ -74,7 +78,9 @@ final class ResidentKeys extends Resident {
       byObject.putAll(keys);
     }
     return byObject
-        .subMap(new Id(objectHash, Long.MIN_VALUE, 0), new Id(objectHash + 1, Long.MIN_VALUE, 0))
+        .subMap(
+            new StepId(objectHash, Long.MIN_VALUE, 0),
+            new StepId(objectHash + 1, Long.MIN_VALUE, 0))
         .values();
   }
 
@@ -83,7 +89,7 @@ final class ResidentKeys extends Resident {
   }
 
   /** The key must be new. */
-  void add(Id id, byte[] taken, long since) {
+  void add(StepId id, byte[] taken, long since) {
     Kept key = new Kept(id, taken, since);
     keys.put(id, key);
     added.add(key);
@@ -95,7 +101,7 @@ final class ResidentKeys extends Resident {
   }
 
   /** Returns false if the key is not here. */
-  boolean change(Id id, byte[] taken) {
+  boolean change(StepId id, byte[] taken) {
     Kept key = keys.get(id);
     if (key == null) {
       return false;
@@ -109,7 +115,7 @@ final class ResidentKeys extends Resident {
   }
 
   /** Returns false if the key is not here. */
-  boolean drop(Id id) {
+  boolean drop(StepId id) {
     Kept key = keys.remove(id);
     if (key == null) {
       return false;
@@ -144,9 +150,9 @@ final class ResidentKeys extends Resident {
   @Override
   protected void replay(int tag, Input in) {
     switch (tag) {
-      case ADDED -> add(Id.read(in), in.bytes(), 0);
-      case CHANGED -> change(Id.read(in), in.bytes());
-      case DROPPED -> drop(Id.read(in));
+      case ADDED -> add(StepId.read(in), in.bytes(), 0);
+      case CHANGED -> change(StepId.read(in), in.bytes());
+      case DROPPED -> drop(StepId.read(in));
       default -> throw new MalformedException("unknown record of a step's key: " + tag);
     }
   }

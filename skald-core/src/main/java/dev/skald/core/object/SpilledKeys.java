@@ -2,7 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.Address;
-import dev.skald.core.object.Taken.Id;
+import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
@@ -16,8 +16,8 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps' keys that are rows. A counting filter says which keys are not among them, so that a new
- * step needs no read of the store. Each leader fills its filter by going through the rows once.
+ * The steps' keys that are rows. A counting filter says which keys are not among them, so that a
+ * new step needs no read of the store. Each leader fills its filter by going through the rows once.
  */
 final class SpilledKeys {
   private static final Key FIRST = Key.of(Table.STEP_KEY.key());
@@ -56,15 +56,15 @@ final class SpilledKeys {
     if (uncounted != null && counted < 2L * filterBytes) {
       KeyPage page = rows.page(uncounted, FIRST.endOfPrefix(), PAGE);
       uncounted = page.next();
-      page.keys().forEach(key -> count(Id.read(key.from(1)), 1));
+      page.keys().forEach(key -> count(StepId.read(key.from(1)), 1));
     }
   }
 
-  private boolean isCounted(Id id) {
+  private boolean isCounted(StepId id) {
     return uncounted == null || id.rowKey().compareTo(uncounted) < 0;
   }
 
-  private void count(Id id, int change) {
+  private void count(StepId id, int change) {
     if (!isCounted(id)) {
       return;
     }
@@ -78,36 +78,37 @@ final class SpilledKeys {
     }
   }
 
-  private int placeOf(Id id) {
+  private int placeOf(StepId id) {
     return Math.floorMod(Bytes.mix(id.nonce() + id.branch()), filterBytes);
   }
 
-  private boolean mayHave(Id id) {
+  private boolean mayHave(StepId id) {
     return !isCounted(id) || (counted > 0 && filter[placeOf(id)] > 0);
   }
 
-  @Nullable Taken find(Id id) {
+  @Nullable Taken find(StepId id) {
     Row.Raw row = mayHave(id) ? rows.get(id.rowKey(), Row.Raw::read) : null;
     return row == null ? null : Taken.read(row.bytes());
   }
 
   /** The key must be new. */
-  void add(Id id, byte[] taken) {
+  void add(StepId id, byte[] taken) {
     Key key = id.rowKey();
     rows.insert(key, new Row.Raw(taken));
     count(id, 1);
-    if (!bookmarks.isEmpty() && Taken.read(taken).object() instanceof Address object) {
+    Address object = bookmarks.isEmpty() ? null : Taken.read(taken).object();
+    if (object != null) {
       bookmarks.computeIfPresent(object, (unused, mark) -> key.compareTo(mark) < 0 ? key : mark);
     }
   }
 
   /** The key must be here. */
-  void replace(Id id, byte[] taken) {
+  void replace(StepId id, byte[] taken) {
     rows.put(id.rowKey(), new Row.Raw(taken));
   }
 
   /** A saga also frees the key of a step that was handed back, and so left none. */
-  void remove(Id id) {
+  void remove(StepId id) {
     if (!isCounted(id) || find(id) != null) {
       rows.delete(id.rowKey());
       count(id, -1);
@@ -115,7 +116,7 @@ final class SpilledKeys {
   }
 
   /** As {@link StepKeys#anyUndoable}. */
-  boolean anyUndoable(Address object, BiPredicate<Id, Taken> test) throws Failure {
+  boolean anyUndoable(Address object, BiPredicate<StepId, Taken> test) throws Failure {
     if (uncounted == null && counted == 0) {
       return false;
     }
@@ -134,7 +135,7 @@ final class SpilledKeys {
       KeyPage page = rows.page(from, first.endOfPrefix(), PAGE);
       for (Key key : page.keys()) {
         Taken taken = Taken.read(rows.require(key, Row.Raw::read).bytes());
-        if (object.equals(taken.object()) && test.test(Id.read(key.from(1)), taken)) {
+        if (object.equals(taken.object()) && test.test(StepId.read(key.from(1)), taken)) {
           return true;
         }
         noneSoFar &= !object.equals(taken.object());

@@ -4,7 +4,7 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ResidentKeys.Kept;
-import dev.skald.core.object.Taken.Id;
+import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Resident;
 import dev.skald.core.wire.Output;
@@ -34,19 +34,19 @@ final class StepKeys {
     context.beforeSplit(() -> spillDownTo(0));
   }
 
-  @Nullable Taken find(Id id) {
+  @Nullable Taken find(StepId id) {
     Kept key = resident.find(id);
     return key != null ? Taken.read(key.taken()) : spilled.find(id);
   }
 
   /** The key must be new. */
-  void add(Id id, Taken taken) {
+  void add(StepId id, Taken taken) {
     resident.add(id, encode(taken), context.passed());
     spillDownTo(context.mostResidentBytes);
   }
 
   /** The key must have been found. */
-  void replace(Id id, Taken taken) {
+  void replace(StepId id, Taken taken) {
     byte[] encoded = encode(taken);
     if (!resident.change(id, encoded)) {
       spilled.replace(id, encoded);
@@ -57,7 +57,7 @@ final class StepKeys {
     return taken.writeTo(scratch.clear()).toBytes();
   }
 
-  void remove(Id id) {
+  void remove(StepId id) {
     if (!resident.drop(id)) {
       spilled.remove(id);
     }
@@ -67,7 +67,7 @@ final class StepKeys {
    * Whether any step on {@code object} that may still be undone passes {@code test}. It fails if it
    * can't yet tell.
    */
-  boolean anyUndoable(Address object, BiPredicate<Id, Taken> test) throws Failure {
+  boolean anyUndoable(Address object, BiPredicate<StepId, Taken> test) throws Failure {
     for (Kept key : resident.at(object.hash())) {
       Taken taken = Taken.read(key.taken());
       if (object.equals(taken.object()) && test.test(key.id, taken)) {
@@ -86,7 +86,8 @@ final class StepKeys {
 
   private boolean oldestIsDue() {
     return resident.bytes() > 0
-        && context.passed() - Math.max(electedAt, resident.all().getFirst().since) >= RESIDENT_MILLIS
+        && context.passed() - Math.max(electedAt, resident.all().getFirst().since)
+            >= RESIDENT_MILLIS
         && context.batch.hasRoomFor(WorkClass.NEW);
   }
 

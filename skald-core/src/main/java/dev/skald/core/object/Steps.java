@@ -16,10 +16,9 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
-
+import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 
@@ -28,7 +27,7 @@ import dev.skald.core.wire.Output;
  * undo reverses exactly what was applied, and a step that comes after its undo does nothing.
  */
 final class Steps {
-  
+
   private final TurnContext context;
 
   private final Turns turns;
@@ -45,7 +44,7 @@ final class Steps {
   }
 
   void apply(Envelope.Step step) {
-    Taken.Id key = new Taken.Id(step.to().hash(), step.key());
+    StepId key = new StepId(step.to().hash(), step.key());
     if (keys.find(key) != null) {
       return;
     }
@@ -66,10 +65,10 @@ final class Steps {
 
   /** Runs a step that was parked. Its undo would have withdrawn it, so it has no fence. */
   void take(ObjectRow object, Envelope.Step step) {
-    take(object, step, new Taken.Id(step.to().hash(), step.key()));
+    take(object, step, new StepId(step.to().hash(), step.key()));
   }
 
-  private void take(ObjectRow object, Envelope.Step step, Taken.Id key) {
+  private void take(ObjectRow object, Envelope.Step step, StepId key) {
     try {
       if (object.parkedEvents > Events.QUOTA) {
         throw new Refusal("the object has too many events waiting");
@@ -167,7 +166,7 @@ final class Steps {
   }
 
   void undo(Envelope.Undo undo) {
-    Taken.Id key = new Taken.Id(undo.to().hash(), undo.key());
+    StepId key = new StepId(undo.to().hash(), undo.key());
     Taken taken = keys.find(key);
     if (taken == null) {
       keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
@@ -238,7 +237,7 @@ final class Steps {
    * them.
    */
   private boolean spareOtherSteps(Envelope.Undo undo, BufferedTurn turn) throws Failure {
-    Taken.Id own = new Taken.Id(undo.to().hash(), undo.key());
+    StepId own = new StepId(undo.to().hash(), undo.key());
     if (!keys.anyUndoable(undo.to(), (step, other) -> !step.equals(own))) {
       return true;
     }
@@ -248,7 +247,7 @@ final class Steps {
   }
 
   /** Makes the undo wait. Only the first reply says so, since that has the saga mark its steps. */
-  private void putOff(Envelope.Undo undo, Taken.Id key, Taken taken) {
+  private void putOff(Envelope.Undo undo, StepId key, Taken taken) {
     keys.replace(key, taken.markedWaiting());
     reply(
         undo,
@@ -257,7 +256,7 @@ final class Steps {
   }
 
   void markWaiting(Envelope.Waiting notice) {
-    Taken.Id key = new Taken.Id(notice.destination(), notice.key());
+    StepId key = new StepId(notice.destination(), notice.key());
     Taken taken = keys.find(key);
     if (taken != null) {
       keys.replace(key, taken.markedWaiting());
@@ -266,7 +265,7 @@ final class Steps {
 
   void freeKey(Envelope.FreeKey message) {
 
-    keys.remove(new Taken.Id(message.destination(), message.key()));
+    keys.remove(new StepId(message.destination(), message.key()));
   }
 
   private static Entry entry(

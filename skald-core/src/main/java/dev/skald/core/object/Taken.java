@@ -15,17 +15,18 @@ import org.jspecify.annotations.Nullable;
  * @param object null if there is nothing to undo: the step was refused, undone, fenced or final
  * @param waiting whether its saga is being undone, and has had to wait to delete some object
  */
-record Taken(@Nullable Address object, String handler, byte[] body, byte[] result, boolean waiting) {
+record Taken(
+    @Nullable Address object, String handler, byte[] body, byte[] result, boolean waiting) {
   static final Taken CLOSED = new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false);
 
   /** A {@link StepKey} at the object with that hash. */
-  record Id(int objectHash, long nonce, int branch) {
-    Id(int objectHash, StepKey step) {
+  record StepId(int objectHash, long nonce, int branch) {
+    StepId(int objectHash, StepKey step) {
       this(objectHash, step.nonce(), step.branch());
     }
 
-    static Id read(Input in) {
-      return new Id(in.i32(), in.i64(), in.varint());
+    static StepId read(Input in) {
+      return new StepId(in.i32(), in.i64(), in.varint());
     }
 
     Output writeTo(Output out) {

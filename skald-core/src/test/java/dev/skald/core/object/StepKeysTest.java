@@ -9,7 +9,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
-import dev.skald.core.object.Taken.Id;
+import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
 import dev.skald.core.request.ResultCode;
@@ -70,8 +70,8 @@ class StepKeysTest {
     return keys.anyUndoable(object, (id, taken) -> true);
   }
 
-  private static Id id(int saga) {
-    return new Id(HOT.hash(), saga, 0);
+  private static StepId id(int saga) {
+    return new StepId(HOT.hash(), saga, 0);
   }
 
   private static Taken undoable(Address object, int bytes) {
@@ -176,14 +176,15 @@ class StepKeysTest {
   @Test
   void keysAreFoundWhereverSpillsAndTakeoversHaveLeftThem() throws Failure {
     Random random = new Random(1);
-    Map<Id, Taken> model = new HashMap<>();
+    Map<StepId, Taken> model = new HashMap<>();
     for (int n = 0; n < 40_000; n++) {
       int saga = random.nextInt(4000);
       Address object = new Address("stock", "s" + saga);
-      Id id = new Id(object.hash(), Bytes.mix(saga), saga % 200);
+      StepId id = new StepId(object.hash(), Bytes.mix(saga), saga % 200);
       Taken known = model.get(id);
       Taken found = keys.find(id);
-      assertThat(found == null ? null : found.body()).isEqualTo(known == null ? null : known.body());
+      assertThat(found == null ? null : found.body())
+          .isEqualTo(known == null ? null : known.body());
       if (n % 16 == 0) {
         assertThat(anyUndoable(object)).isEqualTo(known != null && known.object() != null);
       }
