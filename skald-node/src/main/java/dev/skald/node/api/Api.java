@@ -26,6 +26,7 @@ import dev.skald.core.wire.MalformedException;
 import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.http.RequestHead;
 import dev.skald.node.http.Router;
 import dev.skald.node.http.WebSocket;
 import dev.skald.node.monitor.RequestMeters;
@@ -34,7 +35,6 @@ import dev.skald.node.security.Caller;
 import dev.skald.node.security.Scope;
 import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,7 +208,7 @@ public final class Api implements Router {
   }
 
   @Override
-  public Route route(HttpRequest head, BooleanSupplier hurried) throws Rejection {
+  public Route route(RequestHead head, BooleanSupplier hurried) throws Rejection {
     Incoming in = new Incoming(head, hurried);
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     for (Entry entry : entries) {

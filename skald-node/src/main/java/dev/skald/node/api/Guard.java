@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.http.RequestHead;
 import dev.skald.node.security.Caller;
 import dev.skald.node.security.TokenFile;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -18,11 +18,11 @@ import java.util.function.BooleanSupplier;
 public record Guard(TokenFile clients, TokenFile admins, BooleanSupplier removed) {
   private static final String SCHEME = "Bearer ";
 
-  Caller authenticate(HttpRequest head) throws Rejection {
+  Caller authenticate(RequestHead head) throws Rejection {
     if (removed.getAsBoolean()) {
       throw new Rejection(503, "This node has been removed from its cluster; use another");
     }
-    String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    String header = head.headers().first(HttpHeaderNames.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw unauthorized("Send the header Authorization: Bearer TOKEN");
     }

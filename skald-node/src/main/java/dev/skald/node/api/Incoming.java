@@ -5,16 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.model.Address;
 import dev.skald.core.model.TraceContext;
+import dev.skald.node.http.Headers;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.http.RequestHead;
 import dev.skald.node.security.Caller;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -25,8 +24,9 @@ final class Incoming {
 
   private static final AsciiString PREFER = AsciiString.cached("prefer");
   private static final AsciiString TRACEPARENT = AsciiString.cached(TraceContext.PARENT);
+  private static final AsciiString TRACESTATE = AsciiString.cached(TraceContext.STATE);
 
-  final HttpRequest head;
+  final RequestHead head;
   final BooleanSupplier hurried;
   final String path;
   final List<String> segments = new ArrayList<>(6);
@@ -35,13 +35,13 @@ final class Incoming {
   Caller caller = Caller.NOBODY;
 
   private final String query;
-  private final HttpHeaders headers;
+  private final Headers headers;
 
-  Incoming(HttpRequest head, BooleanSupplier hurried) throws Rejection {
+  Incoming(RequestHead head, BooleanSupplier hurried) throws Rejection {
     this.head = head;
     this.hurried = hurried;
     headers = head.headers();
-    String target = head.uri();
+    String target = head.target();
     if (!target.startsWith("/")) {
       target = target.replaceFirst("^(?i)https?://[^/?]*", "");
     }
@@ -110,12 +110,12 @@ final class Incoming {
 
   /** A header that names something, so that it may be neither empty nor repeated. */
   String key(AsciiString name) throws Rejection {
-    Iterator<? extends CharSequence> values = headers.valueCharSequenceIterator(name);
-    if (!values.hasNext()) {
+    List<String> values = headers.all(name);
+    if (values.isEmpty()) {
       return "";
     }
-    String value = values.next().toString();
-    if (value.isEmpty() || values.hasNext()) {
+    String value = values.getFirst();
+    if (value.isEmpty() || values.size() > 1) {
       throw new Rejection(400, "Give the header " + name + " once, and not empty");
     }
     return decode(value, false, "A header");
@@ -123,8 +123,7 @@ final class Incoming {
 
   /** From {@code Prefer: wait=SECONDS}, among any other preferences. */
   int waitMillis() throws Rejection {
-    for (Iterator<String> lines = headers.valueStringIterator(PREFER); lines.hasNext(); ) {
-      String line = lines.next();
+    for (String line : headers.all(PREFER)) {
       long alone = line.startsWith("wait=") ? wholeNumber(line.substring(5)) : -1;
       if (alone >= 0) { // The usual form needs no splitting.
         return (int) Math.min(alone, MAX_WAIT_SECONDS) * 1000;
@@ -147,10 +146,10 @@ final class Incoming {
 
   /** The trace context, if it is valid and sampled. The W3C says to ignore any other. */
   String trace() {
-    String parent = headers.get(TRACEPARENT);
+    String parent = headers.first(TRACEPARENT);
     return parent == null
         ? ""
-        : TraceContext.of(parent, String.join(",", headers.getAll(TraceContext.STATE))).text();
+        : TraceContext.of(parent, String.join(",", headers.all(TRACESTATE))).text();
   }
 
   /** Gives -1 for anything but digits, and saturates. */

@@ -8,6 +8,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.http.RequestHead;
 import dev.skald.node.http.WebSocket;
 import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.monitor.RequestMeters.Kind;
@@ -16,7 +17,6 @@ import dev.skald.node.security.Scope;
 import dev.skald.node.security.Scope.Verb;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -41,13 +41,13 @@ final class SagaStream implements WebSocket.Listener {
 
   private final WebSocket socket;
   private final BooleanSupplier hurried;
-  private final HttpRequest handshake;
+  private final RequestHead handshake;
   private final Guard guard;
   private final Core core;
   private final RequestMeters meters;
 
   SagaStream(
-      WebSocket socket, HttpRequest handshake, Guard guard, Core core, RequestMeters meters) {
+      WebSocket socket, RequestHead handshake, Guard guard, Core core, RequestMeters meters) {
     this.socket = socket;
     hurried = socket::hurried;
     this.handshake = handshake;

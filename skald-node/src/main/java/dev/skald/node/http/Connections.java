@@ -34,6 +34,8 @@ final class Connections {
   final Reactor loop;
   final Router router;
   final HttpServer.Limits limits;
+  final HeadParser heads = new HeadParser();
+  final SpareBuffer spareBuffer;
   final AtomicInteger count = new AtomicInteger();
   final AtomicInteger openRequests = new AtomicInteger();
 
@@ -70,6 +72,7 @@ final class Connections {
     this.tls = tls;
     this.limits = limits;
     this.onDecided = onDecided;
+    spareBuffer = new SpareBuffer(loop);
     maxCount = limits.connections();
     loop.every(1000, this::sweep);
   }

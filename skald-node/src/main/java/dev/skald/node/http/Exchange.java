@@ -13,15 +13,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.Arrays;
@@ -73,7 +68,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
       Connections connections,
       Connection client,
       ChannelHandlerContext context,
-      HttpRequest head,
+      RequestHead head,
       boolean stream,
       RequestPipeline pipeline) {
     this.connections = connections;
@@ -82,27 +77,27 @@ final class Exchange implements Consumer<Answer>, Runnable {
     this.stream = stream;
     this.pipeline = pipeline;
     headOnly = head.method().equals(HttpMethod.HEAD);
-    oldVersion = !head.protocolVersion().isKeepAliveDefault();
-    keepAlive = stream || HttpUtil.isKeepAlive(head);
+    oldVersion = head.oldVersion();
+    keepAlive = stream || head.keepAlive();
     since = connections.seconds;
     client.openRequests++;
     connections.openRequests.incrementAndGet();
   }
 
-  void begin(HttpRequest request) {
-    boolean asksFirst = HttpUtil.is100ContinueExpected(request);
+  void begin(RequestHead request) {
+    boolean asksFirst = request.asksFirst();
     try {
-      checkDecoded(request);
+      checkDecoded(request.flaw());
       Router.Route found = connections.router.route(request, this::hurried);
       client.authenticated |= found.authenticated();
       anonymous = !found.authenticated();
-      checkSize(HttpUtil.getContentLength(request, 0L), found);
-      String encoding = request.headers().get(CONTENT_ENCODING);
+      checkSize(request.length(), found);
+      String encoding = request.headers().first(CONTENT_ENCODING);
       if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
         throw new Rejection(415, "Send the body without a Content-Encoding");
       }
       if (found.authenticated()) {
-        hold(OVERHEAD + request.uri().length());
+        hold(OVERHEAD + request.target().length());
       }
       route = found;
       if (asksFirst) {
@@ -120,12 +115,13 @@ final class Exchange implements Consumer<Answer>, Runnable {
     }
   }
 
-  void take(HttpContent content) {
-    received = content instanceof LastHttpContent && content.decoderResult().isSuccess();
+  /** Copies the next {@code count} of {@code bytes}, which are part of the body. */
+  void take(ByteBuf bytes, int count, boolean last, @Nullable Throwable flaw) {
+    received = last && flaw == null;
     try {
-      checkDecoded(content);
+      checkDecoded(flaw);
       if (route != null) {
-        append(content.content(), route);
+        append(bytes, count, route);
       }
     } catch (Rejection rejection) {
       reject(rejection);
@@ -175,8 +171,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
     }
   }
 
-  private void checkDecoded(HttpObject part) throws Rejection {
-    Throwable cause = part.decoderResult().cause();
+  private void checkDecoded(@Nullable Throwable cause) throws Rejection {
     if (cause != null) {
       keepAlive = false;
       if (cause instanceof TooLongHttpLineException) {
@@ -196,15 +191,15 @@ final class Exchange implements Consumer<Answer>, Runnable {
   }
 
   /** Grows with what arrives, so that a slow client can't reserve what it has only announced. */
-  private void append(ByteBuf bytes, Router.Route route) throws Rejection {
-    int needed = length + bytes.readableBytes();
+  private void append(ByteBuf bytes, int count, Router.Route route) throws Rejection {
+    int needed = length + count;
     checkSize(needed, route);
     if (needed > body.length) {
       int capacity = received ? needed : Math.clamp(2L * length, needed, route.maxBody());
       hold(capacity - body.length);
       body = Arrays.copyOf(body, capacity);
     }
-    bytes.readBytes(body, length, needed - length);
+    bytes.getBytes(bytes.readerIndex(), body, length, count);
     length = needed;
   }
 

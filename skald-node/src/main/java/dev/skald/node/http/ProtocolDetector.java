@@ -6,12 +6,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 
@@ -44,16 +43,17 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     if (start == HTTP2_START) {
       http2(context);
     } else {
-      HttpDecoderConfig sizes =
-          new HttpDecoderConfig()
-              .setMaxInitialLineLength(MAX_HEAD)
-              .setMaxHeaderSize(MAX_HEAD)
-              .setMaxChunkSize(64 << 10);
-      context
-          .pipeline()
-          .addLast(new HttpRequestDecoder(sizes), new RequestPipeline(connections, client, false));
+      http1(context);
     }
     context.pipeline().remove(this);
+  }
+
+  private void http1(ChannelHandlerContext context) {
+    if (context.pipeline().get(SslHandler.class) == null) {
+      context.channel().config().setAllocator(connections.spareBuffer);
+    }
+    RequestPipeline requests = new RequestPipeline(connections, client, false);
+    context.pipeline().addLast(new RequestDecoder(connections.heads, requests), requests);
   }
 
   private void http2(ChannelHandlerContext context) {

@@ -1,10 +1,14 @@
 package dev.skald.node.http;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -17,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * The requests of an HTTP/1.1 connection, or the one of an HTTP/2 stream. A pipelined request
  * begins once the answer before it has been written, and reading stops until then.
  */
-final class RequestPipeline extends ChannelInboundHandlerAdapter implements Connection.Handler {
+final class RequestPipeline extends ChannelInboundHandlerAdapter
+    implements Connection.Handler, RequestDecoder.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(RequestPipeline.class);
 
   /** How many requests, or parts of one, may wait for a client that has shown no token. */
@@ -27,6 +32,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
   private final Connection client;
   private final boolean stream;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(0);
+  private @Nullable ChannelHandlerContext ownContext;
   private @Nullable Exchange current;
   private long pipelinedBytes;
   private boolean closing;
@@ -39,7 +45,26 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    ownContext = context;
     client.handlers.add(this);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return current == null && pipelinedBytes == 0 && !closing;
+  }
+
+  @Override
+  public void begin(RequestHead head) {
+    current = new Exchange(connections, client, requireNonNull(ownContext), head, stream, this);
+    current.begin(head);
+  }
+
+  @Override
+  public void body(ByteBuf in, int length, boolean last) {
+    if (current != null && !closing) {
+      current.take(in, length, last, null);
+    }
   }
 
   @Override
@@ -52,7 +77,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
       closing = true;
       client.channel.close();
     } else if (pipelined.isEmpty() && mayTake(part)) {
-      take(context, part);
+      take(part);
     } else {
       pipelined.add(part);
       context.channel().config().setAutoRead(false);
@@ -68,14 +93,15 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
     return current == null || !(part instanceof HttpRequest);
   }
 
-  private void take(ChannelHandlerContext context, HttpObject part) {
+  private void take(HttpObject part) {
     try {
       if (part instanceof HttpRequest head) {
-        current = new Exchange(connections, client, context, head, stream, this);
-        current.begin(head);
+        begin(RequestHead.of(head));
       }
       if (part instanceof HttpContent content && current != null) {
-        current.take(content);
+        ByteBuf bytes = content.content();
+        boolean last = content instanceof LastHttpContent;
+        current.take(bytes, bytes.readableBytes(), last, content.decoderResult().cause());
       }
     } finally {
       ReferenceCountUtil.release(part);
@@ -85,7 +111,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
   void ended(ChannelHandlerContext context, boolean keepAlive) {
     current = null;
     closing |= !keepAlive;
-    if (!pipelined.isEmpty()) {
+    if (pipelinedBytes > 0) {
       connections.loop.execute(() -> resume(context));
     }
   }
@@ -93,7 +119,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter implements Conn
   private void resume(ChannelHandlerContext context) {
     while (!closing && !pipelined.isEmpty() && mayTake(pipelined.element())) {
       account(-size(pipelined.element()));
-      take(context, pipelined.remove());
+      take(pipelined.remove());
     }
     if (pipelined.isEmpty()) {
       context.channel().config().setAutoRead(true);

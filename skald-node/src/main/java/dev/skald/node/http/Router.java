@@ -1,6 +1,5 @@
 package dev.skald.node.http;
 
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -24,7 +23,7 @@ public interface Router {
    *
    * @param hurried becomes true once its client has gone, or the node is stopping
    */
-  Route route(HttpRequest head, BooleanSupplier hurried) throws Rejection;
+  Route route(RequestHead head, BooleanSupplier hurried) throws Rejection;
 
   /** Hears of each request that the server or the router turned down. */
   void rejected(int status);

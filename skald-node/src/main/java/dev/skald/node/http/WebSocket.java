@@ -6,13 +6,13 @@ import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -56,12 +56,12 @@ public final class WebSocket implements Connection.Handler {
   /** The action of a route that turns its connection into a WebSocket. */
   public record Upgrade(String key, Function<WebSocket, Listener> open) implements Router.Action {
     /** Accepts the opening handshake of RFC 6455, and no other request. */
-    public static Upgrade of(HttpRequest head, Function<WebSocket, Listener> open)
+    public static Upgrade of(RequestHead head, Function<WebSocket, Listener> open)
         throws Rejection {
-      String key = head.headers().get(SEC_WEBSOCKET_KEY);
+      String key = head.headers().first(SEC_WEBSOCKET_KEY);
       if (key == null
-          || !head.headers().containsValue(UPGRADE, "websocket", true)
-          || !head.headers().contains(SEC_WEBSOCKET_VERSION, "13", false)) {
+          || !head.headers().lists(UPGRADE, "websocket")
+          || !head.headers().all(SEC_WEBSOCKET_VERSION).contains("13")) {
         throw notAHandshake();
       }
       return new Upgrade(key, open);
@@ -110,6 +110,7 @@ public final class WebSocket implements Connection.Handler {
     while (pipeline.last() != null && !(pipeline.last() instanceof SslHandler)) {
       pipeline.removeLast();
     }
+    client.channel.config().setAllocator(ByteBufAllocator.DEFAULT); // Frames may queue up.
     String head =
         "HTTP/1.1 101 Switching Protocols\r\nupgrade: websocket\r\nconnection: upgrade\r\n"
             + "sec-websocket-accept: "

@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.node.http.Answer;
+import dev.skald.node.http.Headers;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router;
 import dev.skald.node.webhook.Translator.Next;
 import dev.skald.node.webhook.Translator.Reply;
 import dev.skald.node.webhook.Translator.Submit;
-import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class Endpoint {
 
   /** Serves a request that came to {@code loop}, on which alone it calls {@code core}. */
   public Router.Action serve(
-      HttpHeaders headers, Executor loop, BiConsumer<Request, Consumer<Response>> core) {
+      Headers headers, Executor loop, BiConsumer<Request, Consumer<Response>> core) {
     return (body, done) -> {
       Consumer<Answer> logged = answer -> done.accept(log(answer));
       translateAside(headers, body)
@@ -64,8 +65,7 @@ public final class Endpoint {
     };
   }
 
-  private CompletableFuture<Next> translateAside(HttpHeaders headers, byte[] body)
-      throws Rejection {
+  private CompletableFuture<Next> translateAside(Headers headers, byte[] body) throws Rejection {
     CompletableFuture<Next> next = new CompletableFuture<>();
     Future<?> task;
     try {
@@ -81,10 +81,10 @@ public final class Endpoint {
             });
   }
 
-  private Next translate(HttpHeaders headers, byte[] body) {
+  private Next translate(Headers headers, byte[] body) {
     try {
       return translator.translate(
-          header -> String.join(",", headers.getAll(header)), body, Instant.now());
+          header -> String.join(",", headers.all(AsciiString.of(header))), body, Instant.now());
     } catch (Throwable e) {
       LOG.error("The code of the webhook {} failed", name, e);
       return new Reply(Answer.problem(500, "The webhook's code failed; see the node's log"));

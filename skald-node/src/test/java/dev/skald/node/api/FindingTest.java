@@ -27,6 +27,7 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
+import dev.skald.node.http.RequestHead;
 import dev.skald.node.http.Router;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -557,7 +558,7 @@ class FindingTest {
     List<Answer> answers = new ArrayList<>();
     try {
       var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/" + path);
-      route.prepare(new Incoming(head, () -> false)).run(Bytes.EMPTY, answers::add);
+      route.prepare(new Incoming(RequestHead.of(head), () -> false)).run(Bytes.EMPTY, answers::add);
     } catch (Rejection rejection) {
       return rejection.answer();
     }
