@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.json.Json;
 import dev.skald.node.backup.BackupBucket;
+import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.ObjectStore;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.storage.Folders;
@@ -15,7 +16,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +90,16 @@ class ObjectStorageTest {
   @Test
   void theCommandsRefuseMistakesAndANodeDownloadsItsOwnShards() throws Exception {
     Path old = temp.resolve("old");
-    try (RealCluster cluster = RealCluster.up(old, "--nodes=1", "--shards=2")) {
+    Path code = Files.createDirectory(temp.resolve("code"));
+    Files.writeString(code.resolve("prices.txt"), "pen 3");
+    try (RealCluster cluster =
+        RealCluster.up(
+            old,
+            "--nodes=1",
+            "--shards=2",
+            "--main=dev.skald.tidewell.Main",
+            "--classpath=" + code,
+            "--provider=http://127.0.0.1:" + PORTS)) {
       cluster.call("stock/pen/restock", "{'quantity':5}");
       succeed(backup("one", old));
       cluster.call("stock/pen/restock", "{'quantity':4}");
@@ -111,6 +123,17 @@ class ObjectStorageTest {
       file = "files/" + files.getLast();
     }
     aNodeStartsOnlyOnceItsDownloadIsWhole(file);
+    aBackupWithoutCodeIsNotTakenForTheExample();
+  }
+
+  private void aBackupWithoutCodeIsNotTakenForTheExample() throws IOException {
+    try (BackupBucket bucket = BackupBucket.forReading(server.access("one"))) {
+      BackupStore.Contents whole = bucket.read(bucket.names().getFirst());
+      var origin =
+          new BackupStore.Origin("c", 1, 2, Map.of(), Map.of(), "shop.Main", List.of(), Map.of());
+      bucket.write(Instant.now(), new BackupStore.Contents(whole.format(), origin, whole.shards()));
+    }
+    assertThat(restore("one", temp.resolve("bare")).err()).contains("give it with --classpath");
   }
 
   private void mistakesGetClearErrors(Path old) throws Exception {
@@ -140,8 +163,8 @@ class ObjectStorageTest {
 
   private void aNodeStartsOnlyOnceItsDownloadIsWhole(String file) throws Exception {
     Path dir = temp.resolve("new");
-    String provider = "--provider=http://127.0.0.1:" + RealCluster.freePorts();
-    succeed(restore("one", dir, "--hosts=127.0.0.1", "--memory=768MiB", "--loops=1", provider));
+    assertThat(succeed(restore("one", dir, "--hosts=127.0.0.1"))).doesNotContain("--same-names");
+    assertThat(dir.resolve("lib/1/000-code/prices.txt")).hasContent("pen 3");
     assertThat(dir.resolve("n1/data")).doesNotExist();
     try (ObjectStore store = ObjectStore.open(server.access("one"));
         RealCluster restored = new RealCluster(dir)) {

@@ -21,11 +21,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backups that fail, or pause while another runs, at each of their steps. */
 class BackupBucketTest {
@@ -90,19 +91,27 @@ class BackupBucketTest {
     assertThat(bucket.read(backUp("b", 1, 0, NO_FAULT)).files()).containsExactly(left);
   }
 
-  /** The first pauses, the second runs until it pauses or ends, and then each goes on in turn. */
+  /**
+   * The first pauses, and the second runs until it pauses. The first takes more steps, and both
+   * finish.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {10, 30})
-  void twoBackupsAtOnceNeverLeaveAListWithoutItsFiles(int secondsClock) throws IOException {
+  @CsvSource({"10, 1", "10, 32", "30, 32"})
+  void twoBackupsAtOnceNeverLeaveAListWithoutItsFiles(int secondsClock, int moreSteps)
+      throws IOException {
     for (int first = 0; first < STEPS; first++) {
       for (int second = 0; second < STEPS; second++) {
         objects.clear();
         backUp("ab", 1, 0, NO_FAULT);
 
-        Paused one = new Paused("bc", 20, first);
-        Paused other = new Paused("ad", secondsClock, second);
-        one.finish();
-        other.finish();
+        Paused one = new Paused("bc", 20);
+        one.advance(first);
+        Paused other = new Paused("ad", secondsClock);
+        other.advance(second);
+        one.advance(moreSteps);
+        other.advance(STEPS);
+        one.advance(STEPS);
+        assertThat(CompletableFuture.allOf(one.ended, other.ended)).isCompleted();
         assertSomeListedAndAllWhole();
 
         // Both may have failed: one was overtaken, and withdrew a list that the other was reading.
@@ -111,6 +120,16 @@ class BackupBucketTest {
         assertSomeListedAndAllWhole();
       }
     }
+  }
+
+  @Test
+  void aBackupSparesTheFilesOfAnotherThatSharesItsCut() throws IOException {
+    bucket.claim(ORIGIN.cluster());
+    String twins = bucket.add("b".repeat(64), latestCut.get() + 1, out -> out.write(1));
+
+    backUp("a", 1, 0, NO_FAULT);
+
+    assertThat(bucket.list("files/")).contains(twins);
   }
 
   @Test
@@ -181,30 +200,32 @@ class BackupBucketTest {
     }
   }
 
-  /** A backup on a thread of its own, which has taken so many steps, or has ended. */
+  /** A backup on a thread of its own, which takes steps only when it is told to. */
   private final class Paused {
-    private final CompletableFuture<Void> resumed = new CompletableFuture<>();
-    private final CompletableFuture<Optional<String>> result;
+    private final Semaphore allowed = new Semaphore(0);
+    private final CompletableFuture<Optional<String>> ended;
+    private volatile CompletableFuture<Void> waiting = new CompletableFuture<>();
 
-    Paused(String letters, int clock, int steps) {
-      CompletableFuture<Void> reached = new CompletableFuture<>();
-      AtomicInteger left = new AtomicInteger(steps);
-      Step step =
-          () -> {
-            if (left.getAndDecrement() == 0) {
-              reached.complete(null);
-              resumed.join();
-            }
-          };
-      result =
+    Paused(String letters, int clock) {
+      ended =
           CompletableFuture.supplyAsync(
-              () -> tryBackUp(letters, clock, step), Thread::startVirtualThread);
-      CompletableFuture.anyOf(reached, result).join();
+              () -> tryBackUp(letters, clock, this::awaitTurn), Thread::startVirtualThread);
+      CompletableFuture.anyOf(waiting, ended).join();
     }
 
-    void finish() {
-      resumed.complete(null);
-      result.join();
+    private void awaitTurn() {
+      if (!allowed.tryAcquire()) {
+        waiting.complete(null);
+        allowed.acquireUninterruptibly();
+      }
+    }
+
+    void advance(int steps) {
+      if (steps > 0) {
+        waiting = new CompletableFuture<>();
+        allowed.release(steps);
+        CompletableFuture.anyOf(waiting, ended).join();
+      }
     }
   }
 
