@@ -1,5 +1,6 @@
 package dev.skald.node.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY1;
@@ -9,14 +10,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the common heads of HTTP/1.1, for one thread. A head is common if it has arrived whole, is
  * short, has only printable ASCII in well-formed lines, and gives its body's length at most once,
  * as a plain number. Any other is left unread for Netty's decoder, so this class never refuses
- * anything. {@code RequestFuzz} checks that the two agree.
+ * anything. {@code RequestFuzz} and {@code ResponseFuzz} check that the two agree.
  */
 public final class HeadParser {
   private static final int LONGEST = 4096;
@@ -24,6 +27,7 @@ public final class HeadParser {
   private static final int MOST_DIGITS = 9;
   private static final int ABSENT = -1;
   private static final int UNCOMMON = -2;
+  private static final String BEFORE_STATUS = "HTTP/1.1 ";
   private static final String AFTER_TARGET = " HTTP/1.1\r\n";
   private static final HttpMethod[] METHODS = {
     HttpMethod.GET, HttpMethod.PUT, HttpMethod.POST, HttpMethod.HEAD
@@ -66,8 +70,39 @@ public final class HeadParser {
       return null;
     }
     in.skipBytes(headLength);
-    return RequestHead.common(
-        method, new String(bytes, from, to - from, ISO_8859_1), headers, Math.max(length, 0));
+    String target = new String(bytes, from, to - from, ISO_8859_1);
+    return new RequestHead(
+        method, target, headers, Math.max(length, 0), keepsAlive(headers), false, false, null);
+  }
+
+  /** Reads {@code in} if it is just one response, with a common head that gives a length. */
+  @Nullable WholeResponse response(ByteBuf in) {
+    load(in);
+    int end = BEFORE_STATUS.length() + 3;
+    int status = isAt(BEFORE_STATUS, 0) ? number(BEFORE_STATUS.length(), end) : UNCOMMON;
+    if (status < 200 || status == 204 || status == 304 || bytes[end] != ' ') {
+      return null;
+    }
+    end = endOfPrintable(end);
+    RawHeaders headers = endsLine(end) ? headers(end + 2) : null;
+    if (headers == null || bodyLength(headers) != in.readableBytes() - headLength) {
+      return null;
+    }
+    byte[] body = new byte[in.readableBytes() - headLength];
+    in.getBytes(in.readerIndex() + headLength, body);
+    return new WholeResponse(status, headers, body, keepsAlive(headers));
+  }
+
+  /** Whether Netty has just decoded the end of a good message into {@code out}, and has no more. */
+  static boolean mayFollow(ByteBuf in, List<Object> out) {
+    return !in.isReadable()
+        && !out.isEmpty()
+        && out.getLast() instanceof LastHttpContent end
+        && end.decoderResult().isSuccess();
+  }
+
+  private static boolean keepsAlive(RawHeaders headers) {
+    return headers.find(CONNECTION, 0) < 0 || !headers.lists(CONNECTION, "close");
   }
 
   private void load(ByteBuf in) {

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 
 /**
@@ -81,9 +80,7 @@ final class RequestDecoder extends HttpRequestDecoder {
       throws Exception {
     nettyIsMidway = true;
     super.decode(context, in, out);
-    if (!in.isReadable() && !out.isEmpty() && out.getLast() instanceof LastHttpContent end) {
-      nettyIsMidway = end.decoderResult().isFailure();
-    }
+    nettyIsMidway = !HeadParser.mayFollow(in, out);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.skald.node.http;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -25,11 +23,6 @@ public record RequestHead(
     boolean oldVersion,
     boolean asksFirst,
     @Nullable Throwable flaw) {
-
-  static RequestHead common(HttpMethod method, String target, Headers headers, int length) {
-    boolean keepAlive = !headers.lists(CONNECTION, "close");
-    return new RequestHead(method, target, headers, length, keepAlive, false, false, null);
-  }
 
   public static RequestHead of(HttpRequest decoded) {
     Throwable flaw = decoded.decoderResult().cause();

@@ -1,30 +1,32 @@
 package dev.skald.node.outbound;
 
+import dev.skald.node.http.ResponseDecoder;
+import dev.skald.node.http.WholeResponse;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection, which carries one request at a time. */
-final class Http1Connection extends ServiceConnection {
+final class Http1Connection extends ServiceConnection implements ResponseDecoder.Receiver {
   private static final AsciiString KEEP_ALIVE = AsciiString.cached("keep-alive");
 
   private final ResponseReader reader;
   private @Nullable ChannelFuture written;
+  private boolean askedOnlyForHead;
   private boolean answered;
 
   Http1Connection(Channel channel, InetAddress address, Pool pool) {
     super(channel, address, pool);
-    channel
-        .pipeline()
-        .addLast(new HttpClientCodec(4096, ResponseReader.MAX_HEAD, 64 << 10), new EndOfRead());
+    if (!pool.origin.tls()) {
+      channel.config().setAllocator(pool.caller.spareBuffer);
+    }
+    HttpDecoderConfig sizes =
+        new HttpDecoderConfig().setMaxHeaderSize(ResponseReader.MAX_HEAD).setMaxChunkSize(64 << 10);
+    channel.pipeline().addLast(new ResponseDecoder(sizes, pool.caller.heads, this));
     reader = new ResponseReader(channel, pool, this::answered);
   }
 
@@ -36,34 +38,41 @@ final class Http1Connection extends ServiceConnection {
   @Override
   void write(OutboundRequest request) {
     reader.expect(request);
-    written = request.writeTo(channel, pool.forwarder());
+    askedOnlyForHead = request.isHead();
+    written = request.writeHttp1(channel, pool);
   }
 
-  private void answered(FullHttpResponse response) {
-    long reusable = KeepAlive.reusableMillis(response.headers().get(KEEP_ALIVE));
+  @Override
+  public boolean askedOnlyForHead() {
+    return askedOnlyForHead;
+  }
+
+  @Override
+  public void take(WholeResponse response) {
+    reader.take(response);
+  }
+
+  private void answered(WholeResponse response) {
+    long reusable = KeepAlive.reusableMillis(response.headers().first(KEEP_ALIVE));
     if (reusable > 0 && reusable != KeepAlive.NO_HINT) {
       pool.keepAliveFor(reusable);
     }
-    answered =
-        written != null && written.isSuccess() && HttpUtil.isKeepAlive(response) && reusable > 0;
+    answered = written != null && written.isSuccess() && response.keepAlive() && reusable > 0;
     if (!answered) {
       channel.close();
     }
-    if (response.headers().containsValue(HttpHeaderNames.UPGRADE, "h2c", true)) {
+    if (response.headers().lists(HttpHeaderNames.UPGRADE, "h2c")) {
       pool.offeredHttp2();
     }
   }
 
   /** Reuse waits for the end of the read, so that stray bytes never answer the next request. */
-  private final class EndOfRead extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      context.fireChannelReadComplete();
-      if (answered) {
-        answered = false;
-        heardAt = HttpCaller.millis();
-        ended();
-      }
+  @Override
+  public void readEnded() {
+    if (answered) {
+      answered = false;
+      heardAt = HttpCaller.millis();
+      ended();
     }
   }
 }

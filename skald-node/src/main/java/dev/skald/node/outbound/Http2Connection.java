@@ -100,7 +100,7 @@ final class Http2Connection extends ServiceConnection {
     reader.expect(request);
     stream.pipeline().addFirst(new Unprocessed(request, reader));
     unflushed.add(request);
-    request.writeTo(stream, null).addListener(done -> unflushed.remove(request));
+    request.writeHttp2(stream, pool).addListener(done -> unflushed.remove(request));
   }
 
   /**

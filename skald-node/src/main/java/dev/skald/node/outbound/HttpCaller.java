@@ -2,6 +2,8 @@ package dev.skald.node.outbound;
 
 import dev.skald.api.Http;
 import dev.skald.api.Service;
+import dev.skald.node.http.HeadParser;
+import dev.skald.node.http.SpareBuffer;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import java.net.InetAddress;
@@ -29,7 +31,10 @@ public final class HttpCaller {
 
   final Reactor loop;
   final AnswerBudget answers;
+  final HeadParser heads = new HeadParser();
+  final SpareBuffer spareBuffer;
 
+  private final TimeOuts timeOuts;
   private final int maxConnections;
   private final Resolver resolver;
   private final Map<String, String> environment;
@@ -55,6 +60,8 @@ public final class HttpCaller {
       Map<String, String> environment) {
     this.loop = loop;
     answers = new AnswerBudget(answerBytes);
+    spareBuffer = new SpareBuffer(loop);
+    timeOuts = new TimeOuts(loop);
     this.maxConnections = maxConnections;
     this.resolver = resolver;
     this.environment = environment;
@@ -97,7 +104,7 @@ public final class HttpCaller {
       return;
     }
     pool.add(request);
-    request.timer = loop.after(timeoutMillis, () -> pool.timeOut(request, timeoutMillis));
+    request.timer = timeOuts.after(timeoutMillis, () -> pool.timeOut(request, timeoutMillis));
     loop.atEndOfRound(pool::serveOne);
   }
 

@@ -20,11 +20,7 @@ record Origin(boolean tls, String host, int port) {
   private static final Pattern AUTHORITY =
       Pattern.compile("(?:.*@)?(?:\\[([^]]+)]|([^:@\\[\\]]+))(?::(\\d{0,5}))?");
 
-  /**
-   * What DNS can hold. {@link IDN#toASCII} may give other characters, such as a space for an
-   * accent.
-   */
-  private static final Pattern NAME = Pattern.compile("[\\w.-]{1,253}\\.?");
+  private static final int LONGEST_NAME = 253;
 
   static Origin of(URI uri) {
     boolean tls = "https".equalsIgnoreCase(uri.getScheme());
@@ -37,19 +33,20 @@ record Origin(boolean tls, String host, int port) {
   static Origin of(URI uri, boolean tls, int defaultPort) {
     String host = uri.getHost();
     int port = uri.getPort();
+    boolean bracketed = false;
     if (host == null || host.startsWith("[")) {
       Matcher parts = AUTHORITY.matcher(uri.getRawAuthority() == null ? "" : uri.getRawAuthority());
       if (!parts.matches()) {
         throw new IllegalArgumentException("A URI needs a host, and a port that is a number");
       }
-      host =
-          parts.group(1) != null ? parts.group(1).replace("%25", "%") : IDN.toASCII(parts.group(2));
+      bracketed = parts.group(1) != null;
+      host = bracketed ? parts.group(1).replace("%25", "%") : IDN.toASCII(parts.group(2));
       port =
           parts.group(3) == null || parts.group(3).isEmpty()
               ? -1
               : Integer.parseInt(parts.group(3));
     }
-    if (host.indexOf(':') < 0 && !NAME.matcher(host).matches()) {
+    if (!bracketed && !isName(host)) {
       throw new IllegalArgumentException(
           "A URI's host may have up to 253 letters, digits, dots, hyphens and underscores");
     }
@@ -57,6 +54,17 @@ record Origin(boolean tls, String host, int port) {
       throw new IllegalArgumentException("A URI's port may be up to 65535");
     }
     return new Origin(tls, host.toLowerCase(Locale.ROOT), port >= 0 ? port : defaultPort);
+  }
+
+  /** What DNS can hold. {@link IDN#toASCII} may give others, such as a space for an accent. */
+  private static boolean isName(String host) {
+    for (int i = 0; i < host.length(); i++) {
+      char c = host.charAt(i);
+      if (c > 0x7F || !(c == '.' || c == '-' || c == '_' || Character.isLetterOrDigit(c))) {
+        return false;
+      }
+    }
+    return !host.isEmpty() && host.length() <= LONGEST_NAME + (host.endsWith(".") ? 1 : 0);
   }
 
   /** The URI's {@code USER:PASSWORD}, decoded, if it has one. */

@@ -39,9 +39,11 @@ final class Pool {
   final String service;
   final Origin origin;
   final @Nullable Proxy proxy;
-  final AnswerBudget answers;
+  final HttpCaller caller;
 
-  private final HttpCaller caller;
+  /** The value of the Host header. */
+  final String authority;
+
   private final Callable<Route> finder;
   private final SequencedSet<OutboundRequest> waiting = new LinkedHashSet<>();
   private final Set<ServiceConnection> open = new HashSet<>();
@@ -70,7 +72,7 @@ final class Pool {
       @Nullable Proxy proxy,
       Callable<Route> finder) {
     this.caller = caller;
-    answers = caller.answers;
+    authority = origin.authority();
     this.service = service;
     this.origin = origin;
     this.proxy = proxy;

@@ -1,20 +1,16 @@
 package dev.skald.node.outbound;
 
-import dev.skald.api.Http;
-import dev.skald.core.json.Json;
-import io.netty.buffer.ByteBufUtil;
+import dev.skald.node.http.WholeResponse;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +19,19 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
   static final int MAX_RESPONSE = 4 << 20;
   static final int MAX_HEAD = 32 << 10;
 
+  private final Channel channel;
   private final Origin origin;
-  private final Consumer<FullHttpResponse> onAnswer;
+  private final Consumer<WholeResponse> onAnswer;
   private @Nullable OutboundRequest asked;
 
   /** Adds itself to the end of the channel's pipeline. */
-  ResponseReader(Channel channel, Pool pool, Consumer<FullHttpResponse> onAnswer) {
+  ResponseReader(Channel channel, Pool pool, Consumer<WholeResponse> onAnswer) {
+    this.channel = channel;
     origin = pool.origin;
     this.onAnswer = onAnswer;
-    channel.pipeline().addLast(pool.answers.meter(channel, pool.service), new Aggregator(), this);
+    channel
+        .pipeline()
+        .addLast(pool.caller.answers.meter(channel, pool.service), new Aggregator(), this);
   }
 
   void expect(OutboundRequest request) {
@@ -53,11 +53,20 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
     } else if (lacksItsBody(request, response) || mayBeCutShort(context.channel())) {
       exceptionCaught(context, new IOException(origin + " sent only part of an answer"));
     } else if (response.status().code() >= 200) {
-      asked = null;
-      byte[] body = ByteBufUtil.getBytes(response.content());
-      request.succeed(new Answer(response.status().code(), response.headers(), body));
-      onAnswer.accept(response);
+      take(WholeResponse.of(response));
     }
+  }
+
+  /** Takes a final answer that is known to be whole. */
+  void take(WholeResponse response) {
+    OutboundRequest request = asked;
+    if (request == null) {
+      channel.close();
+      return;
+    }
+    asked = null;
+    request.succeed(response);
+    onAnswer.accept(response);
   }
 
   /** On HTTP/2, Netty checks a length only against a body that is not empty. */
@@ -109,18 +118,6 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
     @Override
     protected boolean isContentLengthInvalid(HttpMessage start, int maxContentLength) {
       return false;
-    }
-  }
-
-  private record Answer(int status, HttpHeaders headers, byte[] body) implements Http.Response {
-    @Override
-    public Optional<String> header(String name) {
-      return Optional.ofNullable(headers.get(name));
-    }
-
-    @Override
-    public <T> T json(Class<T> type) {
-      return Json.read(body, type);
     }
   }
 }

@@ -134,14 +134,17 @@ class HttpCallerTest {
     assertThatThrownBy(send(Http.get(uri))::get).hasMessageContaining("an answer of over");
   }
 
-  @Test
-  void timeOutsCloseConnectionsAndEndCallsThatStillWait() {
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1200})
+  void timeOutsCloseConnectionsAndEndCallsThatStillWait(int millis) {
+    long began = System.nanoTime();
     answer = "";
     var calls =
-        IntStream.range(0, 8).mapToObj(i -> caller.send(service, Http.get(uri), 500)).toList();
+        IntStream.range(0, 8).mapToObj(i -> caller.send(service, Http.get(uri), millis)).toList();
     for (var call : calls) {
       assertThatThrownBy(call.toCompletableFuture()::get)
           .hasRootCauseInstanceOf(TimeoutException.class);
+      assertThat(System.nanoTime() - began).isGreaterThan(millis * 1_000_000L);
     }
     eventually(() -> assertThat(closed).hasValue(opened.get()));
     answer = OK;
@@ -156,6 +159,12 @@ class HttpCallerTest {
     assertThatThrownBy(caller.send(service, Http.get(uri), 1000).toCompletableFuture()::get)
         .hasRootCauseInstanceOf(TimeoutException.class);
     assertThat(send(Http.get(uri)).join().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aMethodCannotBringALineOfItsOwn() {
+    Http.Request request = new Http.Request("GET / HTTP/1.1\r\nX:", uri, Map.of(), null);
+    assertThatThrownBy(send(request)::get).hasCauseInstanceOf(NotSentException.class);
   }
 
   private void openEveryConnection() {
