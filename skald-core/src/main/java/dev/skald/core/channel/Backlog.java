@@ -1,8 +1,8 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
-import java.util.ArrayList;
-import java.util.List;
+import dev.skald.core.wire.Input;
 
 /**
  * What outlasts a channel's leader: its numbers, and its unconfirmed parcels. The latest parcels
@@ -12,7 +12,7 @@ final class Backlog {
   /** Names it in records. */
   final int slot;
 
-  final List<Parcel> resident = new ArrayList<>();
+  final ParcelBuffer resident = new ParcelBuffer();
   ChannelSpec spec;
 
   // Parcels before `confirmed` are gone, and `next` is unused. Those in between hold `bytes`.
@@ -32,13 +32,14 @@ final class Backlog {
   }
 
   long firstResident() {
-    return next - resident.size();
+    return next - resident.count();
   }
 
-  Parcel parcel(long number, Rows rows) {
+  /** Its messages, which are valid until the next change. */
+  Input parcel(long number, Rows rows) {
     return number >= firstResident()
         ? resident.get((int) (number - firstResident()))
-        : rows.require(spec.rowOf(number), Parcel::read);
+        : new Input(rows.require(spec.rowOf(number), Row.Raw::read).bytes());
   }
 
   /** Whether it shares that spilled parcel with {@code other}, and has yet to have it confirmed. */

@@ -19,9 +19,6 @@ public final class Backlogs extends Resident {
   /** Roughly what a record takes beside its parcels. */
   private static final int NUMBERS_BYTES = 12;
 
-  /** Roughly the heap that a resident parcel takes beside its messages. */
-  private static final int PARCEL_OVERHEAD = 128;
-
   private final List<Backlog> all = new ArrayList<>();
   private final List<Backlog> changed = new ArrayList<>();
   private long residentBytes;
@@ -49,27 +46,24 @@ public final class Backlogs extends Resident {
     recordSpec(backlog);
   }
 
-  Parcel start(Backlog backlog, int capacity) {
-    Parcel parcel = new Parcel(new Output(capacity));
-    keep(backlog, parcel);
+  void startParcel(Backlog backlog) {
+    backlog.resident.start();
     backlog.next++;
     noteChange(backlog);
-    return parcel;
   }
 
-  /** Adds to the last parcel, which must have been started in the open batch. */
-  void append(Backlog backlog, Parcel last, Envelope message) {
-    int before = last.weight();
-    message.writeTo(last.bytes());
-    int added = last.weight() - before;
+  /** Adds to the last parcel, which must have been started in the open batch. Gives the bytes. */
+  int append(Backlog backlog, Envelope message) {
+    int added = backlog.resident.append(message);
     backlog.bytes += added;
     residentBytes += added;
     defer(added);
+    return added;
   }
 
   /** Lets go of the parcels before {@code number}, which hold so many bytes. */
   void confirm(Backlog backlog, long number, long bytes) {
-    int kept = (int) Math.min(backlog.resident.size(), backlog.next - number);
+    int kept = (int) Math.min(backlog.resident.count(), backlog.next - number);
     setNumbers(backlog, number, backlog.next, backlog.bytes - bytes, kept);
   }
 
@@ -85,18 +79,11 @@ public final class Backlogs extends Resident {
     backlog.unlogged = 0;
   }
 
-  private void keep(Backlog backlog, Parcel parcel) {
-    backlog.resident.add(parcel);
-    residentBytes += PARCEL_OVERHEAD + parcel.weight();
-  }
-
   /** Only the last {@code kept} parcels stay resident. */
   private void setNumbers(Backlog backlog, long confirmed, long next, long bytes, int kept) {
-    int dropped = backlog.resident.size() - kept;
-    for (int i = 0; i < dropped; i++) {
-      residentBytes -= PARCEL_OVERHEAD + backlog.resident.get(i).weight();
-    }
-    backlog.resident.subList(0, dropped).clear();
+    residentBytes -= backlog.resident.bytes();
+    backlog.resident.keepLast(kept);
+    residentBytes += backlog.resident.bytes();
     backlog.confirmed = confirmed;
     backlog.next = next;
     backlog.bytes = bytes;
@@ -136,18 +123,19 @@ public final class Backlogs extends Resident {
 
   /** The record holds the resident parcels from number {@code first} on. */
   private void recordProgress(Backlog backlog, long first) {
-    List<Parcel> resident = backlog.resident;
-    int added = (int) Math.min(resident.size(), backlog.next - first);
+    ParcelBuffer resident = backlog.resident;
+    int added = (int) Math.min(resident.count(), backlog.next - first);
     Output out =
         record(PROGRESS)
             .varint(backlog.slot)
             .varint(backlog.confirmed)
             .varint(backlog.next - backlog.confirmed)
             .varint(backlog.bytes)
-            .varint(resident.size())
+            .varint(resident.count())
             .varint(added);
-    for (int i = resident.size() - added; i < resident.size(); i++) {
-      resident.get(i).writeTo(out.varint(resident.get(i).weight()));
+    for (int i = resident.count() - added; i < resident.count(); i++) {
+      Input parcel = resident.get(i);
+      out.varint(parcel.remaining()).raw(parcel.array(), parcel.position(), parcel.remaining());
     }
   }
 
@@ -167,8 +155,11 @@ public final class Backlogs extends Resident {
     int kept = in.varint();
     for (int added = in.count(); added > 0; added--) {
       int length = in.varint();
-      int from = in.skip(length);
-      keep(backlog, Parcel.read(new Input(in.array(), from, from + length)));
+      backlog.resident.start().raw(in.array(), in.skip(length), length);
+      residentBytes += length;
+    }
+    if (kept > backlog.resident.count()) {
+      throw new MalformedException("a channel lacks some of its parcels");
     }
     setNumbers(backlog, confirmed, next, bytes, kept);
   }

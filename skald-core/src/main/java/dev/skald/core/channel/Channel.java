@@ -1,23 +1,22 @@
 package dev.skald.core.channel;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
+import dev.skald.core.state.Row;
+import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /** The sending end of one channel. All but its {@link Backlog} starts afresh with each leader. */
 final class Channel {
   private static final int PARCEL_BYTES = 32 << 10;
-  private static final int LEAST_CAPACITY = 128;
   private static final int FIRST_WINDOW = 64 << 10;
 
   private static final long REWIND_GAP_MILLIS = 50;
+  private static final long NO_BATCH = -1;
 
   /** The shard's own inbox drops a parcel too, if it is full or the parcel must follow others. */
   private static final long OWN_RESEND_MILLIS = 400;
@@ -34,6 +33,7 @@ final class Channel {
   boolean busy;
 
   private final BatchContext context;
+  private final Leaders leaders;
   private final Backlogs backlogs;
 
   /** The parcels before this one may be sent. */
@@ -44,9 +44,10 @@ final class Channel {
 
   private long committedAtLastTick;
 
-  private @Nullable Parcel filling;
-  private long fillingBatch;
-  private int lastParcelBytes;
+  /** The batch in which the last parcel may still grow. */
+  private long fillingBatch = NO_BATCH;
+
+  private int filledBytes;
 
   /** The sizes of the parcels that are on their way, from the first unconfirmed on. */
   private final ArrayDeque<Integer> sent = new ArrayDeque<>();
@@ -58,6 +59,11 @@ final class Channel {
   /** It stays true while parcels are sent again, so that the time-outs go on growing. */
   private boolean awaitingReceipt;
 
+  // Messages and receipts only set these two, and leave the clock and the node's beliefs to a tick.
+  private boolean fresh;
+  private int answeredBy = Leaders.NOBODY;
+
+  /** When the present wait for a receipt began, unless it is {@link #fresh} since the last tick. */
   private long heardAt;
 
   private long rewoundAt;
@@ -70,6 +76,7 @@ final class Channel {
   Channel(
       BatchContext context, Leaders leaders, Backlogs backlogs, Backlog backlog, long committed) {
     this.context = context;
+    this.leaders = leaders;
     this.backlogs = backlogs;
     this.backlog = backlog;
     this.committed = committed;
@@ -95,31 +102,22 @@ final class Channel {
   /** The parcels before that one have committed. */
   void commit(long number) {
     committed = number;
-    if (committed == backlog.next) {
-      filling = null;
-    }
   }
 
   /** Whether the next message needs {@link #startParcel} first. */
   boolean needsParcel() {
-    return filling == null
-        || fillingBatch != context.rows.batch()
-        || lastParcelBytes >= PARCEL_BYTES;
+    return fillingBatch != context.rows.batch() || filledBytes >= PARCEL_BYTES;
   }
 
   void startParcel() {
-    if (backlog.bytes == 0) {
-      heardAt = context.loop.millis();
-    }
-    int capacity = Math.clamp(lastParcelBytes * 5L / 4, LEAST_CAPACITY, PARCEL_BYTES * 5 / 4);
-    filling = backlogs.start(backlog, capacity);
+    fresh |= backlog.bytes == 0;
+    backlogs.startParcel(backlog);
     fillingBatch = context.rows.batch();
+    filledBytes = 0;
   }
 
   void append(Envelope message) {
-    Parcel parcel = requireNonNull(filling);
-    backlogs.append(backlog, parcel, message);
-    lastParcelBytes = parcel.weight();
+    filledBytes += backlogs.append(backlog, message);
     if (!circular && message.awaited()) {
       due = backlog.next;
       context.batch.await();
@@ -128,15 +126,19 @@ final class Channel {
 
   /** Makes rows of its resident parcels. */
   void spill() {
-    if (backlog.resident.isEmpty()) {
+    if (backlog.resident.count() == 0) {
       return;
     }
-    long number = backlog.firstResident();
-    for (Parcel parcel : backlog.resident) {
-      context.rows.insert(backlog.spec.rowOf(number++), parcel);
+    for (long number = backlog.firstResident(); number < backlog.next; number++) {
+      context.rows.insert(backlog.spec.rowOf(number), new Row.Raw(copyOf(number)));
     }
     backlogs.spilled(backlog);
-    filling = null;
+    fillingBatch = NO_BATCH;
+  }
+
+  private byte[] copyOf(long number) {
+    Input parcel = backlog.parcel(number, context.rows);
+    return parcel.raw(parcel.remaining());
   }
 
   private long firstUnsent() {
@@ -159,10 +161,10 @@ final class Channel {
   /** Gives a circular channel's next parcel to the shard's own inbox. */
   void handTo(Inbox inbox) {
     long number = firstUnsent();
-    Parcel parcel = backlog.parcel(number, context.rows);
-    filling = null;
-    noteSent(parcel);
-    inbox.receiveOwn(backlog.spec, number, parcel.messages());
+    byte[] parcel = copyOf(number);
+    fillingBatch = NO_BATCH;
+    noteSent(parcel.length);
+    inbox.receiveOwn(backlog.spec, number, new Input(parcel));
   }
 
   /** Sends what is due and fits, with the receipts that {@code inbox} owes to its receiver. */
@@ -170,7 +172,6 @@ final class Channel {
     ChannelSpec spec = backlog.spec;
     while (hasDue()) {
       long number = firstUnsent();
-      Parcel parcel = backlog.parcel(number, context.rows);
       if (!awaitingReceipt) {
         awaitingReceipt = true;
         leader.begin(spec.destination(), context.loop.millis());
@@ -186,34 +187,38 @@ final class Channel {
         spec.predecessor().writeTo(head);
       }
       inbox.writeReceipts(spec.destination(), leader.node(), head);
-      Output frame = new Output(head.size() + parcel.weight()).raw(head.array(), 0, head.size());
-      parcel.writeTo(frame);
-      noteSent(parcel);
-      context.loop.send(leader.node(), frame.finish());
+      Input parcel = backlog.parcel(number, context.rows);
+      int bytes = parcel.remaining();
+      Output frame = new Output(head.size() + bytes).raw(head.array(), 0, head.size());
+      noteSent(bytes);
+      context.loop.send(
+          leader.node(), frame.raw(parcel.array(), parcel.position(), bytes).finish());
     }
   }
 
-  private void noteSent(Parcel parcel) {
-    sent.add(parcel.weight());
-    sentBytes += parcel.weight();
+  private void noteSent(int bytes) {
+    sent.add(bytes);
+    sentBytes += bytes;
   }
 
-  void receive(Receipt receipt, long now) {
+  void receive(Receipt receipt, int node) {
     if (receipt.era() < backlog.spec.restarts().era()) {
       return; // It may count parcels that this shard has lost.
     }
-    heldUntil = now + Math.min(receipt.holdMillis(), Congestion.LIMIT_MILLIS);
+    long hold = Math.min(receipt.holdMillis(), Congestion.LIMIT_MILLIS);
+    heldUntil = hold == 0 ? Long.MIN_VALUE : context.loop.millis() + hold;
     if (receipt.handled() > backlog.confirmed && receipt.handled() <= sendable()) {
       confirm(receipt.handled());
       window = Math.min(receipt.window(), 2 * window);
-      leader.answered(now);
-      awaitingReceipt = !sent.isEmpty();
-      heardAt = now;
+      fresh = true;
+      answeredBy = node;
     }
-    // Ignore a request for parcels that were just sent again: it probably crossed them.
-    if (receipt.resendFrom() > rewoundTo
-        || (receipt.resendFrom() >= 0 && now - rewoundAt >= REWIND_GAP_MILLIS)) {
-      rewind(receipt.resendFrom(), now);
+    if (receipt.resendFrom() >= 0) {
+      long now = context.loop.millis();
+      // Ignore a request for parcels that were just sent again: it probably crossed them.
+      if (receipt.resendFrom() > rewoundTo || now - rewoundAt >= REWIND_GAP_MILLIS) {
+        rewind(receipt.resendFrom(), now);
+      }
     }
   }
 
@@ -222,7 +227,7 @@ final class Channel {
     for (long number = backlog.confirmed; number < handled; number++) {
       Integer size = sent.poll();
       sentBytes -= size == null ? 0 : size;
-      bytes += size == null ? backlog.parcel(number, context.rows).weight() : size;
+      bytes += size == null ? backlog.parcel(number, context.rows).remaining() : size;
       if (number < backlog.firstResident() && !anotherNeeds(number)) {
         context.rows.delete(backlog.spec.rowOf(number));
       }
@@ -238,7 +243,9 @@ final class Channel {
 
   /** The node that it sends to says that it does not lead, so all that was sent is lost. */
   void redirected(int node) {
-    leader.redirected(node, context.loop.millis());
+    long now = context.loop.millis();
+    noteAnswers(now);
+    leader.redirected(node, now);
   }
 
   boolean held(long now) {
@@ -247,17 +254,36 @@ final class Channel {
 
   /** How long it has been owed a receipt. */
   long silenceMillis(long now) {
-    return backlog.bytes == 0 ? 0 : now - heardAt;
+    return backlog.bytes == 0 || fresh ? 0 : now - heardAt;
   }
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */
   void tick(long now) {
+    noteAnswers(now);
     if (!sent.isEmpty() && overdue(now)) {
       window = FIRST_WINDOW;
       rewind(backlog.confirmed, now);
     }
     due = Math.max(due, committedAtLastTick);
     committedAtLastTick = committed;
+    backlog.resident.trim();
+  }
+
+  private void noteAnswers(long now) {
+    if (fresh) {
+      heardAt = now;
+    }
+    if (answeredBy != Leaders.NOBODY && !circular) {
+      leaders.answered(destination(), answeredBy);
+      // A parcel that bears a receipt is no answer itself. But its node may have died since.
+      if (!leaders.liveness().isDown(answeredBy)) {
+        leaders.liveness().answered(answeredBy);
+      }
+      leader.answered(now);
+      awaitingReceipt = !sent.isEmpty();
+    }
+    fresh = false;
+    answeredBy = Leaders.NOBODY;
   }
 
   private boolean overdue(long now) {

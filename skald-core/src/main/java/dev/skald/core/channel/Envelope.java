@@ -19,13 +19,19 @@ public sealed interface Envelope {
   /** The hash that says which shard it goes to. */
   int destination();
 
+  /** No kind overrides this or {@link #awaited}, which lets the compiler inline them. */
   default Lane lane() {
-    return Lane.ORDINARY;
+    return this instanceof StepReply
+            || this instanceof Undo
+            || this instanceof Waiting
+            || this instanceof Congested
+        ? Lane.URGENT
+        : Lane.ORDINARY;
   }
 
   /** Whether anybody waits for it. If not, it hurries no commit, and leaves with other messages. */
   default boolean awaited() {
-    return true;
+    return !(this instanceof FreeKey);
   }
 
   void writeTo(Output out);
@@ -165,11 +171,6 @@ public sealed interface Envelope {
     }
 
     @Override
-    public Lane lane() {
-      return Lane.URGENT;
-    }
-
-    @Override
     public void writeTo(Output out) {
       key.writeTo(to.writeTo(saga.writeTo(begin(out, 2, epoch))));
     }
@@ -181,11 +182,6 @@ public sealed interface Envelope {
    */
   record Waiting(int destination, StepKey key) implements Envelope {
     @Override
-    public Lane lane() {
-      return Lane.URGENT;
-    }
-
-    @Override
     public void writeTo(Output out) {
       key.writeTo(out.u8(7).i32(destination));
     }
@@ -196,11 +192,6 @@ public sealed interface Envelope {
    * has been answered or none will be sent, which proves that neither can still arrive.
    */
   record FreeKey(int destination, StepKey key) implements Envelope {
-    @Override
-    public boolean awaited() {
-      return false;
-    }
-
     @Override
     public void writeTo(Output out) {
       key.writeTo(out.u8(3).i32(destination));
@@ -214,6 +205,11 @@ public sealed interface Envelope {
   record StepReply(Address saga, StepKey key, Kind kind, String handler, byte[] detail)
       implements Envelope {
     private static final Kind[] KINDS = Kind.values();
+
+    /** The handler is needed only to read the detail, which most replies lack. */
+    public StepReply {
+      handler = detail.length == 0 ? "" : handler;
+    }
 
     /** Stored by position: add only at the end. */
     public enum Kind {
@@ -233,11 +229,6 @@ public sealed interface Envelope {
     @Override
     public int destination() {
       return saga.hash();
-    }
-
-    @Override
-    public Lane lane() {
-      return Lane.URGENT;
     }
 
     @Override
@@ -302,11 +293,6 @@ public sealed interface Envelope {
    * Asks a sender's shard to refuse, for a moment, calls that would send more to {@code object}.
    */
   record Congested(int destination, Address object) implements Envelope {
-    @Override
-    public Lane lane() {
-      return Lane.URGENT;
-    }
-
     @Override
     public void writeTo(Output out) {
       object.writeTo(out.u8(6).i32(destination));

@@ -124,6 +124,7 @@ public final class Inbox {
   /** By shard, and then by lane. */
   private final Map<Integer, Source[]> sources = new TreeMap<>();
 
+  private final Source[] own;
   private final Queue[] queues;
   private final List<Source> owed = new ArrayList<>();
   private long ticks;
@@ -135,6 +136,7 @@ public final class Inbox {
     this.context = context;
     this.receipts = receipts;
     marks = context.resident(Resident.Kind.INBOX_MARKS, Marks::new);
+    own = sourcesOf(context.shard.id());
     queues = new Queue[] {new Queue(), new Queue()};
   }
 
@@ -219,7 +221,7 @@ public final class Inbox {
 
   void receiveOwn(ChannelSpec channel, long number, Input messages) {
     Predecessor first = number == 0 ? channel.predecessor() : Predecessor.NONE;
-    queue(source(channel.source(), channel.lane()), number, 0, channel.restarts(), first, messages);
+    queue(own[channel.lane().ordinal()], number, 0, channel.restarts(), first, messages);
   }
 
   private void queue(
@@ -289,12 +291,16 @@ public final class Inbox {
   }
 
   private Source source(int shard, Lane lane) {
+    return sourcesOf(shard)[lane.ordinal()];
+  }
+
+  private Source[] sourcesOf(int shard) {
     Source[] lanes = sources.get(shard);
     if (lanes == null) {
       lanes = new Source[] {new Source(shard, Lane.URGENT), new Source(shard, Lane.ORDINARY)};
       sources.put(shard, lanes);
     }
-    return lanes[lane.ordinal()];
+    return lanes;
   }
 
   public boolean hasWork(Lane lane) {

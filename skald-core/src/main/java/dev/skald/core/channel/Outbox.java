@@ -7,6 +7,7 @@ import dev.skald.core.model.Address;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
+import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -216,19 +217,14 @@ public final class Outbox {
     if (channel == null) {
       return;
     }
-    if (!channel.circular) {
-      leaders.answered(receipt.destination(), node);
-      leaders.liveness().answered(node); // It may have come on a parcel, which is no answer itself.
-    }
     // This must come first: the receipt does not speak for messages beyond the receiver's end.
     if (receipt.end() < channel.end()) {
       divide(channel, receipt.end());
     }
-    long now = context.loop.millis();
-    channel.receive(receipt, now);
+    channel.receive(receipt, node);
     noteIfDue(channel);
     if (receipt.holdMillis() > 0) {
-      heldUntil = Math.max(heldUntil, now + receipt.holdMillis());
+      heldUntil = Math.max(heldUntil, context.loop.millis() + receipt.holdMillis());
       anyHeld = true;
     }
   }
@@ -307,18 +303,19 @@ public final class Outbox {
 
   /** Shows the messages in a spilled parcel. */
   public static void forEachStored(Rows rows, Key row, Consumer<Envelope> visit) {
-    forEachIn(rows.require(row, Parcel::read), visit);
+    forEachIn(new Input(rows.require(row, Row.Raw::read).bytes()), visit);
   }
 
   /** Shows the messages in the committed parcels that have not spilled. */
   public static void forEachResident(Rows rows, Consumer<Envelope> visit) {
     for (Backlog backlog : rows.replay(Resident.Kind.CHANNELS, Backlogs::new).all()) {
-      backlog.resident.forEach(parcel -> forEachIn(parcel, visit));
+      for (int i = 0; i < backlog.resident.count(); i++) {
+        forEachIn(backlog.resident.get(i), visit);
+      }
     }
   }
 
-  private static void forEachIn(Parcel parcel, Consumer<Envelope> visit) {
-    Input messages = parcel.messages();
+  private static void forEachIn(Input messages, Consumer<Envelope> visit) {
     while (messages.remaining() > 0) {
       visit.accept(Envelope.read(messages));
     }

@@ -2,9 +2,9 @@ package dev.skald.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +23,12 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
 
   public static @Nullable ReplyTo read(Input in) {
     int kind = in.u8();
-    return kind == 0
-        ? null
-        : new ReplyTo(
-            Address.read(in),
-            in.string(),
-            in.bytes(),
-            kind == WITH_EPOCH ? in.varint() - 1 : OldKeys.readCallbackTail(kind, in));
+    return switch (kind) {
+      case 0 -> null;
+      case OF_FIRST_EPOCH -> new ReplyTo(Address.read(in), in.name(), in.bytes(), 0);
+      case WITH_EPOCH -> new ReplyTo(Address.read(in), in.name(), in.bytes(), in.varint() - 1);
+      default -> throw new MalformedException("unknown kind of callback " + kind);
+    };
   }
 
   public static void write(@Nullable ReplyTo replyTo, Output out) {

@@ -21,8 +21,11 @@ public record Restarts(List<Restart> all) {
   }
 
   static Restarts read(Input in) {
-    List<Restart> all = in.list(each -> new Restart(each.varint(), each.varlong()));
-    return all.isEmpty() ? NONE : new Restarts(all);
+    int count = in.count();
+    return count == 0
+        ? NONE
+        : new Restarts(
+            Stream.generate(() -> new Restart(in.varint(), in.varlong())).limit(count).toList());
   }
 
   void writeTo(Output out) {

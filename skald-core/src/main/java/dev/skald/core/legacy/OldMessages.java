@@ -141,9 +141,13 @@ record OldMessages(Table table) implements Migration.Step {
 
   static @Nullable ReplyTo readReplyTo(Input in) {
     int kind = in.u8();
-    return kind == 0
-        ? null
-        : new ReplyTo(
-            Address.read(in), in.string(), in.bytes(), OldKeys.readCallbackTail(kind, in));
+    if (kind == 0) {
+      return null;
+    }
+    Address object = Address.read(in);
+    String handler = in.string();
+    byte[] body = in.bytes();
+    in.skip(kind == 1 ? 0 : Long.BYTES);
+    return new ReplyTo(object, handler, body, kind == 3 ? OldKeys.readMark(in) : 0);
   }
 }

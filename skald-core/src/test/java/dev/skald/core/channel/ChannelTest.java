@@ -109,9 +109,9 @@ class ChannelTest {
   @Test
   void parcelsSpillOnceTheirReceiverIsSilentAndComeBeforeLaterOnes() {
     commitEach(1, 2);
-    tick(900);
+    ticks(45);
     assertThat(spilled()).isZero();
-    tick(200);
+    ticks(10);
     commitEach(3);
     assertThat(spilled()).isEqualTo(2);
 

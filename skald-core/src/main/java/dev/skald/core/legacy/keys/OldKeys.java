@@ -26,19 +26,4 @@ public final class OldKeys {
   public static int readMark(Input in) {
     return in.varlong() == 0 ? 0 : DOUBTED;
   }
-
-  /** Passes over the last field of format 3's own kinds of event, step, undo and start. */
-  public static void skipMessageTail(int kind, Input in) {
-    switch (kind) {
-      case 10, 14 -> in.skip(Long.BYTES);
-      case 11, 12 -> in.varlong();
-      default -> {}
-    }
-  }
-
-  /** Reads what follows the body of a callback of that kind, and gives its epoch. */
-  public static int readCallbackTail(int kind, Input in) {
-    in.skip(kind == 1 ? 0 : Long.BYTES);
-    return kind == 3 ? readMark(in) : 0;
-  }
 }
