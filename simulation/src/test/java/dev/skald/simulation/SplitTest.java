@@ -214,11 +214,12 @@ class SplitTest {
           String hearer = keyIn(stage, 6, "relay");
           Network.Trap fromParent = trapOrdinaryFromFirstShard(stage);
           // This rally stays in the lower half, and keeps a parcel unconfirmed at the split.
-          stage.call("relay", keyIn(stage, 0, "relay"), new Relay.Rally(5000));
+          stage.call("relay", keyIn(stage, 0, "relay"), new Relay.Rally(20_000));
           split(stage, 1, 7);
           stage.time.runFor(30_000); // Leaders settle, since a new one would offer it afresh.
           stage.call("relay", sender, new Relay.Emit(hearer, 1, Flaw.NONE, 0));
           stage.time.runFor(2000);
+          assertThat(fromParent.caught()).as("parcels that the split left over").isNotEmpty();
           assertThat(stage.client.state("relay", hearer, Relay.class).heard()).isEmpty();
           fromParent.open();
           stage.time.runFor(10_000);
