@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -79,7 +78,10 @@ record CronExpression(
     String[] fields = fields(text);
     for (int i = 0; i < fields.length; i++) {
       Field field = FIELDS.get(i);
-      fields[i] = mapItems(fields[i], item -> choose(item, field, pick));
+      fields[i] =
+          Stream.of(fields[i].split(",", -1))
+              .map(item -> choose(item, field, pick))
+              .collect(joining(","));
     }
     return String.join(" ", fields);
   }
@@ -99,26 +101,6 @@ record CronExpression(
       throw invalid(field, item);
     }
     return pick.applyAsInt(low, Math.min(high, low + step - 1)) + "-" + high + "/" + step;
-  }
-
-  /**
-   * Rewrites an expression of format 1 so that it means here what it meant there. Either day field
-   * was enough unless one was a star, alone or with a step of 1. The name of Sunday stood for 7,
-   * but open-ended steps from 7 began at 0.
-   */
-  static String fromFirstFormat(String text) {
-    String[] fields = fields(text);
-    String day = fields[2].equals("*/1") ? "*" : fields[2];
-    String weekday = fields[4].equals("*/1") ? "*" : fields[4].replace("sun", "7");
-    weekday = mapItems(weekday, item -> item.replaceFirst("^\\+?0*7/", "0/"));
-    boolean either = !day.equals("*") && !weekday.equals("*");
-    fields[2] = either ? day.replace("*", "1-31") : day;
-    fields[4] = either ? weekday.replace("*", "0-7") : weekday;
-    return String.join(" ", fields);
-  }
-
-  private static String mapItems(String field, UnaryOperator<String> change) {
-    return Stream.of(field.split(",", -1)).map(change).collect(joining(","));
   }
 
   private static String[] fields(String text) {

@@ -3,6 +3,7 @@ package dev.skald.core.object;
 import dev.skald.api.Recurrence;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Outage;
+import dev.skald.core.legacy.cron.OldCron;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
@@ -38,9 +39,6 @@ record Schedule(
   private static final int ONCE = 0;
   private static final int EVERY = 1;
   private static final int CRON = 3;
-
-  /** As format 1 stored it, whose day fields had other rules. */
-  private static final int EITHER_DAY_CRON = 2;
 
   /** It comes before an epoch. No handler's name is empty, so no other row starts with it. */
   private static final int HAS_EPOCH = 0;
@@ -96,9 +94,16 @@ record Schedule(
     switch (in.u8()) {
       case ONCE -> {}
       case EVERY -> in.varlong();
-      case CRON, EITHER_DAY_CRON -> {
+      case CRON -> {
         in.skip(in.varint());
         in.skip(in.varint());
+      }
+      case OldCron.KIND -> {
+        return new Output(64)
+            .u8(CRON)
+            .string(OldCron.rewrite(in.string()))
+            .string(in.string())
+            .toBytes();
       }
       default -> throw new MalformedException("unknown kind of recurrence");
     }
@@ -112,9 +117,8 @@ record Schedule(
       int kind = in.u8();
       return switch (kind) {
         case EVERY -> Recurrence.every(Duration.ofMillis(in.varlong()));
-        case CRON, EITHER_DAY_CRON -> {
-          String expression =
-              kind == CRON ? in.string() : CronExpression.fromFirstFormat(in.string());
+        case CRON -> {
+          String expression = in.string();
           Occurrences.parse(expression);
           yield Recurrence.cron(expression, ZoneId.of(in.string()));
         }
