@@ -82,11 +82,7 @@ final class Dispatcher {
 
   /** These requests are about to be run. */
   void prepare(List<Request> requests) {
-    objects.readAhead(
-        requests.stream()
-            .filter(Request.Call.class::isInstance)
-            .map(request -> ((Request.Call) request).address())
-            .toList());
+    objects.readAhead(requests);
   }
 
   /** Runs one request of the group with that id, and answers it now or later. */

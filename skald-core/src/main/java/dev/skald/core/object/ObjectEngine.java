@@ -17,6 +17,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -146,9 +147,15 @@ public final class ObjectEngine {
     }
   }
 
-  /** These objects are about to be used. */
-  public void readAhead(List<Address> objects) {
-    ObjectRow.readAhead(context.rows, objects);
+  /** These requests are about to be run. */
+  public void readAhead(List<Request> requests) {
+    List<Address> called = new ArrayList<>();
+    for (Request request : requests) {
+      if (request instanceof Request.Call call) {
+        called.add(call.address());
+      }
+    }
+    ObjectRow.readAhead(context.rows, called);
   }
 
   public boolean anyScheduleDue() {

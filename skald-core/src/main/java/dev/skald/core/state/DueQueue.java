@@ -33,6 +33,9 @@ public final class DueQueue {
   /** The time that {@link #firstDue} was last asked about. */
   private long present;
 
+  /** No key is due before this, so a round can pass over an idle queue with one comparison. */
+  private long idleUntil;
+
   public DueQueue(Rows rows, Output prefix, int capacity) {
     this.rows = rows;
     this.prefix = prefix.toBytes();
@@ -58,6 +61,7 @@ public final class DueQueue {
   /** Adds a row under a new key. */
   public void add(Key key, Row row) {
     rows.insert(key, row);
+    idleUntil = Math.min(idleUntil, due(key));
     if (key.compareTo(horizon) >= 0) {
       return;
     }
@@ -98,14 +102,21 @@ public final class DueQueue {
   /** The first key, if it is due by {@code time}. Finding it may take several calls. */
   public @Nullable Key firstDue(long time) {
     present = time;
-    return first(time);
+    if (time < idleUntil) {
+      return null;
+    }
+    idleUntil = firstDueTime(time);
+    return idleUntil <= time && !window.isEmpty() ? window.first() : null;
   }
 
-  private @Nullable Key first(long time) {
+  /** As {@link #nextDue}, but seeks no key that is due after {@code time}. */
+  private long firstDueTime(long time) {
     if (window.isEmpty() && mayHaveMoreBy(time)) {
       refill();
     }
-    return !window.isEmpty() && due(window.first()) <= time ? window.first() : null;
+    return !window.isEmpty()
+        ? due(window.first())
+        : horizon.equals(end) ? Long.MAX_VALUE : horizonDue();
   }
 
   /** Up to {@code limit} of the first keys that are due by {@code time} and in memory. */
@@ -117,8 +128,7 @@ public final class DueQueue {
    * When the first key is due, or the end of time. It is too soon while that key is still sought.
    */
   public long nextDue() {
-    Key first = first(Long.MAX_VALUE);
-    return first != null ? due(first) : horizon.equals(end) ? Long.MAX_VALUE : horizonDue();
+    return firstDueTime(Long.MAX_VALUE);
   }
 
   /** Whether a key beyond the horizon could be due by then. */
