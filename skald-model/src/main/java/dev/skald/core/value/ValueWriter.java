@@ -82,10 +82,17 @@ final class ValueWriter {
     for (long bound = -10; digits < 19 && rest <= bound; bound *= 10) {
       digits++;
     }
-    for (int at = size + digits - 1; at >= size; at--, rest /= 10) {
-      bytes[at] = (byte) ('0' - rest % 10);
-    }
+    byte[] to = bytes;
     size += digits;
+    int at = size;
+    for (; rest <= -10; rest /= 100) {
+      int pair = (int) -(rest % 100);
+      to[--at] = (byte) ('0' + pair % 10);
+      to[--at] = (byte) ('0' + pair / 10);
+    }
+    if (digits % 2 == 1) {
+      to[at - 1] = (byte) ('0' - rest);
+    }
   }
 
   void string(String text) {
