@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,14 @@ public final class FatalWork {
   /** Names a run of some code on some input, in the same way in each process. It is never 0. */
   long fingerprint(Address owner, CodeName code, byte[] input) {
     long names = (long) owner.checksum() << 32 | Integer.toUnsignedLong(code.name().hashCode());
-    return (31 * names + Bytes.hash(input, 0, input.length)) << 1 | 1;
+    return (31 * names + Bytes.mix(checksum(input))) << 1 | 1;
+  }
+
+  /** Two inputs that share one can only make each other wait, so it may be weak. */
+  static long checksum(byte[] input) {
+    CRC32C crc = new CRC32C();
+    crc.update(input, 0, input.length);
+    return crc.getValue();
   }
 
   /** Gives a leader the slot at which to begin looking for a free one. */

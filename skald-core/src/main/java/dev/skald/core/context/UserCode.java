@@ -134,9 +134,9 @@ public final class UserCode {
    * anew.
    */
   public static byte[] inputOf(String function, byte[]... arguments) {
-    Output out = new Output(64).string(function);
+    Output out = new Output(1 + function.length() + Long.BYTES * arguments.length).string(function);
     for (byte[] argument : arguments) {
-      out.i64(Bytes.hash(argument, 0, argument.length));
+      out.i64(FatalWork.checksum(argument));
     }
     return out.toBytes();
   }
