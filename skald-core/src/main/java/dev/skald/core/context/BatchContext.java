@@ -77,7 +77,7 @@ public sealed class BatchContext permits TurnContext {
     settings = replica.settings();
     mostResidentBytes = Math.min(settings.checkpointBytes() / 4, 3 << 20);
     state = replica.state();
-    rows = new Rows(state, replica.format());
+    rows = new Rows(state, replica.format(), settings.cacheBytes());
     shard = Placement.get(rows, replica.shard());
     sweep = new Sweep(rows, state, shard);
     lastSeen = new LastSeen(rows);
@@ -141,7 +141,7 @@ public sealed class BatchContext permits TurnContext {
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */
   public <T> Prefetch prefetch(T work, Prefetch.Needs<T> needs) {
-    return Prefetch.start(loop, state, work, needs);
+    return Prefetch.start(loop, rows, work, needs);
   }
 
   /** Takes over one kind of resident work, and logs its transitions. Call it once for each kind. */

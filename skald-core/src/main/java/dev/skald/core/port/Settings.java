@@ -10,13 +10,18 @@ import java.time.Duration;
  *     holds up to three times this.
  * @param queueWindow how many of a shard's next timers, or calls to one service, are in memory
  * @param eraseWithin how soon deleted data must leave the disks
+ * @param cacheBytes how much of its objects a shard's leader keeps in memory
  */
 public record Settings(
-    Duration retention, int checkpointBytes, int queueWindow, Duration eraseWithin) {
+    Duration retention,
+    int checkpointBytes,
+    int queueWindow,
+    Duration eraseWithin,
+    long cacheBytes) {
 
   public static final Settings DEFAULT = new Settings(Duration.ofHours(24), 16 << 20, 8192);
 
   public Settings(Duration retention, int checkpointBytes, int queueWindow) {
-    this(retention, checkpointBytes, queueWindow, Duration.ofHours(24));
+    this(retention, checkpointBytes, queueWindow, Duration.ofHours(24), checkpointBytes / 2);
   }
 }

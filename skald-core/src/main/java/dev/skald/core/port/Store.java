@@ -21,6 +21,7 @@ public interface Store {
 
   /**
    * The tables between the journal and this have keys that go on with a 30-bit hash in four bytes.
+   * Rows of this one are seldom asked for unless they exist, so proving one absent may be slow.
    */
   int LAST_EXPIRING_TABLE = 3;
 

@@ -180,8 +180,8 @@ public final class CommittedState {
     return recent(key) == null;
   }
 
-  void readAhead(List<Key> keys) {
-    List<Key> stored = keys.stream().filter(key -> recent(key) == null).toList();
+  /** Takes keys that are {@link #onlyInStore}. */
+  void readAhead(List<Key> stored) {
     store.getEach(
         stored.stream().map(Key::bytes).toList(),
         (index, value) -> ahead.keep(stored.get(index), value));

@@ -41,15 +41,15 @@ public final class Prefetch {
   /**
    * While the store's caches serve its reads, this does nothing, and {@code needs} is not asked.
    */
-  public static <T> Prefetch start(Loop loop, CommittedState state, T work, Needs<T> needs) {
-    if (!state.store().cold()) {
+  public static <T> Prefetch start(Loop loop, Rows rows, T work, Needs<T> needs) {
+    if (!rows.store().cold()) {
       return NONE;
     }
     Set<Key> wanted = new LinkedHashSet<>();
     needs.list(work, wanted::add);
-    List<byte[]> stored = wanted.stream().filter(state::onlyInStore).map(Key::bytes).toList();
+    List<byte[]> stored = wanted.stream().filter(rows::onlyInStore).map(Key::bytes).toList();
     Prefetch prefetch = new Prefetch(loop);
-    return state.store().prefetch(stored, () -> prefetch.waiting = null) ? prefetch : NONE;
+    return rows.store().prefetch(stored, () -> prefetch.waiting = null) ? prefetch : NONE;
   }
 
   /** Whether the work should wait no longer. */

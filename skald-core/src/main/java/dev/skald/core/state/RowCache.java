@@ -6,112 +6,203 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded values of small rows that have been read, so that reading them again after a
- * checkpoint does not go to the store. It is two flat arrays, which cost the garbage collector
- * nothing. When they are full it starts again, with twice the room up to a limit.
+ * The encoded values of the rows that were last read or written. Cells are appended to a ring,
+ * which overwrites the oldest, and a row that is read in the ring's older half moves to its front.
+ * The index has one cache line for each key, and forgets its oldest entry when that is full. So
+ * eviction is no work, and a row costs the garbage collector nothing.
  */
 final class RowCache {
-  private static final int FIRST_BYTES = 1 << 10;
-  private static final int MOST_BYTES = 4 << 20;
-  private static final int BYTES_FOR_AN_ENTRY = 32;
-  private static final int LARGEST_ROW = 512;
+  private static final int LARGEST_SEGMENT = 64 << 10;
+  private static final int LEAST_SEGMENTS = 8;
 
-  /** Lets a value grow a little where it lies. */
-  private static final int SLACK = 8;
+  /** A larger row would push out too many others. */
+  private static final int CELLS_A_SEGMENT = 4;
 
-  // A cell holds the key's length, the room for the value, the value's length, the key and the
-  // value.
-  private static final int ROOM = 4;
-  private static final int LENGTH = 8;
-  private static final int KEY = 12;
-  private static final int FORGOTTEN = -1;
+  /** The index grows until it has an entry for this many bytes of the ring. */
+  private static final int BYTES_FOR_AN_ENTRY = 64;
 
-  /** Each entry is a key's hash, over one more than the offset of its cell, or else 0. */
-  private long[] entries = new long[FIRST_BYTES / BYTES_FOR_AN_ENTRY];
+  private static final int BUCKET = 8;
 
-  private byte[] cells = new byte[FIRST_BYTES];
-  private int used;
-  private int count;
+  /** Cells start at multiples of this, which also lets most values grow a little where they lie. */
+  private static final int ALIGNMENT = 16;
 
-  /** The value, which is valid until the next change to this cache. */
-  @Nullable Input get(Key key) {
-    int cell = cellOf(entries[probe(key)]);
-    int length = cell < 0 ? FORGOTTEN : Bytes.getInt(cells, cell + LENGTH);
-    int from = cell + KEY + key.bytes().length;
-    return length == FORGOTTEN ? null : new Input(cells, from, from + length);
+  // An entry is part of a key's hash, over its cell's place divided by the alignment.
+  private static final int PLACE_BITS = 36;
+  private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+  private static final long LAST_PLACE = PLACE_MASK * ALIGNMENT - 2 * LARGEST_SEGMENT;
+
+  // A cell holds the key's length and the value's, in two bytes each, and then the key and value.
+  private static final int KEY = 4;
+
+  private final int segmentBits;
+  private final long capacity;
+  private final byte[][] segments;
+  private long[] entries = new long[BUCKET];
+
+  /** The place of the next cell. Places only grow, so those of overwritten cells are known. */
+  private long front;
+
+  /** It takes memory as it fills, up to about {@code bytes}. */
+  RowCache(long bytes) {
+    long ring = Math.max(bytes, 2048) * BYTES_FOR_AN_ENTRY / (BYTES_FOR_AN_ENTRY + 2 * Long.BYTES);
+    long segment = Math.min(Long.highestOneBit(ring / LEAST_SEGMENTS), LARGEST_SEGMENT);
+    segmentBits = Long.numberOfTrailingZeros(segment);
+    segments = new byte[(int) (ring / segment)][];
+    capacity = segments.length * segment;
+    front = firstPlace();
   }
 
-  /** Keeps a row's present value, if it is small. */
-  void add(Key key, byte[] bytes, int from, int length) {
-    int size = KEY + key.bytes().length + length + SLACK;
-    if (size > LARGEST_ROW) {
+  /** So far on that an empty entry counts as overwritten. */
+  private long firstPlace() {
+    return 2 * capacity;
+  }
+
+  boolean contains(Key key) {
+    return find(key) >= 0;
+  }
+
+  /** The value, which is valid until this cache is next used. */
+  @Nullable Input get(Key key) {
+    int entry = find(key);
+    if (entry < 0) {
+      return null;
+    }
+    long place = placeOf(entries[entry]);
+    byte[] segment = segmentAt(place);
+    int from = offsetOf(place) + KEY + key.bytes().length;
+    int to = from + (char) Bytes.getInt(segment, offsetOf(place));
+    if (front - place < capacity / 2) {
+      return new Input(segment, from, to);
+    }
+    byte[] value = Arrays.copyOfRange(segment, from, to);
+    entries[entry] = 0;
+    append(key, value, 0, value.length);
+    return new Input(value);
+  }
+
+  /** Takes a row's present value. It keeps none that is large. */
+  void put(Key key, byte[] bytes, int from, int length) {
+    int entry = find(key);
+    if (entry >= 0) {
+      long place = placeOf(entries[entry]);
+      int oldLength = (char) Bytes.getInt(segmentAt(place), offsetOf(place));
+      if (sizeOf(key, length) <= sizeOf(key, oldLength)) {
+        writeValue(place, key, bytes, from, length);
+        return;
+      }
+      entries[entry] = 0;
+    }
+    append(key, bytes, from, length);
+  }
+
+  void remove(Key key) {
+    int entry = find(key);
+    if (entry >= 0) {
+      entries[entry] = 0;
+    }
+  }
+
+  private void append(Key key, byte[] bytes, int from, int length) {
+    int size = sizeOf(key, length);
+    if (size > (1 << segmentBits) / CELLS_A_SEGMENT) {
       return;
     }
-    if (size > cells.length - used || count == entries.length / 2) {
-      startAgain();
+    long place = allocate(size);
+    System.arraycopy(key.bytes(), 0, segmentAt(place), offsetOf(place) + KEY, key.bytes().length);
+    writeValue(place, key, bytes, from, length);
+    if ((long) entries.length * BYTES_FOR_AN_ENTRY
+        < Math.min(2 * (front - firstPlace()), capacity)) {
+      growIndex();
     }
-    int at = probe(key);
-    count += entries[at] == 0 ? 1 : 0;
-    entries[at] = (long) key.hashCode() << 32 | (used + 1);
-    Bytes.setInt(cells, used, key.bytes().length);
-    Bytes.setInt(cells, used + ROOM, length + SLACK);
-    System.arraycopy(key.bytes(), 0, cells, used + KEY, key.bytes().length);
-    write(used, key, bytes, from, length);
-    used += size;
+    index((long) key.hashCode() << PLACE_BITS | place / ALIGNMENT);
   }
 
-  /** A row has changed to the first {@code length} of these bytes. */
-  void changed(Key key, byte[] bytes, int length) {
-    int cell = cellOf(entries[probe(key)]);
-    if (cell >= 0 && length <= Bytes.getInt(cells, cell + ROOM)) {
-      write(cell, key, bytes, 0, length);
-    } else if (cell >= 0) {
-      Bytes.setInt(cells, cell + LENGTH, FORGOTTEN);
-    }
-  }
-
-  void deleted(Key key) {
-    int cell = cellOf(entries[probe(key)]);
-    if (cell >= 0) {
-      Bytes.setInt(cells, cell + LENGTH, FORGOTTEN);
-    }
-  }
-
-  private void write(int cell, Key key, byte[] bytes, int from, int length) {
-    Bytes.setInt(cells, cell + LENGTH, length);
-    System.arraycopy(bytes, from, cells, cell + KEY + key.bytes().length, length);
-  }
-
-  private void startAgain() {
-    if (cells.length < MOST_BYTES) {
-      cells = new byte[2 * cells.length];
-      entries = new long[2 * entries.length];
-    } else {
+  /** Gives a place for a cell, within one segment. */
+  private long allocate(int size) {
+    if (front > LAST_PLACE) {
       Arrays.fill(entries, 0);
+      front = firstPlace();
     }
-    used = count = 0;
+    int left = (1 << segmentBits) - offsetOf(front);
+    long place = size > left ? front + left : front;
+    front = place + size;
+    if (segmentAt(place) == null) {
+      segments[segmentNumber(place)] = new byte[1 << segmentBits];
+    }
+    return place;
   }
 
-  /** The place of the key's entry, or the free one where it belongs. */
-  private int probe(Key key) {
-    int mask = entries.length - 1;
-    int at = key.hashCode() & mask;
-    while (entries[at] != 0 && !isFor(entries[at], key)) {
-      at = (at + 1) & mask;
-    }
-    return at;
+  private void writeValue(long place, Key key, byte[] bytes, int from, int length) {
+    byte[] segment = segmentAt(place);
+    Bytes.setInt(segment, offsetOf(place), key.bytes().length << 16 | length);
+    System.arraycopy(bytes, from, segment, offsetOf(place) + KEY + key.bytes().length, length);
   }
 
-  private boolean isFor(long entry, Key key) {
-    if ((int) (entry >>> 32) != key.hashCode()) {
-      return false;
+  /** Puts an entry in place of the oldest in its bucket. */
+  private void index(long entry) {
+    int bucket = bucketOf((int) (entry >>> PLACE_BITS));
+    int oldest = bucket;
+    for (int at = bucket + 1; at < bucket + BUCKET; at++) {
+      oldest = placeOf(entries[at]) < placeOf(entries[oldest]) ? at : oldest;
     }
-    int from = cellOf(entry) + KEY;
-    int to = from + Bytes.getInt(cells, cellOf(entry));
-    return Arrays.equals(cells, from, to, key.bytes(), 0, key.bytes().length);
+    entries[oldest] = entry;
   }
 
-  private static int cellOf(long entry) {
-    return (int) entry - 1;
+  private void growIndex() {
+    long[] old = entries;
+    entries = new long[2 * old.length];
+    for (long entry : old) {
+      if (isLive(entry)) {
+        index(entry);
+      }
+    }
+  }
+
+  /** Where the key's entry is, or -1. */
+  private int find(Key key) {
+    long hash = (long) key.hashCode() << PLACE_BITS;
+    int bucket = bucketOf((int) (hash >>> PLACE_BITS));
+    for (int at = bucket; at < bucket + BUCKET; at++) {
+      long entry = entries[at];
+      if ((entry & ~PLACE_MASK) == hash && isLive(entry) && holds(placeOf(entry), key.bytes())) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  private boolean holds(long place, byte[] key) {
+    byte[] segment = segmentAt(place);
+    int from = offsetOf(place) + KEY;
+    int to = from + (Bytes.getInt(segment, offsetOf(place)) >>> 16);
+    return Arrays.equals(segment, from, to, key, 0, key.length);
+  }
+
+  private boolean isLive(long entry) {
+    return front - placeOf(entry) <= capacity;
+  }
+
+  private int bucketOf(int hash) {
+    return (hash * BUCKET) & (entries.length - 1);
+  }
+
+  private byte[] segmentAt(long place) {
+    return segments[segmentNumber(place)];
+  }
+
+  private int segmentNumber(long place) {
+    return (int) ((place >>> segmentBits) % segments.length);
+  }
+
+  private int offsetOf(long place) {
+    return (int) place & ((1 << segmentBits) - 1);
+  }
+
+  private static long placeOf(long entry) {
+    return (entry & PLACE_MASK) * ALIGNMENT;
+  }
+
+  private static int sizeOf(Key key, int length) {
+    return (KEY + key.bytes().length + length + ALIGNMENT - 1) & -ALIGNMENT;
   }
 }

@@ -2,6 +2,7 @@ package dev.skald.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.core.port.Store;
 import dev.skald.core.state.Slots.Slot;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Input;
@@ -48,7 +49,7 @@ public final class Rows {
   private final CommittedState committed;
   private final IntSupplier format;
   private final Slots slots = new Slots();
-  private final RowCache objects = new RowCache();
+  private final RowCache objects;
   private final EmptyRanges emptyRanges = new EmptyRanges();
 
   /** The keys of uncommitted rows in order, for each table that has been scanned since a commit. */
@@ -78,6 +79,12 @@ public final class Rows {
 
   /** {@code format} gives the format version that the cluster has agreed to write. */
   public Rows(CommittedState committed, IntSupplier format) {
+    this(committed, format, 0);
+  }
+
+  /** A view that keeps about {@code cacheBytes} of objects' rows. */
+  public Rows(CommittedState committed, IntSupplier format, long cacheBytes) {
+    objects = new RowCache(cacheBytes);
     this.format = format;
     this.committed = committed;
     committedBatch = committed.batches();
@@ -171,7 +178,7 @@ public final class Rows {
   private @Nullable Input committedObject(Key key) {
     Input value = objects.get(key);
     if (value == null && (value = committed.get(key)) != null) {
-      objects.add(key, value.array(), value.position(), value.remaining());
+      objects.put(key, value.array(), value.position(), value.remaining());
     }
     return value;
   }
@@ -183,7 +190,18 @@ public final class Rows {
 
   /** Makes it quicker to {@link #get} these rows of one table soon. */
   public void readAhead(List<Key> keys) {
-    committed.readAhead(keys);
+    committed.readAhead(keys.stream().filter(this::onlyInStore).toList());
+  }
+
+  /** Whether reading the row means asking the store. */
+  boolean onlyInStore(Key key) {
+    return slots.find(key) == null
+        && !(key.table() == Table.OBJECT.id() && objects.contains(key))
+        && committed.onlyInStore(key);
+  }
+
+  Store store() {
+    return committed.store();
   }
 
   /** A row that other rows say is there. */
@@ -385,12 +403,12 @@ public final class Rows {
       slot.row.writeTo(rowBuffer.clear());
       out.varint(rowBuffer.size()).raw(rowBuffer.array(), 0, rowBuffer.size());
       if (isObject) {
-        objects.changed(slot.key, rowBuffer.array(), rowBuffer.size());
+        objects.put(slot.key, rowBuffer.array(), 0, rowBuffer.size());
       }
     } else if (!slot.inserted) {
       out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
       if (isObject) {
-        objects.deleted(slot.key);
+        objects.remove(slot.key);
       }
     }
   }

@@ -29,7 +29,12 @@ public record Memory(long total) {
 
   /** On the heap: committed batches that await a checkpoint. */
   public long batches() {
-    return actualHeap() / 8 * 3;
+    return actualHeap() / 3;
+  }
+
+  /** On the heap: the objects that leaders have last read or written. */
+  public long objects() {
+    return actualHeap() / 10;
   }
 
   /** On the heap: clients' requests and answers under way. */

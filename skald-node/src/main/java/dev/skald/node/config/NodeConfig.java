@@ -169,10 +169,15 @@ public record NodeConfig(
     return cluster + "-" + founders + "n-" + shards + "s";
   }
 
-  /** Each replica may hold three checkpoints' worth of batches. */
+  /** Each replica may hold three checkpoints' worth of batches, and may have to lead. */
   public Settings settings() {
     long checkpoint = Math.clamp(memory.batches() / 3 / replicas(), 1 << 20, 64 << 20);
-    return new Settings(retention, (int) checkpoint, Settings.DEFAULT.queueWindow(), eraseWithin());
+    return new Settings(
+        retention,
+        (int) checkpoint,
+        Settings.DEFAULT.queueWindow(),
+        eraseWithin(),
+        memory.objects() / replicas());
   }
 
   /** The stores share a part of the open-file limit that clients and calls can't take. */

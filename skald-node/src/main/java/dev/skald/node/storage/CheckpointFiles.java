@@ -163,11 +163,13 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     if (expiry >= keptFrom) {
       ExpiryWindow window = database.windowFor(expiry, time);
       fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
-      window.filter().add(hash);
+      if (ExpiryWindow.filters(bytes[keyAt])) {
+        window.filter().add(hash);
+      }
       return;
     }
     for (ExpiryWindow window : database.windows()) {
-      if (!window.filter().rulesOut(hash)) {
+      if (!window.rulesOut(bytes[keyAt], hash)) {
         fileFor(window).write(bytes, keyAt, keyLength, 0, -1);
       }
     }

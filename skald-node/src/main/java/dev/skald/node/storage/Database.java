@@ -225,12 +225,11 @@ final class Database implements AutoCloseable {
     if (!expires(key[0])) {
       return filters.lasting.rulesOut(hash);
     }
+    boolean absent = filters.undated.rulesOut(hash); // First, as in get.
     for (ExpiryWindow window : windows) {
-      if (!window.filter().rulesOut(hash)) {
-        return false;
-      }
+      absent = absent && window.rulesOut(key[0], hash);
     }
-    return filters.undated.rulesOut(hash);
+    return absent;
   }
 
   byte @Nullable [] get(byte[] key) throws RocksDBException {
@@ -244,7 +243,7 @@ final class Database implements AutoCloseable {
     // A row that gets an expiry enters its window before it leaves the default family.
     byte[] value = filters.undated.rulesOut(hash) ? null : rows.get(key);
     for (ExpiryWindow window : windows) {
-      if (value == null && !window.filter().rulesOut(hash)) {
+      if (value == null && !window.rulesOut(key[0], hash)) {
         value = window.family().get(key);
       }
     }

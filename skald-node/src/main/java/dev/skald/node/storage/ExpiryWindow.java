@@ -2,6 +2,7 @@ package dev.skald.node.storage;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.skald.core.port.Store;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
  * has passed, so expiry reads and writes no row, however many there are.
  */
 record ExpiryWindow(Span span, Family family, KeyFilter filter) {
+  boolean rulesOut(byte table, long hash) {
+    return filters(table) && filter.rulesOut(hash);
+  }
+
+  /** Whether windows' filters hold that table's keys. */
+  static boolean filters(byte table) {
+    return table != Store.LAST_EXPIRING_TABLE;
+  }
+
   /** Epoch milliseconds from {@code start} up to but not including {@code end}. */
   record Span(long start, long end) {
     private static final Pattern NAME = Pattern.compile("expiring-([0-9]{1,19})-([0-9]{1,19})");

@@ -14,6 +14,7 @@ final class KeyFilters {
   private static final int KEYS_LEARNED_AT_ONCE = 64 << 10;
   private static final byte[] START = {};
   private static final byte[] END = {Database.OWN_TABLE};
+  private static final byte[] UNFILTERED = {Store.LAST_EXPIRING_TABLE};
 
   /** Covers the default family, but for the tables whose rows expire. */
   final KeyFilter lasting;
@@ -70,7 +71,7 @@ final class KeyFilters {
     for (ExpiryWindow window : database.windows()) {
       if (!busy && window.filter().cursor() != null) {
         window.filter().expect(window.family().estimatedRows());
-        busy = learn(window.filter(), window.family(), START, END);
+        busy = learn(window.filter(), window.family(), START, UNFILTERED);
       }
     }
   }

@@ -26,10 +26,10 @@ final class Prefetcher {
   private static final long LONGEST_MISS_NANOS = 500_000;
 
   /** The wait is an average over about this many reads. */
-  private static final int READS_AVERAGED = 128;
+  private static final int READS_AVERAGED = 1024;
 
-  /** With a longer average wait, handing reads to other threads costs less than waiting. */
-  private static final long COLD_NANOS = 30_000;
+  /** With a longer average wait, naming each row ahead of need costs the loop less than waiting. */
+  private static final long COLD_NANOS = 5_000;
 
   private static final int KEYS_A_TASK = 4;
   private static final int MOST_KEPT_BYTES = 2 << 20;
@@ -62,6 +62,10 @@ final class Prefetcher {
   }
 
   byte @Nullable [] get(byte[] key) {
+    if (live.rulesOut(key)) {
+      count(0);
+      return null;
+    }
     Read kept = newer.isEmpty() && older.isEmpty() ? null : take(ByteBuffer.wrap(key));
     if (kept != null) {
       return kept.value();
