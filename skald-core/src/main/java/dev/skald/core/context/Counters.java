@@ -14,6 +14,7 @@ public final class Counters {
     SAGAS_STARTED("sagasStarted"),
     SAGAS_COMPLETED("sagasCompleted"),
     SAGAS_COMPENSATED("sagasCompensated"),
+    SAGAS_SPILLED("sagasSpilled"),
     ATTEMPTS("attempts"),
     FAILED_ATTEMPTS("failedAttempts"),
     REFUSED_AS_BUSY("refusedAsBusy"),

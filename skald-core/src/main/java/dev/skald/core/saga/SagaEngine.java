@@ -69,9 +69,9 @@ public final class SagaEngine {
     this.journal = journal;
     this.refused = refused;
     redactor = new Redactor(context, journal);
-    store = new SagaStore(context, journal, redactor);
-    planner = new Planner(context, store);
     waiters = new Waiters(context, this::describe);
+    store = new SagaStore(context, journal, redactor, waiters::takeFrom);
+    planner = new Planner(context, store);
     admission = new SagaAdmission(planner, outbox, calls);
     machine =
         new SagaMachine(context, store, planner, admission, outbox, calls, waiters::answerAll);
@@ -166,7 +166,7 @@ public final class SagaEngine {
     if (saga.ended() || waitMillis == 0) {
       answer.accept(describe(saga, ifRunning));
     } else {
-      waiters.add(saga.address, waitMillis, ifRunning, group, answer);
+      waiters.add(saga, waitMillis, ifRunning, group, answer);
     }
   }
 
@@ -462,7 +462,7 @@ public final class SagaEngine {
 
   public void tick() {
     store.tick();
-    waiters.tick(this::running);
+    waiters.tick(store);
   }
 
   private SagaRow running(Address address) {

@@ -141,6 +141,7 @@ final class SagaRow implements Row {
   int number = NOT_RESIDENT;
   SagaStore.@Nullable Origin origin;
   @Nullable SagaRow nextInBucket;
+  Waiters.@Nullable Waiter waiter;
   int residentBytes;
   boolean unrecorded;
   boolean idle;

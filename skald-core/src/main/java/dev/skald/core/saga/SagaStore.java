@@ -1,5 +1,7 @@
 package dev.skald.core.saga;
 
+import java.util.function.Consumer;
+import dev.skald.core.context.Counters;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.channel.ReplyTo;
@@ -95,9 +97,11 @@ final class SagaStore {
   private final DueQueue timers;
   private final ResidentSagas resident;
   private final IdleSagas idle;
+  private final Consumer<SagaRow> spilling;
   final RunningSagas running;
 
-  SagaStore(TurnContext context, Journal journal, Redactor redactor) {
+  SagaStore(TurnContext context, Journal journal, Redactor redactor, Consumer<SagaRow> spilling) {
+    this.spilling = spilling;
     this.context = context;
     this.journal = journal;
     this.redactor = redactor;
@@ -172,6 +176,8 @@ final class SagaStore {
 
   /** Moves a resident saga to rows. */
   private void spill(SagaRow saga) {
+    spilling.accept(saga);
+    context.counters.add(Counters.Count.SAGAS_SPILLED, 1);
     resident.drop(saga);
     Key input = originKey(saga);
     rows.insert(input, requireNonNull(saga.origin));
@@ -322,6 +328,10 @@ final class SagaStore {
     Head before = saga.journal;
     saga.journal = journal.append(saga.address, before, context.settings.retention(), entry);
     redactor.appended(saga.address, before, saga.journal);
+  }
+
+  void forEachResident(Consumer<SagaRow> visitor) {
+    resident.forEach(visitor);
   }
 
   void tick() {

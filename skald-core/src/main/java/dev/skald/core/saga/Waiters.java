@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import static java.util.Objects.requireNonNull;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Response;
@@ -17,11 +18,12 @@ import java.util.function.Function;
 
 /**
  * Clients that are waiting for sagas to end. They are in memory only: a new leader is asked anew.
+ * A resident saga holds its first waiter itself.
  */
 final class Waiters {
   private static final long SWEEP_MILLIS = 100;
 
-  private record Waiter(long until, ResultCode ifRunning, long group, Consumer<Response> answer) {}
+  record Waiter(long until, ResultCode ifRunning, long group, Consumer<Response> answer) {}
 
   private record Owed(Waiter waiter, Response response) {}
 
@@ -49,12 +51,27 @@ final class Waiters {
   }
 
   void add(
-      Address saga, int waitMillis, ResultCode ifRunning, long group, Consumer<Response> answer) {
+      SagaRow saga, int waitMillis, ResultCode ifRunning, long group, Consumer<Response> answer) {
     long until = context.loop.millis() + waitMillis;
     earliestEnd = Math.min(earliestEnd, until);
-    waiting
-        .computeIfAbsent(saga, any -> new ArrayList<>(1))
-        .add(new Waiter(until, ifRunning, group, answer));
+    Waiter waiter = new Waiter(until, ifRunning, group, answer);
+    if (saga.isResident() && saga.waiter == null) {
+      saga.waiter = waiter;
+    } else {
+      listOf(saga).add(waiter);
+    }
+  }
+
+  private List<Waiter> listOf(SagaRow saga) {
+    return waiting.computeIfAbsent(saga.address, any -> new ArrayList<>(1));
+  }
+
+  /** Takes over the waiter that a saga holds, as it must before that spills. */
+  void takeFrom(SagaRow saga) {
+    if (saga.waiter != null) {
+      listOf(saga).add(saga.waiter);
+      saga.waiter = null;
+    }
   }
 
   /** Their gateways repeat this until they are answered, so one sweep's try is enough. */
@@ -64,17 +81,26 @@ final class Waiters {
 
   /** The saga has ended, or has something to show them while it waits for a signal. */
   void answerAll(SagaRow saga) {
-    List<Waiter> waiters = waiting.remove(saga.address);
-    if (waiters != null) {
-      Response report = reporter.describe(saga, ResultCode.OK);
-      for (Waiter waiter : waiters) {
-        Response outcome = saga.ended() ? report : new Response(waiter.ifRunning(), report.body());
-        if (hasRoom()) {
-          answer(waiter, outcome);
-        } else {
-          owed.add(new Owed(waiter, outcome));
-        }
-      }
+    List<Waiter> others = waiting.remove(saga.address);
+    if (saga.waiter == null && others == null) {
+      return;
+    }
+    Response report = reporter.describe(saga, ResultCode.OK);
+    if (saga.waiter != null) {
+      tell(saga.waiter, saga, report);
+      saga.waiter = null;
+    }
+    if (others != null) {
+      others.forEach(waiter -> tell(waiter, saga, report));
+    }
+  }
+
+  private void tell(Waiter waiter, SagaRow saga, Response report) {
+    Response outcome = saga.ended() ? report : new Response(waiter.ifRunning(), report.body());
+    if (hasRoom()) {
+      answer(waiter, outcome);
+    } else {
+      owed.add(new Owed(waiter, outcome));
     }
   }
 
@@ -83,12 +109,11 @@ final class Waiters {
   }
 
   private void answer(Waiter waiter, Response response) {
-
     waiter.answer().accept(response);
   }
 
   /** Answers those that earlier batches had no room for, and those whose time is up. */
-  void tick(Function<Address, SagaRow> running) {
+  void tick(SagaStore store) {
     while (!owed.isEmpty() && hasRoom()) {
       Owed next = owed.remove();
       answer(next.waiter(), next.response());
@@ -99,13 +124,14 @@ final class Waiters {
     }
     nextSweep = now + SWEEP_MILLIS;
     earliestEnd = Long.MAX_VALUE;
+    store.forEachResident(this::takeFrom);
     waiting.forEach(
         (saga, waiters) -> {
           for (Iterator<Waiter> each = waiters.iterator(); each.hasNext(); ) {
             Waiter waiter = each.next();
             if ((waiter.until() <= now || hurried.contains(waiter.group())) && hasRoom()) {
               each.remove();
-              answer(waiter, reporter.describe(running.apply(saga), waiter.ifRunning()));
+              answer(waiter, reporter.describe(requireNonNull(store.load(saga)), waiter.ifRunning()));
             } else {
               earliestEnd = Math.min(earliestEnd, waiter.until());
             }

@@ -1,5 +1,7 @@
 package dev.skald.core.saga;
 
+import static java.util.Objects.requireNonNull;
+import dev.skald.core.state.Rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,6 +195,8 @@ public class SagaEngineTest {
   @ValueSource(booleans = {true, false})
   void aSagaSpillsBeforeASplitOrWhenIdleAndEndsAsRows(boolean split) throws Failure {
     reachThePayment();
+    List<Response> answers = new ArrayList<>();
+    sagas.status(SAGA, 60_000, 0, answers::add);
     shard.beginRound(context, 1000);
     sagas.tick();
     sagas.runDue();
@@ -206,13 +210,19 @@ public class SagaEngineTest {
       sagas.runDue();
     }
     shard.commit(context);
-    electLeader();
     assertThat(isSpilled()).isTrue();
+    if (split) {
+      electLeader();
+    } else { // As if the cache of rows had let it go.
+      SagaRow reread = requireNonNull(SagaStore.stored(new Rows(shard.replica().state()), SAGA));
+      context.rows.put(reread.key(), reread);
+    }
 
     sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
     assertThat(status()).isEqualTo("completed");
     assertThat(isSpilled()).isFalse();
     assertThat(sagas.nextDue()).isEqualTo(Long.MAX_VALUE);
+    assertThat(answers).hasSize(split ? 0 : 1);
   }
 
   @Test
