@@ -116,8 +116,4 @@ final class Branch {
         ? Parts.action(target.type(), name)
         : Parts.handler(target.type(), name);
   }
-
-  String targetName() {
-    return kind == Kind.OBJECT ? target.toString() : target.type();
-  }
 }

@@ -33,7 +33,7 @@ final class SagaJournal {
     store.record(
         saga,
         new Entry(
-            branch.targetName(), name, Integer.toString(index), Bytes.EMPTY, verdict, detail));
+            branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
     context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
   }
 
