@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,6 +118,7 @@ public final class Inbox {
     }
   }
 
+  private Predicate<Envelope.StepReply> needsRow = reply -> true;
   private final BatchContext context;
   private final ObjIntConsumer<Receipt> receipts;
   private final Marks marks;
@@ -271,6 +273,11 @@ public final class Inbox {
     }
   }
 
+  /** Tells which replies are for a saga that has a row. The others wait for no read. */
+  public void fetchSagasOnlyIf(Predicate<Envelope.StepReply> needsRow) {
+    this.needsRow = needsRow;
+  }
+
   /** Names the row of each object and saga that a parcel's messages are for. */
   private void listRows(Input parcel, Consumer<Key> needed) {
     Input messages = parcel.duplicate();
@@ -281,7 +288,8 @@ public final class Inbox {
           case Envelope.Step step -> needed.accept(Key.of(Table.OBJECT.key(step.to())));
           case Envelope.Undo undo -> needed.accept(Key.of(Table.OBJECT.key(undo.to())));
           case Envelope.Start start -> context.names.listRow(start.saga(), needed);
-          case Envelope.StepReply reply -> needed.accept(Key.of(Table.SAGA.key(reply.saga())));
+          case Envelope.StepReply reply when needsRow.test(reply) ->
+              needed.accept(Key.of(Table.SAGA.key(reply.saga())));
           default -> {}
         }
       }

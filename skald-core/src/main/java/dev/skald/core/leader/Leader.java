@@ -66,6 +66,7 @@ public final class Leader {
     RefusedMessages refused = new RefusedMessages(context);
     objects = new ObjectEngine(context, journal, outbox, calls, refused);
     sagas = new SagaEngine(context, journal, outbox, calls, refused);
+    inbox.fetchSagasOnlyIf(reply -> !sagas.isResident(reply.saga()));
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     admission = new Admission(context, dispatcher, objects, inbox);

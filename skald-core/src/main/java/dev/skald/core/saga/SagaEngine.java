@@ -326,6 +326,10 @@ public final class SagaEngine {
     return redactor;
   }
 
+  public boolean isResident(Address address) {
+    return store.isResident(address);
+  }
+
   public void receive(Envelope.StepReply reply) {
     // A saga outlives every reply that it needs; only one that an undo overtook can come later.
     SagaRow saga = store.sender(reply.saga(), reply.key());

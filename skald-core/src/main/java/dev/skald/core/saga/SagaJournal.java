@@ -31,9 +31,7 @@ final class SagaJournal {
     Branch branch = saga.branches.get(index);
     String name = planner.stepName(saga, branch.step);
     store.record(
-        saga,
-        new Entry(
-            branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
+        saga, new Entry(branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
     context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
   }
 

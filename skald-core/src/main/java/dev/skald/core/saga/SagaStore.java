@@ -1,11 +1,10 @@
 package dev.skald.core.saga;
 
-import java.util.function.Consumer;
-import dev.skald.core.context.Counters;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
+import dev.skald.core.context.Counters;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
@@ -25,6 +24,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -328,6 +328,10 @@ final class SagaStore {
     Head before = saga.journal;
     saga.journal = journal.append(saga.address, before, context.settings.retention(), entry);
     redactor.appended(saga.address, before, saga.journal);
+  }
+
+  boolean isResident(Address address) {
+    return resident.get(address) != null;
   }
 
   void forEachResident(Consumer<SagaRow> visitor) {

@@ -1,6 +1,7 @@
 package dev.skald.core.saga;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Response;
@@ -14,11 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
- * Clients that are waiting for sagas to end. They are in memory only: a new leader is asked anew.
- * A resident saga holds its first waiter itself.
+ * Clients that are waiting for sagas to end. They are in memory only: a new leader is asked anew. A
+ * resident saga holds its first waiter itself.
  */
 final class Waiters {
   private static final long SWEEP_MILLIS = 100;
@@ -131,7 +131,8 @@ final class Waiters {
             Waiter waiter = each.next();
             if ((waiter.until() <= now || hurried.contains(waiter.group())) && hasRoom()) {
               each.remove();
-              answer(waiter, reporter.describe(requireNonNull(store.load(saga)), waiter.ifRunning()));
+              answer(
+                  waiter, reporter.describe(requireNonNull(store.load(saga)), waiter.ifRunning()));
             } else {
               earliestEnd = Math.min(earliestEnd, waiter.until());
             }

@@ -32,15 +32,18 @@ class OldSagaRowTest {
 
     assertThat(saga.digest).isEqualTo(RequestDigest.ofEarlierRelease(11, format3 ? 21 : 0));
     assertThat(saga.signals)
-        .containsExactly(new SagaRow.Signal(0, "approve", RequestDigest.ofEarlierRelease(12, format3 ? 22 : 0)));
+        .containsExactly(
+            new SagaRow.Signal(0, "approve", RequestDigest.ofEarlierRelease(12, format3 ? 22 : 0)));
     assertThat(saga)
         .extracting("nonce", "phaseAt", "wakeAt", "stall", "retryAt", "trace", "epoch")
-        .containsExactly(7L, 900L, 31_000L, "no plan", 2000L, "trace", format3 ? OldKeys.DOUBTED : 0);
+        .containsExactly(
+            7L, 900L, 31_000L, "no plan", 2000L, "trace", format3 ? OldKeys.DOUBTED : 0);
     assertThat(saga.deadline()).isEqualTo(31_000);
     assertThat(saga.branches.getFirst())
         .extracting("kind", "state", "time", "stall")
         .containsExactly(Branch.Kind.CALL, Branch.State.IN_DOUBT, 1500L, "no answer");
-    assertThat(saga.deferred).isEqualTo(format3 ? new DeferredMessages.Queue(1, 2, 1100, "waits", true) : null);
+    assertThat(saga.deferred)
+        .isEqualTo(format3 ? new DeferredMessages.Queue(1, 2, 1100, "waits", true) : null);
     assertThat(new SagaRow(address).restore(new Input(old.toBytes())))
         .usingRecursiveComparison()
         .isEqualTo(saga);

@@ -1,7 +1,6 @@
 package dev.skald.core.saga;
 
 import static java.util.Objects.requireNonNull;
-import dev.skald.core.state.Rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +40,7 @@ import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Output;
 import java.time.Duration;

@@ -13,8 +13,8 @@ import dev.skald.core.wire.Output;
 import java.util.List;
 
 /**
- * Translates a saga's row from formats 1 to 3 into today's, as it is read. A migration would lengthen
- * the upgrade's stop by rewriting a day of outcomes, nearly all of which expire unread.
+ * Translates a saga's row from formats 1 to 3 into today's, as it is read. A migration would
+ * lengthen the upgrade's stop by rewriting a day of outcomes, nearly all of which expire unread.
  */
 public final class OldSagaRow {
   /** Added to the status in the rows of later formats. */
