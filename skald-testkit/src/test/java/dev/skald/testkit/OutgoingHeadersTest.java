@@ -14,6 +14,7 @@ import dev.skald.api.Turn;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +26,7 @@ class OutgoingHeadersTest {
     record Send(String name, String value) implements HttpAction<Mail, String> {
       @Override
       public Http.Request request(Mail mail, Attempt attempt) {
-        return Http.post(URI.create("http://mail.test/"), "hello").header(name, value);
+        return name.isEmpty() ? new Http.Request("GET", URI.create("http://mail.test/"), Collections.singletonMap("Key", null), null) : Http.post(URI.create("http://mail.test/"), "hello").header(name, value);
       }
 
       @Override
@@ -67,6 +68,15 @@ class OutgoingHeadersTest {
 
     assertThat(received).isEmpty();
     assertThat(sim.stalled()).singleElement().asString().contains("header");
+  }
+
+  @Test
+  void aNullHeaderStallsOnlyItsCall() throws Refusal {
+    sim.send(new Desk.Write("", ""), "d");
+    sim.advance(Duration.ofMinutes(1));
+
+    assertThat(received).isEmpty();
+    assertThat(sim.stalled()).singleElement().asString().contains("NullPointerException");
   }
 
   @Test

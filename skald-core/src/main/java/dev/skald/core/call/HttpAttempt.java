@@ -10,6 +10,7 @@ import dev.skald.api.Refusal;
 import dev.skald.core.context.Failure;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.request.ResultCode;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
@@ -94,8 +95,12 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     }
     sent = true;
     open.setRelease(true);
+try {
     Stages.onEnd(
         loop.http(code.service(), requireNonNull(request), timeout(), sendBy()), this::answered);
+} catch (RuntimeException malformed) {
+ answered(null, new Failure(ResultCode.FAILED, Failure.describe(malformed)));
+}
   }
 
   private void answered(Http.@Nullable Response response, @Nullable Throwable cause) {
