@@ -26,7 +26,10 @@ class OutgoingHeadersTest {
     record Send(String name, String value) implements HttpAction<Mail, String> {
       @Override
       public Http.Request request(Mail mail, Attempt attempt) {
-        return name.isEmpty() ? new Http.Request("GET", URI.create("http://mail.test/"), Collections.singletonMap("Key", null), null) : Http.post(URI.create("http://mail.test/"), "hello").header(name, value);
+        return name.isEmpty()
+            ? new Http.Request(
+                "GET", URI.create("http://mail.test/"), Collections.singletonMap("Key", null), null)
+            : Http.post(URI.create("http://mail.test/"), "hello").header(name, value);
       }
 
       @Override

@@ -95,12 +95,12 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     }
     sent = true;
     open.setRelease(true);
-try {
-    Stages.onEnd(
-        loop.http(code.service(), requireNonNull(request), timeout(), sendBy()), this::answered);
-} catch (RuntimeException malformed) {
- answered(null, new Failure(ResultCode.FAILED, Failure.describe(malformed)));
-}
+    try {
+      Stages.onEnd(
+          loop.http(code.service(), requireNonNull(request), timeout(), sendBy()), this::answered);
+    } catch (RuntimeException malformed) {
+      answered(null, new Failure(ResultCode.FAILED, Failure.describe(malformed)));
+    }
   }
 
   private void answered(Http.@Nullable Response response, @Nullable Throwable cause) {
