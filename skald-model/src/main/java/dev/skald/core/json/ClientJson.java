@@ -20,10 +20,12 @@ public final class ClientJson<T> {
     byte[] write(@Nullable Object value);
   }
 
+  private record Reader(@Nullable PlainType plain, ObjectReader general) {}
+
   private final JavaType type;
 
   // Each is made when it is first needed, as most types are only stored.
-  private volatile @Nullable ObjectReader reader;
+  private volatile @Nullable Reader reader;
   private volatile @Nullable Writer writer;
 
   private ClientJson(JavaType type) {
@@ -42,13 +44,18 @@ public final class ClientJson<T> {
    * Reads a client's JSON, which must match the type exactly. Only a field that is {@link Nullable}
    * or an {@code Optional} may be missing or null. {@code Void} reads as null.
    */
+  @SuppressWarnings("unchecked") // Both readers were made for T.
   public T read(byte[] json) {
-    ObjectReader made = reader;
+    Reader made = reader;
     if (made == null) {
-      made = JsonMappers.FROM_CLIENTS.readerFor(type);
+      made = new Reader(PlainType.of(type), JsonMappers.FROM_CLIENTS.readerFor(type));
       reader = made;
     }
-    T value = Json.read(made, json);
+    Object plain = PlainReader.FROM_CLIENTS.read(made.plain, json);
+    if (plain != null) {
+      return (T) plain;
+    }
+    T value = Json.read(made.general, json);
     if (value == null && !type.hasRawClass(Void.class)) {
       throw new BadJsonException("The body must not be null");
     }

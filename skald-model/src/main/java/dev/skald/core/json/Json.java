@@ -52,6 +52,14 @@ public final class Json {
         }
       };
 
+  private static final ClassValue<Optional<PlainType>> PLAIN_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Optional<PlainType> computeValue(Class<?> type) {
+          return Optional.ofNullable(PlainType.of(type(type)));
+        }
+      };
+
   private Json() {}
 
   /** The mapper behind {@link #read}, for trees and generic types. It throws as Jackson does. */
@@ -65,7 +73,7 @@ public final class Json {
 
   /** Writes a value by the classes that it has, with the type tags that those ask for. */
   public static byte[] write(@Nullable Object value) {
-    return validText(writeWith(PLAIN, itemsIfContainer(value, items -> items)));
+    return writeByClass(PLAIN, value, items -> items);
   }
 
   /** As {@link #write}, for a client, with every field that it could not do without. */
@@ -75,7 +83,17 @@ public final class Json {
 
   /** As {@link #write}, with times as RFC 3339 has them, and in the same order on every JVM. */
   public static byte[] writeForService(@Nullable Object value) {
-    return validText(writeWith(SERVICES, itemsIfContainer(value, ServiceJson::ordered)));
+    return writeByClass(SERVICES, value, ServiceJson::ordered);
+  }
+
+  private static byte[] writeByClass(
+      ObjectWriter general, @Nullable Object value, UnaryOperator<Collection<?>> order) {
+    byte[] json = null;
+    if (value instanceof Record || value instanceof String) {
+      PlainType plain = PLAIN_TYPES.get(value.getClass()).orElse(null);
+      json = plain == null ? null : PlainWriter.write(plain, value);
+    }
+    return validText(json != null ? json : writeWith(general, itemsIfContainer(value, order)));
   }
 
   /** With every field that a node requires. Half a character stays, for the node to refuse. */
@@ -161,7 +179,8 @@ public final class Json {
 
   /** Reads another system's JSON, ignoring fields that {@code type} lacks. */
   public static <T> T read(byte[] json, Class<T> type) {
-    return read(LENIENT.get(type), json);
+    Object plain = PlainReader.LENIENT.read(PLAIN_TYPES.get(type).orElse(null), json);
+    return type.isInstance(plain) ? type.cast(plain) : read(LENIENT.get(type), json);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for T.

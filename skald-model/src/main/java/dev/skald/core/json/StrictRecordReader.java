@@ -34,16 +34,20 @@ final class StrictRecordReader extends StdDeserializer<Object> {
   StrictRecordReader(JavaType type) {
     super(type);
     this.type = type;
+    constructor = canonicalConstructor(type.getRawClass());
+    constructor.setAccessible(true);
+  }
+
+  static Constructor<?> canonicalConstructor(Class<?> record) {
     Class<?>[] parameters =
-        Arrays.stream(type.getRawClass().getRecordComponents())
+        Arrays.stream(record.getRecordComponents())
             .map(RecordComponent::getType)
             .toArray(Class<?>[]::new);
     try {
-      constructor = type.getRawClass().getDeclaredConstructor(parameters);
+      return record.getDeclaredConstructor(parameters);
     } catch (NoSuchMethodException e) {
-      throw new IllegalArgumentException(type + " has no canonical constructor", e);
+      throw new IllegalArgumentException(record + " has no canonical constructor", e);
     }
-    constructor.setAccessible(true);
   }
 
   @Override

@@ -254,7 +254,7 @@ final class StrictScalars extends ValueDeserializerModifier {
     return problem;
   }
 
-  private static boolean isUnicode(String text) {
+  static boolean isUnicode(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && Character.isBmpCodePoint(text.codePointAt(i++))) {

@@ -11,7 +11,7 @@ abstract class Coder {
 
   void write(ValueWriter out, @Nullable Object value) {
     if (value == null) {
-      out.raw(ValueWriter.NULL);
+      out.nothing();
     } else {
       writePresent(out, value);
     }

@@ -6,7 +6,7 @@ import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one value's JSON, without white space, to the end of an {@link Output}. */
-final class ValueWriter {
+public final class ValueWriter {
   static final int MAX_DEPTH = 500;
   static final byte[] NULL = "null".getBytes(US_ASCII);
   static final byte[] TRUE = "true".getBytes(US_ASCII);
@@ -31,6 +31,10 @@ final class ValueWriter {
   private int size;
   private int depth;
 
+  public ValueWriter(Output target) {
+    this(target, null);
+  }
+
   ValueWriter(Output target, @Nullable ValueTypes undeclared) {
     this.target = target;
     this.undeclared = undeclared;
@@ -40,7 +44,7 @@ final class ValueWriter {
   }
 
   /** Makes what was written part of the target. */
-  void finish() {
+  public void finish() {
     target.resize(size);
   }
 
@@ -56,7 +60,7 @@ final class ValueWriter {
     u8(bracket);
   }
 
-  void u8(int value) {
+  public void u8(int value) {
     reserve(1);
     bytes[size++] = (byte) value;
   }
@@ -67,11 +71,15 @@ final class ValueWriter {
     size += text.length;
   }
 
-  void bool(boolean value) {
+  public void nothing() {
+    raw(NULL);
+  }
+
+  public void bool(boolean value) {
     raw(value ? TRUE : FALSE);
   }
 
-  void whole(long value) {
+  public void whole(long value) {
     reserve(LONGEST_LONG);
     if (value < 0) {
       bytes[size++] = '-';
@@ -95,7 +103,7 @@ final class ValueWriter {
     }
   }
 
-  void string(String text) {
+  public void string(String text) {
     int length = text.length();
     reserve(length + 2);
     byte[] to = bytes;

@@ -1,0 +1,143 @@
+package dev.skald.core.json;
+
+import dev.skald.core.json.PlainType.Constants;
+import dev.skald.core.json.PlainType.Field;
+import dev.skald.core.json.PlainType.Items;
+import dev.skald.core.json.PlainType.Maybe;
+import dev.skald.core.json.PlainType.Single;
+import dev.skald.core.json.PlainType.Struct;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Makes a {@link PlainType} from Jackson's tokens. It gives null for JSON that is wrong, or that
+ * needs a conversion. Data binding then reads that, and so decides every doubt and words every
+ * refusal.
+ */
+final class PlainReader {
+  static final PlainReader FROM_CLIENTS = new PlainReader(JsonMappers.FROM_CLIENTS, true);
+  static final PlainReader LENIENT = new PlainReader(JsonMappers.LENIENT, false);
+
+  /** Stands for a field that was given as null. */
+  private static final Object NULL = new Object();
+
+  private final TokenStreamFactory parsers;
+
+  /** Whether every field must be known, and only an optional one may be missing. */
+  private final boolean strict;
+
+  private PlainReader(JsonMapper like, boolean strict) {
+    parsers = like.tokenStreamFactory();
+    this.strict = strict;
+  }
+
+  @Nullable Object read(@Nullable PlainType type, byte[] json) {
+    if (type == null) {
+      return null;
+    }
+    try (JsonParser in =
+        parsers.createParser(ObjectReadContext.empty(), Json.orEmptyObject(json))) {
+      Object value = value(type, in.nextToken(), in);
+      return value != null && in.nextToken() == null ? value : null;
+    } catch (JacksonException | NumberFormatException wrong) {
+      return null;
+    }
+  }
+
+  private @Nullable Object value(PlainType type, @Nullable JsonToken token, JsonParser in) {
+    if (type instanceof Single single) {
+      return single(single, token, in);
+    } else if (type instanceof Struct struct) {
+      return token == JsonToken.START_OBJECT ? struct(struct, in) : null;
+    } else if (type instanceof Items items) {
+      return token == JsonToken.START_ARRAY ? items(items.item(), in) : null;
+    } else if (type instanceof Constants constants) {
+      return token == JsonToken.VALUE_STRING ? constants.byName().get(in.getString()) : null;
+    }
+    Object content = value(((Maybe) type).content(), token, in);
+    return content == null ? null : Optional.of(content);
+  }
+
+  private static @Nullable Object single(Single type, @Nullable JsonToken token, JsonParser in) {
+    if (type == Single.TEXT && token == JsonToken.VALUE_STRING) {
+      String text = in.getString();
+      return StrictScalars.isUnicode(text) ? text : null;
+    } else if (type == Single.LONG && token == JsonToken.VALUE_NUMBER_INT) {
+      return in.getLongValue();
+    } else if (type == Single.LONG && token == JsonToken.VALUE_STRING) {
+      long quoted = Long.parseLong(in.getString());
+      return Long.toString(quoted).equals(in.getString()) ? quoted : null;
+    } else if (type == Single.INT && token == JsonToken.VALUE_NUMBER_INT) {
+      return in.getIntValue();
+    } else if (type == Single.BOOLEAN && token != null && token.isBoolean()) {
+      return token == JsonToken.VALUE_TRUE;
+    }
+    return null;
+  }
+
+  private @Nullable Object items(PlainType type, JsonParser in) {
+    List<Object> items = new ArrayList<>();
+    for (JsonToken token; (token = in.nextToken()) != JsonToken.END_ARRAY; ) {
+      Object item = value(type, token, in);
+      if (item == null) {
+        return null;
+      }
+      items.add(item);
+    }
+    return items;
+  }
+
+  private @Nullable Object struct(Struct type, JsonParser in) {
+    @Nullable Object[] values = new Object[type.fields().size()];
+    for (int at; (at = in.nextNameMatch(type.names())) != PropertyNameMatcher.MATCH_END_OBJECT; ) {
+      JsonToken token = in.nextToken();
+      if (at == PropertyNameMatcher.MATCH_UNKNOWN_NAME && !strict) {
+        in.skipChildren();
+        continue;
+      } else if (at < 0 || values[at] != null) {
+        return null;
+      }
+      values[at] =
+          token == JsonToken.VALUE_NULL ? NULL : value(type.fields().get(at).type(), token, in);
+      if (values[at] == null) {
+        return null;
+      }
+    }
+    return fillAbsent(type, values) ? construct(type, values) : null;
+  }
+
+  /** Returns whether all that are missing or null may be so. */
+  @SuppressWarnings("ReferenceEquality") // NULL is a marker.
+  private boolean fillAbsent(Struct type, @Nullable Object[] values) {
+    for (int at = 0; at < values.length; at++) {
+      if (values[at] == null || values[at] == NULL) {
+        Field field = type.fields().get(at);
+        if ((strict && !field.optional()) || field.accessor().getReturnType().isPrimitive()) {
+          return false;
+        }
+        values[at] = field.type() instanceof Maybe ? Optional.empty() : null;
+      }
+    }
+    return true;
+  }
+
+  private static @Nullable Object construct(Struct type, @Nullable Object[] values) {
+    try {
+      return type.constructor().newInstance(values);
+    } catch (ReflectiveOperationException refused) {
+      if (refused.getCause() instanceof VirtualMachineError fatal) {
+        throw fatal;
+      }
+      return null;
+    }
+  }
+}
