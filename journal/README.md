@@ -96,6 +96,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Cheap guards](cheap-guards.md) | At a fixed rate, smaller batches spend much of what a quicker loop saves. |
 | [The transition log](transition-log.md) | The design of the next engine: work is resident or a row, never both. |
 | [Taking over from a transition log](takeover-from-a-transition-log.md) | Cold code hardly slows a replay, but reading the store for small records takes it to 27 s. |
+| [Resident keys, and the cost of a turn](resident-keys.md) | A filter keeps spilled keys from slowing new steps, and on real nodes loading the object costs more than the turn. |
 | [Resident calls](resident-calls.md) | One record for a call that succeeds at once, and a path with no stages for an `HttpAction`. |
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
