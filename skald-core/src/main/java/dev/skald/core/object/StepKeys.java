@@ -54,7 +54,9 @@ final class StepKeys {
   }
 
   private byte[] encode(Taken taken) {
-    return taken.writeTo(scratch.clear()).toBytes();
+    byte[] bytes = taken.writeTo(scratch.clear()).toBytes();
+    scratch.release();
+    return bytes;
   }
 
   void remove(StepId id) {

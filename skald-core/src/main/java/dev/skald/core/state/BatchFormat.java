@@ -104,7 +104,14 @@ final class BatchFormat {
     int length = COMPRESSOR.compress(body.array(), 0, body.size(), buffer, start, room);
     latest = Arrays.copyOf(buffer, start + length);
     Bytes.setInt(latest, checksumAt, checksum(latest, checksumAt));
+    packed.release();
     return latest;
+  }
+
+  /** Says that the last batch's parts are no longer needed. */
+  void release() {
+    latest = Bytes.EMPTY;
+    body.release();
   }
 
   /** What it gives is valid until this reads or writes another batch. */

@@ -75,6 +75,7 @@ public final class CommittedState {
       last = header;
       active.add(parts);
       streams.add(parts.sections());
+      batches.release();
     }
     applied = position;
   }

@@ -81,7 +81,7 @@ public final class Recorder<T extends Resident> {
       check(records, true);
     }
     RecordStreams.write(batch, kind, image, records);
-    records.clear();
+    records.release();
     return image ? imageBytes : 0;
   }
 

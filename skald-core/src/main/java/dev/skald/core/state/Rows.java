@@ -387,6 +387,7 @@ public final class Rows {
     for (int i = 0; i < open.size(); i++) {
       write(open.get(i), out);
     }
+    rowBuffer.release();
   }
 
   private void writeRecords(Output out) {

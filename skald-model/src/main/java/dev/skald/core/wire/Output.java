@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** A growing buffer that {@link Input} reads back. Fixed-width numbers sort as their bytes do. */
 public final class Output {
+  private static final int LARGEST_KEPT = 256 << 10;
+
   private byte[] bytes;
   private int size;
 
@@ -26,6 +28,14 @@ public final class Output {
   public Output clear() {
     size = 0;
     return this;
+  }
+
+  /** Empties a buffer that lives long, and gives up its array if that has grown large. */
+  public void release() {
+    size = 0;
+    if (bytes.length > LARGEST_KEPT) {
+      bytes = new byte[1024];
+    }
   }
 
   /** Takes back what was written after {@code size}, or takes in what was put in {@link #array}. */
