@@ -216,11 +216,26 @@ final class ChangeIndex {
     Arrays.sort(places);
     visitor.breathe();
     ChangeSorter.sort(places, this::change);
-    for (long place : places) {
-      Change change = change(place);
+    for (int i = 0; i < places.length; i++) {
+      if (i % GROUP == 0) {
+        touch(places, i, Math.min(i + GROUP, places.length));
+      }
+      Change change = change(places[i]);
       visitor.visit(
           change.slab, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
     }
+  }
+
+  /** Reads the first cache lines of some changes together, so that the misses overlap. */
+  private void touch(long[] places, int from, int to) {
+    int touched = 0;
+    for (int i = from; i < to; i++) {
+      byte[] slab = slabOf(places[i]);
+      int at = (int) places[i] & OFFSET;
+      int last = slab.length - 1;
+      touched += slab[at] + slab[Math.min(at + 64, last)] + slab[Math.min(at + 128, last)];
+    }
+    group[GROUP * 4] = touched;
   }
 
   /** The change that a slot or a place points to. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * up, so a follower indexes none until the checkpoint, and does that off the loop.
  */
 final class Generation {
+  /** Records of resident work are not kept here. They count only since a restart must read them. */
+  private static final int RECORDS_DISCOUNT = 4;
+
   private final int expectedRows;
   private final Slabs slabs;
 
@@ -34,14 +37,14 @@ final class Generation {
   }
 
   void add(BatchFormat.Batch batch) {
-    bytes += 64L + batch.changes().remaining() + batch.sections().remaining();
+    bytes += 64L + batch.changes().remaining() + batch.sections().remaining() / RECORDS_DISCOUNT;
     if (batch.forFollowers()) {
       batch.forEachIn(Table.BACKUP, change -> backupRows.put(change.key(), change));
     }
     slabs.add(batch.changes());
   }
 
-  /** The size of its batches, roughly. */
+  /** The size of its changes, roughly. */
   long bytes() {
     return bytes;
   }

@@ -45,6 +45,9 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
   /** The store's own rows, which sort after all others. Null deletes. */
   private final Map<byte[], byte @Nullable []> ownRows = new TreeMap<>(Arrays::compareUnsigned);
 
+  private final Output lastingHashes = new Output(1024);
+  private final Map<Long, Output> hashes = new TreeMap<>(Map.of(KeyFilters.LASTING, lastingHashes));
+
   private byte[] lastJournalKey = Bytes.EMPTY;
   private long journalExpiry;
 
@@ -115,6 +118,11 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
     return files;
   }
 
+  /** What {@link KeyFilters#add} must be given. */
+  Map<Long, Output> hashes() {
+    return hashes;
+  }
+
   /** Whether a journal file overlaps one that is stored. */
   boolean replacesJournalRows() {
     return replacesJournalRows;
@@ -140,7 +148,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       } else {
         rows.write(bytes, keyAt, keyLength, valueAt, valueLength);
         if (valueLength >= 0) {
-          database.filters.lasting.add(Bytes.hash(bytes, keyAt, keyLength));
+          lastingHashes.i64(Bytes.hash(bytes, keyAt, keyLength));
         }
       }
     } catch (RocksDBException e) {
@@ -164,7 +172,7 @@ final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable {
       ExpiryWindow window = database.windowFor(expiry, time);
       fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
       if (ExpiryWindow.filters(bytes[keyAt])) {
-        window.filter().add(hash);
+        hashes.computeIfAbsent(window.span().start(), unused -> new Output(1024)).i64(hash);
       }
       return;
     }

@@ -42,7 +42,7 @@ final class CheckpointWriter {
 
   void save(Database database, Store.Changes changes, Position position, long time)
       throws RocksDBException, IOException {
-    save(database, changes, Database.encode(database.format(), position), time);
+    save(database, changes, database.format(), position, time);
   }
 
   /**
@@ -73,7 +73,7 @@ final class CheckpointWriter {
           }
         };
     int format = all ? Database.FORMAT : Database.FORMAT_WITHOUT_WINDOWS;
-    save(database, changes, Database.encode(format, database.position()), time);
+    save(database, changes, format, database.position(), time);
     movedUpTo = last[0];
   }
 
@@ -83,7 +83,8 @@ final class CheckpointWriter {
     expiry.contentsChanged();
   }
 
-  private void save(Database database, Store.Changes changes, byte[] position, long time)
+  private void save(
+      Database database, Store.Changes changes, int format, Position position, long time)
       throws RocksDBException, IOException {
     try (CheckpointFiles files =
         new CheckpointFiles(
@@ -96,7 +97,7 @@ final class CheckpointWriter {
         builders.release();
       }
       expiry.spentNotes().forEach(note -> files.setOwnRow(note, null));
-      files.setOwnRow(Database.POSITION_KEY, position);
+      files.setOwnRow(Database.POSITION_KEY, Database.encode(format, position));
       Map<Family, List<Path>> tables = files.finish();
       int smallJournalFiles = 0;
       for (Path file : tables.getOrDefault(database.journal, List.of())) {
@@ -105,6 +106,7 @@ final class CheckpointWriter {
       if (!settings.limits.directReads()) {
         warm(tables.getOrDefault(database.rows, List.of()));
       }
+      database.filters.add(database, files.hashes(), position.index());
       Ingestion.run(database, tables, settings);
       expiry.contentsChanged();
       compactor.checkpointed(database, smallJournalFiles, files.replacesJournalRows());

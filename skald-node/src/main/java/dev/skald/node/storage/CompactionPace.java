@@ -8,7 +8,7 @@ import org.rocksdb.RateLimiter;
  */
 final class CompactionPace implements AutoCloseable {
   /** The sorted runs at which a store starts to compact. */
-  static final int TRIGGER = 16;
+  static final int TRIGGER = 32;
 
   private static final long GENTLEST = (2L << 20) * Runtime.getRuntime().availableProcessors();
   private static final double RUNS_TO_DOUBLE = 4;

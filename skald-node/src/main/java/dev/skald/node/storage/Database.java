@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
@@ -43,7 +44,7 @@ final class Database implements AutoCloseable {
 
   static final int FORMAT = 2;
 
-  private static final int MOST_UNMERGED_FILES = 48;
+  private static final int MOST_UNMERGED_FILES = CompactionPace.TRIGGER + 32;
   private static final int OVERDUE_WINDOWS_A_DOUBLING = 16;
   private static final byte[] JOURNAL_NAME = "journal".getBytes(US_ASCII);
   private static final byte[] FIRST_JOURNAL = {Store.JOURNAL_TABLE};
@@ -106,8 +107,8 @@ final class Database implements AutoCloseable {
       rocks.close();
       throw new RocksDBException("the column families of " + folder + " can't be listed");
     }
-    rows = new Family(rocks, handles.get(0));
-    journal = new Family(rocks, handles.get(1));
+    rows = new Family(rocks, handles.get(0), CompressionType.NO_COMPRESSION);
+    journal = new Family(rocks, handles.get(1), CompressionType.LZ4_COMPRESSION);
     List<ExpiryWindow> found = new ArrayList<>();
     for (ExpiryWindow.Span span : spans) {
       found.add(window(span, handles.get(2 + found.size())));
@@ -343,7 +344,9 @@ final class Database implements AutoCloseable {
   }
 
   private ExpiryWindow window(ExpiryWindow.Span span, ColumnFamilyHandle handle) {
-    return new ExpiryWindow(span, new Family(rocks, handle), filters.window(span.start()));
+    // Only a repeated request reads a window's rows, so a full window is worth compressing.
+    Family family = new Family(rocks, handle, CompressionType.ZSTD_COMPRESSION);
+    return new ExpiryWindow(span, family, filters.window(span.start()));
   }
 
   /**

@@ -58,7 +58,11 @@ final class Eraser {
     last = load();
   }
 
-  void start() {
+  /** A folder that {@code isNew} has nothing to erase, so its first pass waits a whole period. */
+  void start(boolean isNew) {
+    if (isNew && last.time() == 0) {
+      last = new Pass(System.currentTimeMillis(), 0);
+    }
     threads.pool("erase", 1).execute(this::run);
   }
 

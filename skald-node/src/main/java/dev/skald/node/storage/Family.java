@@ -7,6 +7,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -31,9 +32,12 @@ final class Family {
   /** Held by a thread other than the store's while it uses the family, which may be for hours. */
   private final ReentrantLock claim = new ReentrantLock();
 
+  private final CompressionType compression;
   private boolean retired;
 
-  Family(RocksDB rocks, ColumnFamilyHandle handle) {
+  /** {@code compression} is for {@link #compact}. */
+  Family(RocksDB rocks, ColumnFamilyHandle handle, CompressionType compression) {
+    this.compression = compression;
     this.rocks = rocks;
     this.handle = handle;
   }
@@ -120,7 +124,7 @@ final class Family {
             .map(SstFileMetaData::fileName)
             .toList();
     try (CompactionOptions options = new CompactionOptions()) {
-      options.setOutputFileSizeLimit(RocksSettings.MERGED_FILE_BYTES);
+      options.setOutputFileSizeLimit(RocksSettings.MERGED_FILE_BYTES).setCompression(compression);
       rocks.compactFiles(options, handle, files, levels.getLast().level(), 0, null);
       return true;
     } catch (RocksDBException e) {

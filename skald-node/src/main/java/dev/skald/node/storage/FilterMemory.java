@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class FilterMemory {
   static final int PAGE_WORDS = 1 << 12;
-  private static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
+  static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
 
   /** A filter starts with this many pages, if it can. Each further stage slows it down. */
   final long firstPages;
@@ -30,9 +30,18 @@ final class FilterMemory {
    * more than a quarter of what is left, so that one filter can't starve the others.
    */
   LongBuffer[] take(long least, long wanted) {
+    return takeShare(least, wanted, 4);
+  }
+
+  /** Gives that many zeroed pages, or none. It is for a filter that had them before a restart. */
+  LongBuffer[] takeExactly(int count) {
+    return takeShare(Math.max(1, count), count, 1);
+  }
+
+  private LongBuffer[] takeShare(long least, long wanted, int share) {
     LongBuffer[] pages;
     synchronized (this) {
-      long count = Math.min(wanted, pagesLeft / 4);
+      long count = Math.min(wanted, pagesLeft / share);
       pages = new LongBuffer[count < least ? 0 : (int) count];
       pagesLeft -= pages.length;
       for (int i = 0; i < pages.length && !spare.isEmpty(); i++) {

@@ -1,16 +1,24 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
+import dev.skald.core.wire.Output;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
  * One store's key filters. They outlive its {@link Database}, which is opened again from time to
- * time, since learning the stored keys takes long.
+ * time, since learning the stored keys takes long. A {@link FilterFile} lets them outlive the
+ * process.
  */
 final class KeyFilters {
+  /** The number of {@link #lasting}. That of a window's filter is the window's start. */
+  static final long LASTING = -1;
+
   private static final int KEYS_LEARNED_AT_ONCE = 64 << 10;
   private static final byte[] START = {};
   private static final byte[] END = {Database.OWN_TABLE};
@@ -24,6 +32,12 @@ final class KeyFilters {
 
   private final FilterMemory memory;
   private final NavigableMap<Long, KeyFilter> windows = new TreeMap<>();
+
+  /** Null until the filters have been loaded from it. */
+  private volatile @Nullable FilterFile file;
+
+  /** Whether {@link #lasting} must be rid of deleted keys before it is next saved. */
+  private volatile boolean stale;
 
   KeyFilters(FilterMemory memory) {
     this.memory = memory;
@@ -49,6 +63,7 @@ final class KeyFilters {
 
   /** Must follow any replacement of the store's contents, and gives back all memory. */
   synchronized void forget() {
+    file = null;
     lasting.forget();
     undated.forget();
     windows.values().forEach(KeyFilter::switchOff);
@@ -56,17 +71,20 @@ final class KeyFilters {
   }
 
   /** Learns some more of the stored keys if need be, and starts again once most have gone. */
-  void refresh(Database database) throws RocksDBException {
+  void refresh(Database database) throws IOException, RocksDBException {
+    FilterFile saved = file(database);
     if (undated.keys() > 2 * undated.keysWhenLearned() + KEYS_LEARNED_AT_ONCE) {
       undated.forget();
     }
     learn(undated, database.rows, Database.FIRST_EXPIRING, Database.AFTER_EXPIRING);
     long rows = database.rows.estimatedRows();
-    if (lasting.keys() > 8 * rows + KEYS_LEARNED_AT_ONCE
-        && lasting.keys() > 2 * lasting.keysWhenLearned()) {
-      lasting.forget();
-    }
     lasting.expect(rows);
+    boolean mostlyGone =
+        lasting.keys() > Math.max(8 * rows + KEYS_LEARNED_AT_ONCE, 2 * lasting.keysWhenLearned());
+    if ((stale || mostlyGone) && lasting.cursor() == null) {
+      lasting.renew();
+      stale = false;
+    }
     boolean busy = learn(lasting, database.rows, START, END);
     for (ExpiryWindow window : database.windows()) {
       if (!busy && window.filter().cursor() != null) {
@@ -74,11 +92,53 @@ final class KeyFilters {
         busy = learn(window.filter(), window.family(), START, UNFILTERED);
       }
     }
+    Map<Long, KeyFilter> all = byNumber(database);
+    if (settled()
+        && all.values().stream().mapToLong(KeyFilter::keys).sum() > KEYS_LEARNED_AT_ONCE) {
+      saved.saveIfDue(all, database.position().index());
+    }
+  }
+
+  /** Takes the hashes of a checkpoint's keys, by their filters' numbers, before its rows go in. */
+  void add(Database database, Map<Long, Output> hashes, long index)
+      throws IOException, RocksDBException {
+    file(database).append(hashes, index);
+    hashes.forEach(
+        (number, added) ->
+            (number == LASTING ? lasting : window(number)).addAll(added.array(), added.size()));
+  }
+
+  /** Deletes their file, which {@link #refresh} writes again. */
+  void unsave(Database database) throws IOException, RocksDBException {
+    file(database).delete();
+  }
+
+  /** Takes every trace of the keys that have been deleted off the disk. */
+  void erase(Database database) throws IOException, RocksDBException {
+    stale = true;
+    unsave(database);
+  }
+
+  private FilterFile file(Database database) throws IOException, RocksDBException {
+    FilterFile loaded = file;
+    if (loaded == null) {
+      loaded = new FilterFile(Path.of(database.rocks.getName()));
+      loaded.load(byNumber(database), database.position().index());
+      file = loaded;
+    }
+    return loaded;
+  }
+
+  private Map<Long, KeyFilter> byNumber(Database database) {
+    Map<Long, KeyFilter> all = new TreeMap<>(Map.of(LASTING, lasting));
+    database.windows().forEach(window -> all.put(window.span().start(), window.filter()));
+    return all;
   }
 
   /** Whether every filter is complete or switched off. */
   synchronized boolean settled() {
-    return lasting.cursor() == null
+    return !stale
+        && lasting.cursor() == null
         && undated.cursor() == null
         && windows.values().stream().allMatch(filter -> filter.cursor() == null);
   }

@@ -64,7 +64,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     scrubber = new Scrubber(stores.values(), settings, threads);
     scrubber.start();
     eraser = new Eraser(folder, log, stores.values(), settings, threads);
-    eraser.start();
+    eraser.start(shards.isEmpty());
     threads.later(FIRST_TOP_UP_MILLIS, this::topUpReserve);
     threads.later(WATCH_MILLIS, this::watchFolder);
   }

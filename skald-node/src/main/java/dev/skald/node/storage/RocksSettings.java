@@ -9,6 +9,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
@@ -98,13 +99,10 @@ final class RocksSettings implements AutoCloseable {
             .setNumLevels(20)
             .setLevel0FileNumCompactionTrigger(CompactionPace.TRIGGER)
             .setTargetFileSizeBase(MERGED_FILE_BYTES);
-    // Only a repeated request reads a window's rows, so a merged window is worth compressing.
     window =
         own(new ColumnFamilyOptions(rows))
             .setCompactionOptionsUniversal(tiers(WINDOW_AMPLIFICATION_PERCENT))
-            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-            .setBottommostCompressionOptions(
-                own(new CompressionOptions()).setLevel(1).setEnabled(true));
+            .setCompressionOptions(own(new CompressionOptions()).setLevel(1));
     journal =
         family(table(cache).setBlockSize(32 << 10))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -142,10 +140,12 @@ final class RocksSettings implements AutoCloseable {
         Env.getDefault(), null, DELETED_BYTES_A_SECOND, 1, DELETED_BYTES_A_STEP);
   }
 
+  /** Merges only a dozen or more runs of like size, so that a row is seldom rewritten. */
   private CompactionOptionsUniversal tiers(int amplificationPercent) {
     return own(new CompactionOptionsUniversal())
-        .setMinMergeWidth(8)
-        .setSizeRatio(10)
+        .setMinMergeWidth(12)
+        .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
+        .setSizeRatio(200)
         .setMaxSizeAmplificationPercent(amplificationPercent);
   }
 

@@ -94,6 +94,7 @@ final class Upkeep {
     if (database == null || !expiry.due(database, now)) {
       return;
     }
+    long firstEnd = database.nextWindowEnd();
     if (folder.hasRoom()) {
       expiry.run(live.forWriting(), now);
     } else {
@@ -102,6 +103,10 @@ final class Upkeep {
             live.reopenIfStuck();
             expiry.run(live.forWriting(), now);
           });
+    }
+    Database after = live.current();
+    if (after != null && after.nextWindowEnd() != firstEnd) {
+      after.filters.unsave(after);
     }
   }
 
@@ -133,11 +138,20 @@ final class Upkeep {
       return false;
     }
     CompletableFuture<Boolean> renewed = new CompletableFuture<>();
-    worker.execute(() -> renewed.complete(!database.changed() || attempt(live::renew)));
+    worker.execute(
+        () ->
+            renewed.complete(
+                attempt(this::eraseFilters) && (!database.changed() || attempt(live::renew))));
     while (!renewed.isDone() && threads.pause(POLL_MILLIS)) {
       // A node that is stopping drops the task.
     }
     return renewed.getNow(false);
+  }
+
+  private void eraseFilters() throws IOException, RocksDBException {
+    Database database = live.forWriting();
+    database.filters.erase(database);
+    contentsChanged();
   }
 
   private void round() throws IOException, RocksDBException {
@@ -146,9 +160,7 @@ final class Upkeep {
       return;
     }
     Database database = live.forWriting();
-    if (!database.filters.settled()) {
-      database.filters.refresh(database);
-    }
+    database.filters.refresh(database);
     if (database.format() == Database.FORMAT_WITHOUT_WINDOWS) {
       writer.moveRowsIntoWindows(database, time);
     } else if (expiry.spentNotes().size() > MOST_SPENT_NOTES) {

@@ -66,6 +66,16 @@ class ErasureTest {
   }
 
   @Test
+  void aWindowIsCompressedWhenItIsMergedWhole() throws Exception {
+    for (int i = 0; i < 2; i++) {
+      save(new Rows().put(key(2, 1), new Output(8).i64(LATER).raw(new byte[100_000]).toBytes()));
+    }
+    storage.eraser.pass();
+    assertThat(((RocksStore) store).live.current().windows().getFirst().family().bytes())
+        .isLessThan(20_000);
+  }
+
+  @Test
   void replacedRowsLeaveWindowsAndTheJournal() {
     save(new Rows().put(key(3, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
     save(new Rows().put(journalKey(1, 2), Rows.value(LATER, 50)));

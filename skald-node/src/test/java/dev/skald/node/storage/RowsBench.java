@@ -1,8 +1,9 @@
 package dev.skald.node.storage;
 
+import static dev.skald.node.storage.StorageBench.cpuNanos;
+import static dev.skald.node.storage.StorageBench.ownNanos;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.skald.core.port.Position;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
@@ -12,7 +13,6 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Format;
 import dev.skald.core.wire.Output;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,13 +64,18 @@ final class RowsBench {
       while (bench.checkouts < 1e6 * Double.parseDouble(args[1])) {
         bench.report();
       }
+      System.out.printf(
+          "in all: the loops %.2f us, other threads %.2f us, %d bytes written to a store%n",
+          ownNanos() / 1e3 / bench.checkouts,
+          (cpuNanos() - ownNanos()) / 1e3 / bench.checkouts,
+          StorageBench.ioWritten() / 3 / bench.checkouts);
     } finally {
       Folders.delete(folder);
     }
   }
 
   private void report() {
-    long process = processNanos();
+    long process = cpuNanos();
     long own = ownNanos();
     for (int i = 0; i < CHECKOUTS_A_REPORT / CHECKOUTS_A_BATCH; i++) {
       batch();
@@ -80,7 +85,7 @@ final class RowsBench {
         "%,d checkouts: the loops %.2f us, other threads %.2f us%n",
         checkouts,
         own / 1e3 / CHECKOUTS_A_REPORT,
-        (processNanos() - process - own) / 1e3 / CHECKOUTS_A_REPORT);
+        (cpuNanos() - process - own) / 1e3 / CHECKOUTS_A_REPORT);
   }
 
   private void batch() {
@@ -129,13 +134,5 @@ final class RowsBench {
     System.arraycopy(text, random.nextInt(text.length - size), value, 0, size);
     Bytes.setLong(value, 0, DAY.toMillis());
     return new Row.Raw(value);
-  }
-
-  private static long processNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-  }
-
-  private static long ownNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 }

@@ -168,15 +168,15 @@ final class StorageBench {
     return System.nanoTime() - start;
   }
 
-  private static long cpuNanos() {
+  static long cpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
-  private static long ownNanos() {
+  static long ownNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
-  private static long ioWritten() throws IOException {
+  static long ioWritten() throws IOException {
     return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ", 2)[1]);
   }
 
