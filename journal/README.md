@@ -101,6 +101,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
 | [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
+| [Resident channels](resident-channels.md) | One record a batch for each channel, and why old messages are padded. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
 | [Four trade-offs](trade-offs.md) | Sending a step before its commit gains too little for the recovery that it would need. |
 | [Time between machines](waits-between-machines.md) | A second batch in flight gave nothing, against our expectation. |

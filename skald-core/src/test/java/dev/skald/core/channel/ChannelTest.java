@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outbox and an inbox on two shards, with the test as the network and as both logs. */
 class ChannelTest {
@@ -95,7 +97,7 @@ class ChannelTest {
   void aNewSenderSendsWhatWasCommittedAndForgetsItOnceItIsConfirmed() {
     commitEach(1, 2);
     post(3);
-    electSender();
+    electSender(from.replica());
     tick(20);
     deliver(from.sent);
     assertThat(handle()).containsExactly(1, 2);
@@ -115,7 +117,7 @@ class ChannelTest {
     commitEach(3);
     assertThat(spilled()).isEqualTo(2);
 
-    electSender();
+    electSender(from.replica());
     tick(20);
     deliver(from.sent);
     assertThat(handle()).containsExactly(1, 2, 3);
@@ -123,6 +125,31 @@ class ChannelTest {
     ticks(3);
     assertThat(spilled()).isZero();
     assertThat(outbox.backlogBytes()).isZero();
+  }
+
+  @Test
+  void aNewShardSendsNoneOfItsParentsResidentParcelsAndItsOwnWaitForThem() {
+    List<byte[]> parents = commitEach(1, 2);
+    BatchContext.Replica whole = from.replica();
+    electSender(
+        new BatchContext.Replica(
+            whole.shard().upperHalf(),
+            whole.loop(),
+            whole.state(),
+            whole.clock(),
+            whole.settings(),
+            whole.history(),
+            whole.format(),
+            whole.retentionMillis()));
+    tick(20);
+    assertThat(from.sent).isEmpty();
+
+    List<byte[]> own = commitEach(3);
+    deliver(own);
+    assertThat(handle()).isEmpty();
+    deliver(parents);
+    deliver(own);
+    assertThat(handle()).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -154,6 +181,37 @@ class ChannelTest {
     outbox.tick();
     assertThat(outbox.backlogBytes()).isZero();
     assertThat(sender.batch.due(false)).isFalse();
+  }
+
+  @Test
+  void aParcelFromAfterItsSendersCutWaitsForItsReceiversCut() {
+    cut(sender);
+    deliver(commitEach(1));
+    assertThat(handle()).isEmpty();
+
+    receiver.cuts.sealed();
+    assertThat(handle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesAReceipt(boolean rides) {
+    deliver(commitEach(1));
+    cut(receiver);
+    assertThat(handle()).containsExactly(1);
+    Outbox replies = new Outbox(receiver, leaders, () -> topology);
+    replies.post(step(objectOn(0), 7, 0));
+    to.commit(receiver);
+    if (rides) {
+      replies.sendDue(inbox);
+      sendersInbox.receive(0, body(to.sent.removeFirst()));
+    }
+    ticks(3);
+    assertThat(outbox.backlogBytes()).isPositive();
+
+    sender.cuts.sealed();
+    outbox.tick();
+    assertThat(outbox.backlogBytes()).isZero();
   }
 
   @Test
@@ -212,10 +270,16 @@ class ChannelTest {
     outbox.sendDue(sendersInbox);
   }
 
-  private void electSender() {
-    sender = new BatchContext(from.replica());
+  private void electSender(BatchContext.Replica replica) {
+    sender = new BatchContext(replica);
     outbox = new Outbox(sender, leaders, () -> topology);
     sendersInbox = new Inbox(sender, outbox::receive);
+  }
+
+  private static void cut(BatchContext shard) {
+    shard.cuts.reach(1);
+    shard.cuts.sealed();
+    shard.cuts.committed();
   }
 
   private int spilled() {
