@@ -45,8 +45,9 @@ class SlowHostTest {
             Node slow = stage.cluster.node(1);
             int own = slow.host().leading();
             Runnable cure = slowDown(stage, slow, cause);
-            assertThat(stage.time.runUntil(() -> slow.host().leading() == 0, 5000)).isTrue();
-            assertThat(slow.host().healthy()).isFalse();
+            // It stays ready until the new leaders say that they can do without it.
+            BooleanSupplier relieved = () -> slow.host().leading() == 0 && !slow.host().healthy();
+            assertThat(stage.time.runUntil(relieved, 5000)).isTrue();
             assertThat(slow.host().health().alive()).isTrue();
             assertThat(stage.time.runUntil(() -> slow.host().leading() > 0, 15_000)).isFalse();
             assertThat(stage.others(slow)).allMatch(Node::saysHealthy);
@@ -127,12 +128,30 @@ class SlowHostTest {
         stage -> {
           writeToEveryShard(stage);
           Node slow = stage.cluster.node(1);
+          // Every vote needs this disk, and its stalls alone can outlast the time allowed.
+          slow.disk().stopStalling();
           slowDown(stage, slow, Cause.DISK);
           stage.await(() -> slow.host().health().slow());
           stage.cluster.node(0).losePower();
           assertThat(stage.time.runUntil(slow::saysHealthy, 1500)).isTrue();
           stage.time.runFor(1500);
           assertThat(stage.cluster.leaders()).hasSize(SHARDS);
+        });
+  }
+
+  @Test
+  void aSlowHostWhoseDiskAlsoStallsServesWhenItIsNeeded() {
+    Stage.play(
+        new Layout(3, 2, SHARDS, SETTINGS),
+        1,
+        stage -> {
+          writeToEveryShard(stage);
+          Node slow = stage.cluster.node(1);
+          slowDown(stage, slow, Cause.DISK);
+          stage.await(() -> slow.host().health().slow());
+          stage.cluster.node(0).losePower();
+          assertThat(stage.time.runUntil(slow::saysHealthy, 1500)).isTrue();
+          stage.await(() -> stage.cluster.leaders().size() == SHARDS);
         });
   }
 

@@ -58,7 +58,7 @@ public final class Cluster {
     topology = founding = Topology.even(layout.nodes(), layout.shards());
     founders = IntStream.range(0, layout.nodes()).mapToObj(this::describe).toList();
     knownNodes = layout.nodes();
-    random = new SplittableRandom(seed);
+    random = new SplittableRandom(shifted(seed));
     trace = new Trace(time, reader);
     network = new Network(this, random.split());
     outside = new Outside(this, random.split());
@@ -69,6 +69,11 @@ public final class Cluster {
       backup.restoreInto(this);
     }
     nodes.forEach(Node::start);
+  }
+
+  /** {@code -Dskald.sim.shift=N} gives every test other draws, to show which pass by luck. */
+  private static long shifted(long seed) {
+    return seed + (Long.getLong("skald.sim.shift", 0) << 32);
   }
 
   public App app() {

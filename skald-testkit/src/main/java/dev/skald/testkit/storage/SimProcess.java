@@ -19,6 +19,9 @@ final class SimProcess implements LogThreads {
   /** How many tasks began while the disk was slow, and have yet to end. */
   int slowed;
 
+  /** Whether one task in 64 takes twenty times as long. */
+  boolean stalls = true;
+
   SimProcess(SimStorage.Scheduler scheduler, RandomGenerator random, IntSupplier slowdown) {
     this.scheduler = scheduler;
     this.random = random;
@@ -47,7 +50,7 @@ final class SimProcess implements LogThreads {
     int slow = factor > 1 ? 1 : 0;
     slowed += slow;
     schedule(
-        micros * (random.nextInt(64) == 0 ? 20 : 1) * factor,
+        micros * (random.nextInt(64) == 0 && stalls ? 20 : 1) * factor,
         () -> {
           slowed -= slow;
           task.run();

@@ -295,6 +295,13 @@ public final class SimStorage {
     slowdown = factor;
   }
 
+  /** Until the next start, no task stalls. Otherwise one in 64 takes twenty times as long. */
+  public void stopStalling() {
+    if (process != null) {
+      process.stalls = false;
+    }
+  }
+
   /** Has the stores' reads miss their caches, and take about this long. 0 is normal. */
   public void setMissMicros(int micros) {
     missMicros = micros;
