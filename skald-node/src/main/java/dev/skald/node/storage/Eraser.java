@@ -62,6 +62,7 @@ final class Eraser {
   void start(boolean isNew) {
     if (isNew && last.time() == 0) {
       last = new Pass(System.currentTimeMillis(), 0);
+      save();
     }
     threads.pool("erase", 1).execute(this::run);
   }

@@ -32,9 +32,12 @@ import org.rocksdb.SstFileReader;
 final class RocksSettings implements AutoCloseable {
   static final long MERGED_FILE_BYTES = 256 << 20;
 
+  static final int MERGE_WIDTH = 12;
+
   /** In effect no limit: a window's rows are written once, so merging all of it frees nothing. */
   private static final int WINDOW_AMPLIFICATION_PERCENT = 1_000_000;
 
+  private static final int LZ4_ACCELERATION = 4;
   private static final int WINDOWS_A_RETENTION = 4;
 
   /** Large files are deleted in steps, since a disk that discards their blocks holds up syncs. */
@@ -63,7 +66,7 @@ final class RocksSettings implements AutoCloseable {
   RocksSettings(StorageLimits limits) {
     this.limits = limits;
     windowMillis = Math.max(1000, limits.retention().toMillis() / WINDOWS_A_RETENTION);
-    long filterBytes = limits.memoryBytes() / 4;
+    long filterBytes = limits.memoryBytes() / 8 * 3;
     filterMemory = new FilterMemory(filterBytes);
     long cacheBytes = Math.max(limits.memoryBytes() - filterBytes, 8 << 20);
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
@@ -106,6 +109,7 @@ final class RocksSettings implements AutoCloseable {
     journal =
         family(table(cache).setBlockSize(32 << 10))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionOptions(own(new CompressionOptions()).setLevel(-LZ4_ACCELERATION))
             .setLevelCompactionDynamicLevelBytes(false)
             .setDisableAutoCompactions(true);
     rowFiles = own(new Options(database, rows)).setTableFormatConfig(rowTable(cache, bloom));
@@ -143,7 +147,7 @@ final class RocksSettings implements AutoCloseable {
   /** Merges only a dozen or more runs of like size, so that a row is seldom rewritten. */
   private CompactionOptionsUniversal tiers(int amplificationPercent) {
     return own(new CompactionOptionsUniversal())
-        .setMinMergeWidth(12)
+        .setMinMergeWidth(MERGE_WIDTH)
         .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
         .setSizeRatio(200)
         .setMaxSizeAmplificationPercent(amplificationPercent);
