@@ -49,6 +49,7 @@ final class Prefetcher {
   private Map<ByteBuffer, Read> older = new HashMap<>();
   private long newerBytes;
   private long version;
+  private long storeReads;
   private double meanWaitNanos;
 
   Prefetcher(LiveDatabase live, Executor readers, Executor loop) {
@@ -61,9 +62,16 @@ final class Prefetcher {
     return meanWaitNanos > COLD_NANOS;
   }
 
+  /** How many reads have got past the filters since the last call. */
+  long takeCount() {
+    long count = storeReads;
+    storeReads = 0;
+    return count;
+  }
+
   byte @Nullable [] get(byte[] key) {
     if (live.rulesOut(key)) {
-      count(0);
+      noteWait(0);
       return null;
     }
     Read kept = newer.isEmpty() && older.isEmpty() ? null : take(ByteBuffer.wrap(key));
@@ -192,7 +200,11 @@ final class Prefetcher {
   }
 
   private void count(long nanos) {
-    long wait = nanos > MISS_NANOS ? Math.min(nanos, LONGEST_MISS_NANOS) : 0;
+    storeReads++;
+    noteWait(nanos > MISS_NANOS ? Math.min(nanos, LONGEST_MISS_NANOS) : 0);
+  }
+
+  private void noteWait(long wait) {
     meanWaitNanos += (wait - meanWaitNanos) / READS_AVERAGED;
   }
 }
