@@ -110,7 +110,7 @@ final class CheckpointWriter {
       Ingestion.run(database, tables, settings);
       expiry.contentsChanged();
       compactor.checkpointed(database, smallJournalFiles, files.replacesJournalRows());
-      int runs = database.compacted().stream().mapToInt(Family::excessRuns).max().orElseThrow();
+      int runs = database.compacted().stream().mapToInt(Family::sortedRuns).max().orElseThrow();
       settings.pace.report(runs, System.nanoTime());
     }
   }

@@ -18,7 +18,7 @@ final class CompactionPace implements AutoCloseable {
 
   final RateLimiter limiter = new RateLimiter(GENTLEST, REFILL_MICROS);
 
-  // The most excess runs that any store has had, in this period and the last.
+  // The most runs that any store has had, in this period and the last.
   private int mostRuns;
   private int mostRunsBefore;
   private long periodStart;
@@ -28,7 +28,7 @@ final class CompactionPace implements AutoCloseable {
     periodStart = nanos;
   }
 
-  /** Takes a store's {@link Family#excessRuns} after a checkpoint. */
+  /** Takes a store's number of sorted runs after a checkpoint. */
   synchronized void report(int runs, long nanos) {
     if (nanos - periodStart > PERIOD_NANOS) {
       periodStart = nanos;
@@ -46,7 +46,7 @@ final class CompactionPace implements AutoCloseable {
   }
 
   private void apply() {
-    double doublings = Math.max(mostRuns, mostRunsBefore) / RUNS_TO_DOUBLE;
+    double doublings = (Math.max(mostRuns, mostRunsBefore) - TRIGGER) / RUNS_TO_DOUBLE;
     double needed = GENTLEST * Math.pow(2, Math.clamp(doublings, 0, MOST_DOUBLINGS));
     limiter.setBytesPerSecond((long) needed + extra);
   }

@@ -1,7 +1,5 @@
 package dev.skald.node.storage;
 
-import org.rocksdb.MutableColumnFamilyOptions;
-
 import dev.skald.core.port.Store;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -36,7 +34,6 @@ final class Family {
 
   private final CompressionType compression;
   private boolean retired;
-  private int trigger = CompactionPace.TRIGGER;
 
   /** {@code compression} is for {@link #compact}. */
   Family(RocksDB rocks, ColumnFamilyHandle handle, CompressionType compression) {
@@ -94,21 +91,6 @@ final class Family {
         .mapToInt(
             level -> Math.min(level.files().size(), level.level() == 0 ? Integer.MAX_VALUE : 1))
         .sum();
-  }
-
-  /** How many more sorted runs it has than those at which merging starts. */
-  int excessRuns() {
-    return sortedRuns() - trigger;
-  }
-
-  /** Has RocksDB start to merge at that many sorted runs. It is for the store's thread. */
-  void mergeAt(int runs) throws RocksDBException {
-    if (runs != trigger) {
-      rocks.setOptions(
-          handle,
-          MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(runs).build());
-      trigger = runs;
-    }
   }
 
   int filesAtLevel0() throws RocksDBException {

@@ -49,7 +49,6 @@ final class Prefetcher {
   private Map<ByteBuffer, Read> older = new HashMap<>();
   private long newerBytes;
   private long version;
-  private long storeReads;
   private double meanWaitNanos;
 
   Prefetcher(LiveDatabase live, Executor readers, Executor loop) {
@@ -62,16 +61,9 @@ final class Prefetcher {
     return meanWaitNanos > COLD_NANOS;
   }
 
-  /** How many reads have got past the filters since the last call. */
-  long takeCount() {
-    long count = storeReads;
-    storeReads = 0;
-    return count;
-  }
-
   byte @Nullable [] get(byte[] key) {
     if (live.rulesOut(key)) {
-      noteWait(0);
+      count(0);
       return null;
     }
     Read kept = newer.isEmpty() && older.isEmpty() ? null : take(ByteBuffer.wrap(key));
@@ -200,11 +192,7 @@ final class Prefetcher {
   }
 
   private void count(long nanos) {
-    storeReads++;
-    noteWait(nanos > MISS_NANOS ? Math.min(nanos, LONGEST_MISS_NANOS) : 0);
-  }
-
-  private void noteWait(long wait) {
+    long wait = nanos > MISS_NANOS ? Math.min(nanos, LONGEST_MISS_NANOS) : 0;
     meanWaitNanos += (wait - meanWaitNanos) / READS_AVERAGED;
   }
 }

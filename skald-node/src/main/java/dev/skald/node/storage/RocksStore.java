@@ -22,9 +22,6 @@ final class RocksStore implements Store {
   private static final long COMPACTION_POLL_MILLIS = 20;
   private static final int MOST_COMPACTION_POLLS = 250;
 
-  /** A read asks every sorted run. With this many between checkpoints, runs are merged sooner. */
-  static final int MANY_READS = 2000;
-
   final Upkeep upkeep;
   final LiveDatabase live;
 
@@ -106,10 +103,9 @@ final class RocksStore implements Store {
   @Override
   public void checkpoint(Changes changes, Position position, long passed, Runnable done) {
     upkeep.advance(passed);
-    boolean oftenRead = reads.takeCount() >= MANY_READS;
     worker.execute(
         () -> {
-          if (!live.damaged() && persist(() -> save(changes, position, oftenRead))) {
+          if (!live.damaged() && persist(() -> save(changes, position))) {
             report(done);
           } else {
             parked.add(done);
@@ -237,14 +233,13 @@ final class RocksStore implements Store {
     live.stop();
   }
 
-  private void save(Changes changes, Position position, boolean oftenRead) throws IOException, RocksDBException {
+  private void save(Changes changes, Position position) throws IOException, RocksDBException {
     if (live.saved().index() > position.index()) {
       return;
     }
     // This comes first, because it may free the room that the rest needs.
     upkeep.deleteExpired();
     reserve.requireNotLent();
-    live.forWriting().rows.mergeAt(oftenRead ? RocksSettings.MERGE_WIDTH : CompactionPace.TRIGGER);
     awaitCompaction(live.forWriting());
     upkeep.writer.save(live.forWriting(), changes, position, upkeep.time());
     live.noteSaved(position);

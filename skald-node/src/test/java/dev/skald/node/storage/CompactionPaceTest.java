@@ -14,12 +14,12 @@ class CompactionPaceTest {
     try (CompactionPace pace = new CompactionPace(0)) {
       long gentlest = pace.limiter.getBytesPerSecond();
 
-      pace.report(8, SECOND);
-      pace.report(-3, 2 * SECOND);
+      pace.report(CompactionPace.TRIGGER + 8, SECOND);
+      pace.report(3, 2 * SECOND);
       assertThat(pace.limiter.getBytesPerSecond()).isEqualTo(4 * gentlest);
 
-      pace.report(-3, 12 * SECOND);
-      pace.report(-3, 23 * SECOND);
+      pace.report(3, 12 * SECOND);
+      pace.report(3, 23 * SECOND);
       assertThat(pace.limiter.getBytesPerSecond()).isEqualTo(gentlest);
     }
   }

@@ -253,22 +253,6 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
-  void aStoreThatIsOftenReadMergesItsRunsSooner() {
-    for (int round = 0; round < RocksSettings.MERGE_WIDTH + 2; round++) {
-      save(store, new Rows().put(key(4, 1), value(round, 8)), 0);
-    }
-    Family rows = ((RocksStore) store).live.current().rows;
-    assertThat(rows.sortedRuns()).isGreaterThan(RocksSettings.MERGE_WIDTH);
-
-    for (int i = 0; i < RocksStore.MANY_READS; i++) {
-      store.get(key(4, 1));
-    }
-    save(store, new Rows(), 0);
-
-    ErasureTest.await(() -> rows.sortedRuns() < RocksSettings.MERGE_WIDTH);
-  }
-
-  @Test
   void anyNumberOfExpiredKeysGoesAtOnce() throws IOException {
     for (int round = 0; round < 3; round++) {
       Rows rows = new Rows();
