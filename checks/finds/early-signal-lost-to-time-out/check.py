@@ -1,0 +1,24 @@
+"""A payment's webhook comes while its sale is at an earlier wait, which then times out. docs/sagas.md says that a signal
+answered with 200 is never lost to a time-out. Fails if it still says so, the provider got 200, and neither the sale nor the
+wallet has the payment. CONTROL=1 pays after the time-out."""
+import CHECKOUT
+import CONTROL
+import need
+import time
+import until
+import verdict
+from hooks import pay, start
+
+cluster = start()
+cluster.saga("sale/ann", "lamp")
+time.sleep(6 if CONTROL else 0)
+created = time.time()
+first = pay(cluster, "ann", created)
+need(until(lambda: cluster.saga("sale/ann")["status"] == "compensated", 30), "the sale did not time out")
+repeat = pay(cluster, "ann", created)
+balance = cluster.state("wallet/ann")["balance"]
+promised = "with 200 is never lost to a time-out:" in open(CHECKOUT + "/docs/sagas.md").read()
+verdict(
+    first != 200 or balance == 100 or not promised,
+    f"the provider got {first} and {repeat}, the sale is {cluster.saga('sale/ann')}, and the wallet has {balance}",
+)
