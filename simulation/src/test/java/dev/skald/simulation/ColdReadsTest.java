@@ -58,8 +58,13 @@ class ColdReadsTest {
     String cached = shop.keyWhere("cached", shard -> shard == 0);
     shop.ask(deposit(cold, "first"));
     FinalState.awaitCheckpoints(shop.cluster);
+    // A checkpoint leaves objects in the leader's cache, but a restart does not.
+    shop.cluster.nodes().forEach(Node::crash);
+    shop.cluster.nodes().forEach(Node::start);
+    shop.run(10);
     shop.ask(deposit(cached, "first"));
-    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(100_000));
+    // A read takes any time up to twice this, and must outlast the sending of all three calls.
+    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(600_000_000));
 
     List<String> answered = new ArrayList<>();
     Node gateway = shop.anyNode();

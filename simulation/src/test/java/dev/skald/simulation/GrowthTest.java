@@ -155,7 +155,9 @@ class GrowthTest {
           stage.network.cut(List.of(5), List.of(0, 1, 2));
           stage.time.runFor(3 * REBUILD_MILLIS);
 
-          assertThat(operator.look().orElseThrow().nodes().get(5).alive()).isFalse();
+          assertThat(
+                  operator.lookThrough(stage.cluster.node(0)).orElseThrow().nodes().get(5).alive())
+              .isFalse();
           assertThat(stage.cluster.topology().shards()).isEqualTo(before.shards());
 
           stage.cluster.node(5).losePower();

@@ -61,11 +61,11 @@ class MovingTest {
     play(
         stage -> {
           stage.network.trap(frame -> frame.kind() == Frames.Kind.HEARTBEAT_REPLY);
+          // Node 4 hears of no move. It asks a member that neither leads nor has left.
+          Network.Trap gossip = stage.network.trap(frame -> frame.to() == 4);
           order(stage, List.of(0, 1, 3));
           stage.await(() -> shard(stage).generation() == 1);
           stage.time.runFor(1000);
-          // Node 4 has heard of no move. It asks a member that neither leads nor has left.
-          Network.Trap gossip = stage.network.trap(frame -> frame.to() == 4);
           order(stage, List.of(3, 0, 1));
           stage.await(() -> stage.leader(0).index() == 3);
           stage.cluster.node(2).losePower();

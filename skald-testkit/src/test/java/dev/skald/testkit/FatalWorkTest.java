@@ -21,6 +21,7 @@ import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -111,6 +112,7 @@ class FatalWorkTest {
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
+  private final int[] deathsByNode = new int[3];
   private int deathsLeft;
   private int deaths;
   private int returns;
@@ -169,6 +171,11 @@ class FatalWorkTest {
     call(new Album.Print(), "print");
 
     cluster.time().runUntil(() -> returns > 0, 1_800_000);
+    // Elections decide where it runs, and a node that it has ended four times waits over an hour.
+    int longWaits = Arrays.stream(deathsByNode).max().orElseThrow() - 3;
+    if (longWaits > 0) {
+      cluster.time().runUntil(() -> returns > 0, longWaits * 5_400_000L);
+    }
 
     assertThat(returns).isOne();
   }
@@ -220,6 +227,7 @@ class FatalWorkTest {
   private void die() {
     deaths++;
     Node node = leader();
+    deathsByNode[node.index()]++;
     node.crash();
     cluster.time().afterMillis(3000, node::start);
   }

@@ -190,10 +190,15 @@ class SagasAcrossBuildsTest {
     Duration wait = Duration.ofMinutes(10);
     Saga<String, Euros> inEuros = deal(1, Euros.class, wait);
     List<String> waited = new ArrayList<>();
+    int[] seeds = {0};
     Sim.explore(
-        3,
+        30,
         () -> withPlans(inEuros),
         sim -> {
+          // Only some seeds leave a signal waiting. It plays three, and more until one has.
+          if (++seeds[0] > 3 && !waited.isEmpty()) {
+            return;
+          }
           IntStream.range(0, SAGAS).forEach(i -> sim.start(inEuros, "d" + i, ""));
           sim.deploy(withPlans(inEuros, deal(2, Cents.class, wait))).nextNode();
           sim.advance(Duration.ofSeconds(10));

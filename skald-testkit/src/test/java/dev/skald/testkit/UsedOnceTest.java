@@ -168,6 +168,16 @@ class UsedOnceTest {
     assertGone(cluster, ids);
     assertGone(start(new Snapshot.Taker(cluster).take(), cluster), ids);
     assertThat(paid).hasSize(ids.size());
+    // A store shows the split only from its next checkpoint on.
+    cluster
+        .leaders()
+        .forEach(
+            (shard, leader) ->
+                cluster
+                    .time()
+                    .runUntil(
+                        () -> cluster.node(0).disk().position(shard).index() >= leader.applied(),
+                        60_000));
     assertThat(cluster.topology().shards())
         .flatMap(shard -> cluster.node(0).disk().rows(shard.id()).keySet())
         .filteredOn(key -> key[0] == Table.USED_NAME.id())

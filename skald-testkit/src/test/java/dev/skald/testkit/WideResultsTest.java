@@ -64,6 +64,7 @@ class WideResultsTest {
 
   @Test
   void askingForAWideStepsResultsForEachPieceTakesLinearWork() {
+    MADE.set(0);
     Sim sim = Sim.of(App.named("parts").object("part", new Part()).saga(PAIRS));
 
     SagaRun<Integer> run = sim.start(PAIRS, "a", new Order(PARTS));

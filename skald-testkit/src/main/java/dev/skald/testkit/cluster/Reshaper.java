@@ -86,7 +86,12 @@ public final class Reshaper {
 
   /** Lets time pass until the directory answers, or gives nothing if it does not. */
   public Optional<Overview> look() {
-    Response response = cluster.ask(anyNode(), Request.cluster("list", "", Bytes.EMPTY));
+    return lookThrough(anyNode());
+  }
+
+  /** As {@link #look}, but asks that node. */
+  public Optional<Overview> lookThrough(Node node) {
+    Response response = cluster.ask(node, Request.cluster("list", "", Bytes.EMPTY));
     return response.status() == 200
         ? Optional.of(Json.read(response.body(), Overview.class))
         : Optional.empty();
