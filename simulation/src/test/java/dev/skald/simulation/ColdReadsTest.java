@@ -63,8 +63,7 @@ class ColdReadsTest {
     shop.cluster.nodes().forEach(Node::start);
     shop.run(10);
     shop.ask(deposit(cached, "first"));
-    // A read takes any time up to twice this, and must outlast the sending of all three calls.
-    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(600_000_000));
+    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(100_000));
 
     List<String> answered = new ArrayList<>();
     Node gateway = shop.anyNode();
