@@ -55,6 +55,10 @@ final class Node {
   /** For so many loops with shards, one more only serves clients, on the core that they leave. */
   private static final int SHARD_LOOPS_A_CLIENT_LOOP = 3;
 
+  // How far apart a busy loop's rounds begin. A saga waits for some thirty of a shard's loop.
+  private static final Duration SHARD_ROUND = Duration.ofMillis(1);
+  private static final Duration CLIENT_ROUND = Duration.ofMillis(2);
+
   private static final int EXIT_BROKEN = 70;
 
   /** Enough for the quick compiler, and too few to mislead the optimising one. */
@@ -126,7 +130,7 @@ final class Node {
             .mapToObj(i -> new Reactor(i, Node::halt))
             .toList();
     List<Reactor> clientLoops = reactors.subList(config.loops(), reactors.size());
-    clientLoops.forEach(Reactor::paceRounds);
+    reactors.forEach(r -> r.paceRounds(clientLoops.contains(r) ? CLIENT_ROUND : SHARD_ROUND));
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());

@@ -17,6 +17,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,9 +99,13 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     io = Sockets.ioHandlers().newHandler(this);
   }
 
-  /** Lets work gather between rounds as it gets busy. Call it before {@link #start}. */
-  public void paceRounds() {
-    pacer = new RoundPacer(RoundPacer.LONGEST_NANOS);
+  /**
+   * Lets work gather between rounds as it gets busy. Call it before {@link #start}.
+   *
+   * @param longest the spacing of a loop that is always busy
+   */
+  public void paceRounds(Duration longest) {
+    pacer = new RoundPacer(longest.toNanos());
   }
 
   public int index() {

@@ -10,8 +10,6 @@ import java.util.concurrent.locks.LockSupport;
  * gather in between share that cost. A loop with little to do never waits.
  */
 final class RoundPacer {
-  /** The spacing for a thread that is always busy. */
-  static final long LONGEST_NANOS = 2_000_000;
 
   static final RoundPacer NONE = new RoundPacer(0);
 
