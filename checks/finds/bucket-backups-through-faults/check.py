@@ -1,78 +1,23 @@
 """A cluster backs itself up to SeaweedFS every few seconds and keeps one backup, through a proxy that drops requests and
 answers, while its nodes are killed and paused under load. Then it is destroyed. Fails unless a restore from the bucket alone
 has every deposit acknowledged before the last backup, and a wrong key, bucket or secret is refused. It needs `weed` on the PATH."""
-import re
-
-import atexit
-import http.client
-import http.server
 import json
 import os
 import random
+import re
 import shutil
 import signal
-import subprocess
 import threading
 import time
-from harness import BASE, Cluster, Offer, PROCS, TMP, javac, need, skald, until, verdict
 
-need(shutil.which("weed"), "put SeaweedFS's weed on the PATH; conda-forge has it")
-STORE, PROXY = BASE + 80, BASE + 89
-os.environ.update(SKALD_BACKUP_KEY="5c" * 32, AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="a-secret-of-the-check")
-os.environ.pop("AWS_SESSION_TOKEN", None)
-BUCKET = ["s3://backups/till", "--endpoint", f"http://127.0.0.1:{STORE}"]
+from harness import BASE, TMP, Cluster, Offer, javac, need, skald, until, verdict
+from seaweed import BUCKET, PROXY, start_proxy, start_store
+
 lossy = threading.Event()
 
 
-def send(port, method, path, body=None, headers=None):
-    link = http.client.HTTPConnection("127.0.0.1", port, timeout=30)
-    try:
-        link.request(method, path, body, headers or {})
-        return link.getresponse()
-    except OSError:
-        return None
-
-
-def start_store():
-    keys = {"accessKey": "test", "secretKey": os.environ["AWS_SECRET_ACCESS_KEY"]}
-    with open(TMP + "/users.json", "w") as file:
-        json.dump({"identities": [{"name": "test", "actions": ["Read", "Write", "List"], "credentials": [keys]}]}, file)
-    command = """
-        weed -logtostderr server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none
-        -master.volumeSizeLimitMB=100 -volume.max=100 -volume.minFreeSpace=0 -filer.localSocket=filer.sock
-        -s3 -s3.config=users.json -s3.port.iceberg=0 -s3.localSocket=s3.sock""".split()
-    for server, port in zip(("s3", "filer", "volume", "master"), range(STORE, STORE + 8, 2)):
-        command += [f"-{server}.port={port}", f"-{server}.port.grpc={port + 1}"]
-        atexit.register(subprocess.run, ["rm", "-f", f"/tmp/seaweedfs-{server}-grpc-{port + 1}.sock"])
-    PROCS.append(subprocess.Popen(command, cwd=TMP, stdout=open(TMP + "/weed.log", "w"), stderr=subprocess.STDOUT))
-    need(until(lambda: send(STORE, "GET", "/") and send(STORE + 2, "POST", "/buckets/backups/"), 60), "no store")
-
-
-class Proxy(http.server.BaseHTTPRequestHandler):
-    def relay(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        fate = random.choices(["passed", "lost", "unanswered", "cut"], [27, 1, 1, 1])[0] if lossy.is_set() else "passed"
-        answer = None if fate == "lost" else send(STORE, self.command, self.path, body, dict(self.headers))
-        if answer and fate != "unanswered":
-            data = answer.read()
-            self.send_response(answer.status)
-            self.send_header("ETag", answer.getheader("ETag", ""))
-            self.send_header("Content-Length", len(data))
-            self.end_headers()
-            self.wfile.write(data[: len(data) // 2] if fate == "cut" else data)
-
-    do_GET = do_PUT = do_POST = do_DELETE = relay
-    protocol_version = "HTTP/1.1"
-
-    def handle(self):
-        self.handle_one_request()
-
-    def end_headers(self):
-        self.send_header("Connection", "close")
-        super().end_headers()
-
-    def log_message(self, *args):
-        pass
+def fate(method):
+    return random.choices(["passed", "lost", "unanswered", "cut"], [270, 10, 10, 1])[0] if lossy.is_set() else "passed"
 
 
 def deposit(n):
@@ -91,7 +36,7 @@ def restore(folder, bucket=BUCKET, **env):
 
 
 start_store()
-threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", PROXY), Proxy).serve_forever, daemon=True).start()
+start_proxy(fate)
 schedule = {"to": BUCKET[0], "endpoint": f"http://127.0.0.1:{PROXY}", "every": "2s", "keep": 1}
 cluster = Cluster("Till", javac("../Till.java"), options=[f"--set=backup.{k}={v}" for k, v in schedule.items()])
 load = Offer(30, deposit)

@@ -1,12 +1,9 @@
 """A payment's webhook comes while its sale is at an earlier wait, which then times out. docs/sagas.md says that a signal
 answered with 200 is never lost to a time-out. Fails if it still says so, the provider got 200, and neither the sale nor the
 wallet has the payment. CONTROL=1 pays after the time-out."""
-import CHECKOUT
-import CONTROL
-import need
 import time
-import until
-import verdict
+
+from harness import CHECKOUT, CONTROL, need, until, verdict
 from hooks import pay, start
 
 cluster = start()

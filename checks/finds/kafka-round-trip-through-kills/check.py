@@ -1,14 +1,10 @@
 """Deposits go in through the sink and their changes out through the source, while a shard splits, and a node and the
 worker are killed. Some are refused, some don't fit their type and some are no JSON. Fails unless each good one is applied
 once and in order, each bad one is a dead letter, the feed has no gap, and its numbers keep their digits."""
-import Cluster
-import javac
 import json
-import need
 import random
-import skald
-import until
-import verdict
+
+from harness import Cluster, javac, need, skald, until, verdict
 from connect import Connect
 
 cluster = Cluster("Till", javac("../Till.java"))

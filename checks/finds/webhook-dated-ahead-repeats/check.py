@@ -1,9 +1,8 @@
 """A provider gives `created` in milliseconds and the application reads seconds, so its events are dated far ahead. One is
 repeated until well after the retention. Fails if it is credited twice. CONTROL=1 dates it rightly."""
-import CONTROL
 import time
-import until
-import verdict
+
+from harness import CONTROL, until, verdict
 from hooks import pay, start
 
 cluster = start("--set", "retention=10s")

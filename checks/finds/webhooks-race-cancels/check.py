@@ -2,11 +2,10 @@
 payment either completes its sale or is in the wallet once, and every copy gets 200."""
 from concurrent.futures import ThreadPoolExecutor
 
-import Offer
-import need
 import random
 import time
-import verdict
+
+from harness import Offer, need, verdict
 from hooks import pay, start
 
 cluster = start()
