@@ -14,6 +14,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
@@ -79,14 +80,23 @@ public final class AnswerJson {
     return value(json, type, AnswerTypes.UNMIGRATED.covered(type));
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals")
+  @SuppressWarnings({"TypeParameterUnusedInFormals", "unchecked"})
   static <T> T value(JsonNode json, Type type, Set<Class<?>> covered) {
+    JavaType full = Json.type(type);
+    Object plain =
+        full.hasGenericTypes()
+            ? null
+            : PlainReader.FROM_NODES.read(Json.plainType(full.getRawClass()), json);
+    return (T) (plain != null ? plain : bind(json, full, covered));
+  }
+
+  static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
     ObjectReader reader =
-        VALUES.readerFor(Json.type(type)).withAttribute(AbsentFields.COVERED, covered);
+        VALUES.readerFor(type).withAttribute(AbsentFields.COVERED, covered);
     try {
-      return Json.reading(() -> reader.<T>readValue(text));
+      return Json.reading(() -> reader.readValue(text));
     } catch (BadJsonException other) {
       throw unreadable(String.valueOf(other.getMessage()), other);
     }

@@ -1,5 +1,6 @@
 package dev.skald.core.json;
 
+import dev.skald.core.wire.Bytes;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
@@ -61,6 +62,10 @@ public final class Json {
       };
 
   private Json() {}
+
+  static @Nullable PlainType plainType(Class<?> type) {
+    return PLAIN_TYPES.get(type).orElse(null);
+  }
 
   /** The mapper behind {@link #read}, for trees and generic types. It throws as Jackson does. */
   public static JsonMapper mapper() {
@@ -139,7 +144,8 @@ public final class Json {
    */
   public static byte[] validText(byte[] json) {
     byte[] valid = null;
-    for (int i = 0; i + 5 < json.length; i++) {
+    int firstEscape = Bytes.indexOfEither(json, 0, json.length, '\\', '\\');
+    for (int i = firstEscape; i + 5 < json.length; i++) {
       if (json[i] == '\\' && json[++i] == 'u' && isSurrogate(json, i)) {
         boolean paired =
             json[i + 2] <= 'B'
@@ -179,7 +185,7 @@ public final class Json {
 
   /** Reads another system's JSON, ignoring fields that {@code type} lacks. */
   public static <T> T read(byte[] json, Class<T> type) {
-    Object plain = PlainReader.LENIENT.read(PLAIN_TYPES.get(type).orElse(null), json);
+    Object plain = PlainReader.LENIENT.read(plainType(type), json);
     return type.isInstance(plain) ? type.cast(plain) : read(LENIENT.get(type), json);
   }
 

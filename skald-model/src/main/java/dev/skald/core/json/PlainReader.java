@@ -9,6 +9,7 @@ import dev.skald.core.json.PlainType.Struct;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -16,6 +17,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -24,28 +26,44 @@ import tools.jackson.databind.json.JsonMapper;
  * refusal.
  */
 final class PlainReader {
-  static final PlainReader FROM_CLIENTS = new PlainReader(JsonMappers.FROM_CLIENTS, true);
-  static final PlainReader LENIENT = new PlainReader(JsonMappers.LENIENT, false);
+  static final PlainReader FROM_CLIENTS = new PlainReader(JsonMappers.FROM_CLIENTS, Fields.KNOWN);
+  static final PlainReader LENIENT = new PlainReader(JsonMappers.LENIENT, Fields.ANY);
+  static final PlainReader FROM_NODES = new PlainReader(JsonMappers.PLAIN, Fields.EXACT);
+
+  /** Which fields a record's JSON may have. */
+  private enum Fields {
+    ANY,
+    /** Only the record's, of which an optional one may be missing. */
+    KNOWN,
+    /** All the record's and no others, as this build would write them. */
+    EXACT
+  }
 
   /** Stands for a field that was given as null. */
   private static final Object NULL = new Object();
 
   private final TokenStreamFactory parsers;
+  private final Fields fields;
 
-  /** Whether every field must be known, and only an optional one may be missing. */
-  private final boolean strict;
-
-  private PlainReader(JsonMapper like, boolean strict) {
+  private PlainReader(JsonMapper like, Fields fields) {
     parsers = like.tokenStreamFactory();
-    this.strict = strict;
+    this.fields = fields;
   }
 
   @Nullable Object read(@Nullable PlainType type, byte[] json) {
+    return read(
+        type, () -> parsers.createParser(ObjectReadContext.empty(), Json.orEmptyObject(json)));
+  }
+
+  @Nullable Object read(@Nullable PlainType type, JsonNode json) {
+    return read(type, () -> json.traverse(ObjectReadContext.empty()));
+  }
+
+  private @Nullable Object read(@Nullable PlainType type, Supplier<JsonParser> tokens) {
     if (type == null) {
       return null;
     }
-    try (JsonParser in =
-        parsers.createParser(ObjectReadContext.empty(), Json.orEmptyObject(json))) {
+    try (JsonParser in = tokens.get()) {
       Object value = value(type, in.nextToken(), in);
       return value != null && in.nextToken() == null ? value : null;
     } catch (JacksonException | NumberFormatException wrong) {
@@ -67,13 +85,13 @@ final class PlainReader {
     return content == null ? null : Optional.of(content);
   }
 
-  private static @Nullable Object single(Single type, @Nullable JsonToken token, JsonParser in) {
+  private @Nullable Object single(Single type, @Nullable JsonToken token, JsonParser in) {
     if (type == Single.TEXT && token == JsonToken.VALUE_STRING) {
       String text = in.getString();
       return StrictScalars.isUnicode(text) ? text : null;
     } else if (type == Single.LONG && token == JsonToken.VALUE_NUMBER_INT) {
       return in.getLongValue();
-    } else if (type == Single.LONG && token == JsonToken.VALUE_STRING) {
+    } else if (type == Single.LONG && token == JsonToken.VALUE_STRING && fields != Fields.EXACT) {
       long quoted = Long.parseLong(in.getString());
       return Long.toString(quoted).equals(in.getString()) ? quoted : null;
     } else if (type == Single.INT && token == JsonToken.VALUE_NUMBER_INT) {
@@ -100,7 +118,7 @@ final class PlainReader {
     @Nullable Object[] values = new Object[type.fields().size()];
     for (int at; (at = in.nextNameMatch(type.names())) != PropertyNameMatcher.MATCH_END_OBJECT; ) {
       JsonToken token = in.nextToken();
-      if (at == PropertyNameMatcher.MATCH_UNKNOWN_NAME && !strict) {
+      if (at == PropertyNameMatcher.MATCH_UNKNOWN_NAME && fields == Fields.ANY) {
         in.skipChildren();
         continue;
       } else if (at < 0 || values[at] != null) {
@@ -121,7 +139,7 @@ final class PlainReader {
     for (int at = 0; at < values.length; at++) {
       if (values[at] == null || values[at] == NULL) {
         Field field = type.fields().get(at);
-        if ((strict && !field.optional()) || field.accessor().getReturnType().isPrimitive()) {
+        if ((fields == Fields.EXACT && values[at] == null) || (fields != Fields.ANY && !field.optional()) || field.accessor().getReturnType().isPrimitive()) {
           return false;
         }
         values[at] = field.type() instanceof Maybe ? Optional.empty() : null;

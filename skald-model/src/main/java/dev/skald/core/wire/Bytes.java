@@ -14,6 +14,8 @@ public final class Bytes {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final long ONES = 0x0101010101010101L;
+
   private Bytes() {}
 
   public static int getInt(byte[] bytes, int at) {
@@ -30,6 +32,28 @@ public final class Bytes {
 
   public static void setLong(byte[] bytes, int at, long value) {
     LONG.set(bytes, at, value);
+  }
+
+  /** The first place from {@code from} that has either ASCII character, or else {@code to}. */
+  public static int indexOfEither(byte[] bytes, int from, int to, char one, char other) {
+    int at = from;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      long word = getLong(bytes, at);
+      long found = zeroBytes(word ^ (one * ONES)) | zeroBytes(word ^ (other * ONES));
+      if (found != 0) {
+        return at + Long.numberOfLeadingZeros(found) / Byte.SIZE;
+      }
+    }
+    while (at < to && bytes[at] != one && bytes[at] != other) {
+      at++;
+    }
+    return at;
+  }
+
+  /** Sets only the top bit of each byte that is 0. */
+  private static long zeroBytes(long word) {
+    long low = 0x7F * ONES;
+    return ~(((word & low) + low) | word | low);
   }
 
   /** Part of the stored format: changing it would move every object. */

@@ -13,9 +13,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -125,6 +127,21 @@ class PlainTypeTest {
   @Test
   void readsFromServicesOnlyWhatJacksonReadsAlike() {
     assertAgree(PlainReader.LENIENT, JsonMappers.LENIENT);
+  }
+
+  @Test
+  void readsFromNodesOnlyWhatJacksonReadsAlike() {
+    AtomicInteger taken = new AtomicInteger();
+    Cases.check(
+        Integer.getInteger("cases", 10_000),
+        cases -> {
+          JsonNode json = AnswerJson.tree(damaged(Json.write(order(cases)), cases));
+          if (json != null && PlainReader.FROM_NODES.read(ORDER, json) instanceof Order value) {
+            taken.incrementAndGet();
+            assertThat(value).isEqualTo(AnswerJson.bind(json, Json.type(Order.class), Set.of()));
+          }
+        });
+    assertThat(taken).hasValueGreaterThan(2000);
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
