@@ -93,8 +93,7 @@ public final class AnswerJson {
   static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
-    ObjectReader reader =
-        VALUES.readerFor(type).withAttribute(AbsentFields.COVERED, covered);
+    ObjectReader reader = VALUES.readerFor(type).withAttribute(AbsentFields.COVERED, covered);
     try {
       return Json.reading(() -> reader.readValue(text));
     } catch (BadJsonException other) {

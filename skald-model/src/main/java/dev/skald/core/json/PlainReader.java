@@ -139,7 +139,9 @@ final class PlainReader {
     for (int at = 0; at < values.length; at++) {
       if (values[at] == null || values[at] == NULL) {
         Field field = type.fields().get(at);
-        if ((fields == Fields.EXACT && values[at] == null) || (fields != Fields.ANY && !field.optional()) || field.accessor().getReturnType().isPrimitive()) {
+        if ((fields == Fields.EXACT && values[at] == null)
+            || (fields != Fields.ANY && !field.optional())
+            || field.accessor().getReturnType().isPrimitive()) {
           return false;
         }
         values[at] = field.type() instanceof Maybe ? Optional.empty() : null;

@@ -256,12 +256,16 @@ final class StrictScalars extends ValueDeserializerModifier {
 
   static boolean isUnicode(String text) {
     for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))
-          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+      if (Character.isSurrogate(text.charAt(i)) && !isInPair(text, i)) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean isInPair(String text, int at) {
+    return Character.isSupplementaryCodePoint(text.codePointAt(at))
+        || Character.isSupplementaryCodePoint(text.codePointBefore(at + 1));
   }
 
   private static final class Checked extends DelegatingDeserializer {

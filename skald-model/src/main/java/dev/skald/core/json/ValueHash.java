@@ -304,8 +304,15 @@ public final class ValueHash {
 
   /** Each char by itself, since UTF-8 has no form for half a surrogate pair. */
   private static void text(String text, Output out) {
-    out.u8('"').varint(text.length());
-    for (int i = 0; i < text.length(); i++) {
+    int length = text.length();
+    byte[] to = out.u8('"').varint(length).reserve(length).array();
+    int start = out.size();
+    int ascii = 0;
+    for (; ascii < length && text.charAt(ascii) < 0x80; ascii++) {
+      to[start + ascii] = (byte) text.charAt(ascii);
+    }
+    out.resize(start + ascii);
+    for (int i = ascii; i < length; i++) {
       out.varint(text.charAt(i));
     }
   }

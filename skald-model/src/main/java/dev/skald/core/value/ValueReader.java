@@ -3,6 +3,7 @@ package dev.skald.core.value;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.wire.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -167,12 +168,8 @@ final class ValueReader {
 
   private String unescapedRun() {
     int from = at;
-    int to = from;
-    while (to < end && bytes[to] != '"' && bytes[to] != '\\') {
-      to++;
-    }
-    at = to;
-    return new String(bytes, from, to - from, UTF_8);
+    at = Bytes.indexOfEither(bytes, from, end, '"', '\\');
+    return textSince(from);
   }
 
   private char escaped() {
