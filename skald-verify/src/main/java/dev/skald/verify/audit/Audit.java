@@ -60,7 +60,7 @@ public final class Audit {
   public Audit(Function<List<String>, List<Answer>> source, Options options, Listener listener) {
     this.options = options;
     this.listener = listener;
-    inspector = new Inspector(source, findings, options.patience());
+    inspector = new Inspector(source, findings, options);
     reminders = new ReminderCheck(inspector, findings, listener);
   }
 

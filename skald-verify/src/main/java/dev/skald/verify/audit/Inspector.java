@@ -3,7 +3,6 @@ package dev.skald.verify.audit;
 import dev.skald.verify.history.Status;
 import dev.skald.verify.http.Answer;
 import dev.skald.verify.http.Pause;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,14 +21,16 @@ final class Inspector {
   private final Function<List<String>, List<Answer>> source;
   private final Findings findings;
   private final long deadline;
+  private final boolean sagasExpire;
   private final List<Query> queued = new ArrayList<>();
 
   private record Query(String path, Predicate<JsonNode> settled, Consumer<JsonNode> check) {}
 
-  Inspector(Function<List<String>, List<Answer>> source, Findings findings, Duration patience) {
+  Inspector(Function<List<String>, List<Answer>> source, Findings findings, Audit.Options options) {
+    sagasExpire = options.sagasExpire();
     this.source = source;
     this.findings = findings;
-    deadline = System.nanoTime() + patience.toNanos();
+    deadline = System.nanoTime() + options.patience().toNanos();
   }
 
   /** Checks an object's state, by the next {@link #flush}. */
@@ -88,7 +89,8 @@ final class Inspector {
     if (answer.passing()) {
       return false;
     }
-    boolean allowed = answer.status() == 200 || answer.status() == 404;
+    boolean allowed =
+        answer.status() == 200 || answer.status() == 404 || (answer.status() == 410 && sagasExpire);
     findings.check(Promise.ANSWERS, allowed, () -> "GET " + query.path + " got " + answer);
     JsonNode body = answer.status() == 200 ? answer.json() : MissingNode.getInstance();
     if (allowed && !late && !query.settled.test(body)) {

@@ -43,6 +43,14 @@ import org.junit.jupiter.api.io.TempDir;
 class AuditTest {
   @TempDir Path folder;
 
+  @Test
+  void aSagaMayBeGoneOnlyIfTheRetentionIsShort(@TempDir Path other) {
+    Scene scene = new Scene();
+    scene.expire(0);
+    assertThat(scene.audit(folder, true).broken()).isEmpty();
+    assertThat(scene.audit(other, false).broken()).containsKey(Promise.ANSWERS);
+  }
+
   private DynamicTest when(String name, Consumer<Scene> change, Promise... broken) {
     return DynamicTest.dynamicTest(
         name,

@@ -85,6 +85,10 @@ final class Scene {
     world.put(NAMES.sagaPath(number), answer(status == Status.MISSING ? 404 : 200, body));
   }
 
+  void expire(int number) {
+    world.put(NAMES.sagaPath(number), answer(410, "{}"));
+  }
+
   void shipment(int number, String chargeId, int secondQuantity) {
     String lines = "[{'sku':'t-s0','quantity':1},{'sku':'t-s0','quantity':" + secondQuantity + "}]";
     state(
@@ -129,11 +133,15 @@ final class Scene {
 
   /** Goes through real history files. */
   Findings audit(Path folder) {
+    return audit(folder, false);
+  }
+
+  Findings audit(Path folder, boolean sagasExpire) {
     write(folder, NAMES, entries);
     write(folder, new Names("t", "b"), otherClient);
     return new Audit(
             paths -> paths.stream().map(path -> requireNonNull(world.get(path), path)).toList(),
-            new Audit.Options(Duration.ZERO, 1, false),
+            new Audit.Options(Duration.ZERO, 1, sagasExpire),
             new Audit.Listener() {})
         .run(new History(List.of(folder)), () -> ledger);
   }
