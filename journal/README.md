@@ -83,6 +83,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [The write-ahead log](write-ahead-log.md) | Direct writes to files that were zeroed first were the best way to sync. |
 | [The store's layout](store-layout.md) | Build files and ingest them, and answer for absent keys from a filter in memory. |
 | [More data than memory](more-data-than-memory.md) | Expire keys by dropping whole groups, and read cold rows off the loop. |
+| [Cheap rows and stores](cheap-rows-and-stores.md) | Cache objects in a ring, merge only runs of like size, and save the key filters. |
 | [Background work](background-work.md) | The long tail came from compaction, a shrinking heap and stalled syncs, not from cold reads. |
 | [Erasure](erasure.md) | Deleted bytes stay in many places unless a regular pass removes them. |
 | [Assumptions about libraries](library-assumptions.md) | Our assumptions held on the normal path, and failed on the paths after an error. |
