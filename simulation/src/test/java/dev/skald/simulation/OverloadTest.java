@@ -3,10 +3,13 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Settings;
+import dev.skald.core.shard.ShardStatus;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A shard whose queue of starts has begun to stand. */
@@ -40,19 +43,30 @@ class OverloadTest {
     market.flood(0, 1500, 0.001);
     market.drain();
     market.latencyMillis = 50;
-    double capacity =
-        1500 * 1000.0 / market.flood.stream().mapToLong(v -> v.wait).max().orElseThrow();
+    // The seed picks the handlers' speed, so some of even that burst may be refused.
+    LongSummaryStatistics waits =
+        market.flood.stream().filter(v -> v.accepted).mapToLong(v -> v.wait).summaryStatistics();
+    double capacity = waits.getCount() * 1000.0 / waits.getMax();
     market.flood.clear();
     market.flood(0, (int) (30 * capacity), 10);
     market.run(2);
-    long before = market.cluster.leaders().get(0).applied();
+    long before = applied(market);
     market.run(5);
-    long commits = market.cluster.leaders().get(0).applied() - before;
+    long commits = applied(market) - before;
     market.drain();
 
     List<Market.Visit> accepted = market.flood.stream().filter(visit -> visit.accepted).toList();
     assertThat((double) accepted.size()).isBetween(9 * capacity, 20 * capacity);
     assertThat(commits).as("commits in 5 s, of batches held open for 10 ms").isLessThan(550);
     assertThat(accepted).allMatch(visit -> visit.wait < 2000);
+  }
+
+  /** A full loop may answer later than {@code Cluster.leaders} waits. */
+  private static long applied(Market market) {
+    List<CompletableFuture<List<ShardStatus>>> asked =
+        market.cluster.nodes().stream().map(node -> node.host().status()).toList();
+    assertThat(market.time.runUntil(() -> asked.stream().allMatch(CompletableFuture::isDone), 1000))
+        .isTrue();
+    return asked.stream().mapToLong(each -> each.join().getFirst().applied()).max().orElseThrow();
   }
 }

@@ -310,7 +310,16 @@ class PacingTest {
 
   @Test
   void aShardThatWasIdleWhenItStoppedIsNotPaced() {
-    Market market = warm(1, 1, DEADLINE, 0);
+    assertNotPacedAfterIdling(warm(1, 1, DEADLINE, 0));
+  }
+
+  @Test
+  void aShardThatHadJustFoundItselfIdleIsNotPaced() {
+    // By this seed's clock, the third whole second with no call ends 200 ms before the crash.
+    assertNotPacedAfterIdling(new PacingTest((3L << 32) + 1).warm(1, 1, DEADLINE, 0));
+  }
+
+  private static void assertNotPacedAfterIdling(Market market) {
     market.rate = 0;
     market.run(4);
     market.cluster.node(0).crash();

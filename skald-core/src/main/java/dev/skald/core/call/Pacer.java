@@ -93,6 +93,10 @@ final class Pacer {
     return new State((int) Math.round(rate), (int) Math.ceil(missing));
   }
 
+  boolean idle() {
+    return demand.normalRate() == 0;
+  }
+
   /** Whether there is a budget at all. */
   boolean applies() {
     return demand.normalRate() >= leastRate;

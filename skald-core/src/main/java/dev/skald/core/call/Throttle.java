@@ -209,6 +209,10 @@ final class Throttle {
   private void review(Calls.Listener listener, long now) {
     calls.spillWaiting();
     pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
+    // Until this is saved, a next leader would take an idle shard's silence for an outage.
+    if (saved.normalRate() > 0 && pacer.idle()) {
+      savePace(now);
+    }
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
     admission.setRetryLeft(reviewRetries(now, millisLeft), now);
@@ -381,6 +385,10 @@ final class Throttle {
         .anyMatch(each -> each.congested(now) && each.failing(now))) {
       pacer.failing(flowedAt, now);
     }
+    savePace(now);
+  }
+
+  private void savePace(long now) {
     Pacer.State state = pacer.state(now - flowedAt);
     int rate = saved.normalRate();
     boolean changed =

@@ -19,6 +19,7 @@ public final class RejoinPacer {
   private long fetchingUntil = Long.MIN_VALUE;
   private long nextClaim = Long.MIN_VALUE;
   private long claimGap = FIRST_CLAIM_GAP_MILLIS;
+  private boolean hasClaimed;
 
   /** Takes or keeps the node's turn at fetching a snapshot, unless another shard has it. */
   public synchronized boolean mayFetch(int shard, long now) {
@@ -38,6 +39,7 @@ public final class RejoinPacer {
   /** The node has given up its leaderships, and will take them back as slowly as at first. */
   public synchronized void startOver() {
     claimGap = FIRST_CLAIM_GAP_MILLIS;
+    hasClaimed = false;
   }
 
   /** Takes the node's turn at claiming a leadership, if one is due. */
@@ -48,5 +50,13 @@ public final class RejoinPacer {
     nextClaim = now + claimGap;
     claimGap = Math.max(LEAST_CLAIM_GAP_MILLIS, claimGap / 2);
     return true;
+  }
+
+  /** A claim has been sent. However long the first took to prepare, its gap counts from now. */
+  public synchronized void claimed(long now) {
+    if (!hasClaimed) {
+      hasClaimed = true;
+      nextClaim = Math.max(nextClaim, now + FIRST_CLAIM_GAP_MILLIS);
+    }
   }
 }

@@ -55,6 +55,7 @@ final class LeaderPlacement {
       if (!checkpoints.hurrying()) {
         preparing = false;
         restUntil = now + REST_MILLIS;
+        env.rejoinPacer().claimed(now);
         loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
       }
     } else if (spec.nodes().getFirst() == env.node()
