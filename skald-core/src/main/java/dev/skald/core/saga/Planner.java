@@ -35,10 +35,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -479,7 +477,9 @@ final class Planner {
   private final class Done implements Progress {
     private final SagaRow saga;
     private final SagaModel model;
-    private final Map<Integer, StepResults> read = new ConcurrentHashMap<>();
+
+    /** Leads to those read before it. A race between a function's threads only costs a decoding. */
+    private volatile @Nullable StepResults lastRead;
 
     Done(SagaRow saga, SagaModel model) {
       this.saga = saga;
@@ -516,7 +516,10 @@ final class Planner {
         throw new IllegalStateException(
             "The result of " + entry.name() + " is used before that step has run");
       }
-      StepResults earlier = read.get(step);
+      StepResults earlier = lastRead;
+      while (earlier != null && earlier.step != step) {
+        earlier = earlier.previous;
+      }
       List<@Nullable Object> values = earlier != null ? earlier.again() : readResults(step);
       return switch (entry.kind()) {
         case ONE, SIGNAL -> values.getFirst();
@@ -528,14 +531,14 @@ final class Planner {
 
     private List<@Nullable Object> readResults(int step) {
       Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
-      StepResults results = new StepResults();
-      List<@Nullable Object> values = new ArrayList<>();
+      StepResults results = new StepResults(step, lastRead);
+      List<@Nullable Object> values = new ArrayList<>(1);
       for (int i = 0; i < saga.branches.size(); i++) {
         if (saga.branches.get(i).step == step) {
           values.add(results.add(decoderOf(i, ifVoid)));
         }
       }
-      read.put(step, results);
+      lastRead = results;
       return Collections.unmodifiableList(values);
     }
 

@@ -32,7 +32,9 @@ final class SagaJournal {
     String name = planner.stepName(saga, branch.step);
     store.record(
         saga, new Entry(branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
-    context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+    if (!saga.trace.isEmpty()) {
+      context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+    }
   }
 
   void resolved(SagaRow saga, int index, String callKey, String finding) {

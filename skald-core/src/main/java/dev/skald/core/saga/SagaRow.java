@@ -58,6 +58,9 @@ final class SagaRow implements Row {
   private static final int PART_NUMBER_BYTES = 32;
   private static final int MOST_BYTES_A_CHAR = 3;
 
+  /** The most in the row of a saga that has ended with no result, reason or signal. */
+  private static final int BARE_OUTCOME_BYTES = 64 + RequestDigest.MAX_BYTES;
+
   final Address address;
   long expiresAt = Long.MAX_VALUE;
   Status status = Status.RUNNING;
@@ -327,11 +330,14 @@ final class SagaRow implements Row {
     writeState(out.i64(expiresAt));
   }
 
+  private boolean hasOutcome() {
+    return !(failedStep.isEmpty() && reason.isEmpty() && signals.isEmpty())
+        || result.length > 0
+        || purged;
+  }
+
   void writeState(Output out) {
-    boolean outcome =
-        !(failedStep.isEmpty() && reason.isEmpty() && signals.isEmpty())
-            || result.length > 0
-            || purged;
+    boolean outcome = hasOutcome();
     boolean rarities = wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0;
     int omitted = (outcome ? 0 : NO_OUTCOME) | (rarities ? 0 : NO_RARITIES);
     out.u8(status.ordinal() | OldSagaRow.LATER_FORMAT | omitted);
@@ -409,6 +415,9 @@ final class SagaRow implements Row {
    */
   @Override
   public int encodedSize(Output scratch) {
+    if (ended() && !hasOutcome()) {
+      return BARE_OUTCOME_BYTES;
+    }
     return branches.size() < MANY_BRANCHES ? Row.super.encodedSize(scratch) : sizeBound();
   }
 

@@ -16,8 +16,18 @@ import org.jspecify.annotations.Nullable;
  * work. Decoding them all each time would take quadratic time and memory.
  */
 final class StepResults {
+  final int step;
+
+  /** The other step's results that the function asked for before these, if any. */
+  final @Nullable StepResults previous;
+
   /** Each gives a value that no earlier caller can have changed. */
-  private final List<Supplier<@Nullable Object>> sources = new ArrayList<>();
+  private final List<Supplier<@Nullable Object>> sources = new ArrayList<>(1);
+
+  StepResults(int step, @Nullable StepResults previous) {
+    this.step = step;
+    this.previous = previous;
+  }
 
   /** Decodes a result at once, and returns it. */
   @Nullable Object add(Supplier<@Nullable Object> decoder) {

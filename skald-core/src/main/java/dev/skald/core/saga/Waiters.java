@@ -81,7 +81,7 @@ final class Waiters {
 
   /** The saga has ended, or has something to show them while it waits for a signal. */
   void answerAll(SagaRow saga) {
-    List<Waiter> others = waiting.remove(saga.address);
+    List<Waiter> others = waiting.isEmpty() ? null : waiting.remove(saga.address);
     if (saga.waiter == null && others == null) {
       return;
     }

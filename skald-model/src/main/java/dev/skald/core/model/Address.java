@@ -22,6 +22,7 @@ public final class Address {
   // Decoded on first use, since most addresses are only passed on.
   private @Nullable String type;
   private @Nullable String key;
+  private int checksum;
 
   public Address(String type, String key) {
     this(new Output(type.length() + key.length() + 2).string(type).string(key).finish());
@@ -31,9 +32,17 @@ public final class Address {
 
   private Address(byte[] encoded) {
     this.encoded = encoded;
+    int keyAt = keyAt(encoded);
+    hash = (int) (Bytes.hash(encoded, keyAt, encoded.length - keyAt) >>> 34);
+  }
+
+  private static int keyAt(byte[] encoded) {
+    if (encoded[0] >= 0) {
+      return 1 + encoded[0]; // The type's length takes one byte.
+    }
     Input in = new Input(encoded);
     in.skip(in.varint());
-    hash = (int) (Bytes.hash(encoded, in.position(), in.remaining()) >>> 34);
+    return in.position();
   }
 
   public static Address read(Input in) {
@@ -73,9 +82,8 @@ public final class Address {
 
   /** Writes its key alone, as {@link Output#string} would. */
   public Output writeKeyTo(Output out) {
-    Input in = new Input(encoded);
-    in.skip(in.varint());
-    return out.raw(encoded, in.position(), in.remaining());
+    int keyAt = keyAt(encoded);
+    return out.raw(encoded, keyAt, encoded.length - keyAt);
   }
 
   /** The bytes that it takes to store. */
@@ -109,7 +117,9 @@ public final class Address {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Address address && Arrays.equals(encoded, address.encoded);
+    return other instanceof Address address
+        && hash == address.hash
+        && Arrays.equals(encoded, address.encoded);
   }
 
   @Override
@@ -124,6 +134,9 @@ public final class Address {
 
   /** Unlike {@link #hash}, it tells apart two types with one key. It is stored. */
   public int checksum() {
-    return (int) Bytes.hash(encoded, 0, encoded.length);
+    if (checksum == 0) {
+      checksum = (int) Bytes.hash(encoded, 0, encoded.length);
+    }
+    return checksum;
   }
 }
