@@ -115,7 +115,7 @@ public final class Calls implements CallIntake {
     resident = context.resident(Resident.Kind.CALLS, ResidentCalls::new);
     home = new InFlightCall.Home(context, ended::add, tasks::add);
     lastInherited = resident.lastNumber();
-    anyInherited = !resident.all().isEmpty();
+    anyInherited = !resident.isEmpty();
     ages = new KeyAges(context);
     outcomes = new Outcomes(context, ages, this);
     inquiries = new RunnerInquiries(context);
@@ -127,11 +127,11 @@ public final class Calls implements CallIntake {
   }
 
   private void spillWhile(Predicate<Slot> oldestSpills) {
-    while (!resident.all().isEmpty() && oldestSpills.test(resident.all().getFirst())) {
-      Slot oldest = resident.all().getFirst();
+    while (!resident.isEmpty() && oldestSpills.test(resident.oldest())) {
+      Slot oldest = resident.oldest();
       service(oldest.service).calls.spill(oldest);
     }
-    anyInherited = !resident.all().isEmpty() && resident.all().getFirst().number <= lastInherited;
+    anyInherited = !resident.isEmpty() && resident.oldest().number <= lastInherited;
   }
 
   /** An earlier leader's attempt is repeated from a row, as one that has failed is. */

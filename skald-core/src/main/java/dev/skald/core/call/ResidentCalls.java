@@ -2,14 +2,12 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.state.LinkedTable;
 import dev.skald.core.state.Resident;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +23,30 @@ final class ResidentCalls extends Resident {
 
   private static final CallQueue[] QUEUES = CallQueue.values();
 
-  private final SequencedMap<Long, Slot> slots = new LinkedHashMap<>();
+  private final LinkedTable<Slot> slots = new LinkedTable<>();
   private final List<Slot> changed = new ArrayList<>();
   private long lastNumber;
   private long bytes;
 
   /** The oldest first, which is in order of number. */
-  SequencedCollection<Slot> all() {
-    return slots.sequencedValues();
+  Iterable<Slot> all() {
+    return slots;
+  }
+
+  boolean isEmpty() {
+    return slots.isEmpty();
+  }
+
+  Slot oldest() {
+    return slots.oldest();
   }
 
   @Nullable Slot get(long number) {
-    return slots.get(number);
+    Slot slot = slots.firstInBucket((int) number);
+    while (slot != null && slot.number != number) {
+      slot = slot.nextInBucket();
+    }
+    return slot;
   }
 
   long lastNumber() {
@@ -54,30 +64,31 @@ final class ResidentCalls extends Resident {
 
   private Slot add(Slot slot) {
     lastNumber = slot.number;
-    slots.put(slot.number, slot);
-    noteChange(slot, 0);
+    slots.add(slot);
+    noteChange(slot);
     return slot;
   }
 
   void change(Slot slot, CallQueue queue, long due, Call call) {
-    int before = bytesOf(slot);
     slot.queue = queue;
     slot.due = due;
     slot.call = call;
-    noteChange(slot, before);
+    noteChange(slot);
   }
 
   void remove(Slot slot) {
-    slots.remove(slot.number);
-    bytes -= bytesOf(slot);
+    slots.remove(slot);
+    bytes -= slot.bytes;
     slot.changed = false;
     if (slot.logged) {
       record(GONE).varint(slot.number);
     }
   }
 
-  private void noteChange(Slot slot, int bytesBefore) {
+  private void noteChange(Slot slot) {
+    int bytesBefore = slot.bytes;
     int after = bytesOf(slot);
+    slot.bytes = after;
     bytes += after - bytesBefore;
     defer(slot.changed ? Math.max(0, after - bytesBefore) : after);
     if (!slot.changed) {
@@ -119,7 +130,7 @@ final class ResidentCalls extends Resident {
   @Override
   protected void replay(int tag, Input in) {
     long number = in.varlong();
-    Slot known = slots.get(number);
+    Slot known = get(number);
     switch (tag) {
       case KEPT -> {
         Slot slot = new Slot(in.name(), number, in.oneOf(QUEUES), in.varlong(), Call.read(in));

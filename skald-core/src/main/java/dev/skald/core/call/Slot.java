@@ -1,12 +1,13 @@
 package dev.skald.core.call;
 
 import dev.skald.core.state.Key;
+import dev.skald.core.state.LinkedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An unsettled call, and where it is kept. It follows a resident call to the row that it spills to.
  */
-final class Slot {
+final class Slot extends LinkedTable.Entry<Slot> {
   final String service;
 
   /** Its number among the {@link ResidentCalls}, or 0 if it was found as a row. */
@@ -27,7 +28,11 @@ final class Slot {
 
   boolean changed;
 
+  /** What it adds to {@link ResidentCalls#bytes}. */
+  int bytes;
+
   Slot(String service, long number, CallQueue queue, long due, Call call) {
+    super((int) number);
     this.service = service;
     this.number = number;
     this.queue = queue;

@@ -1,17 +1,15 @@
 package dev.skald.core.object;
 
 import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.state.LinkedTable;
 import dev.skald.core.state.Resident;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +28,11 @@ final class ResidentKeys extends Resident {
           .thenComparingInt(StepId::branch);
 
   /** One key. */
-  static final class Kept {
-    final StepId id;
+  static final class Kept extends LinkedTable.Entry<Kept> {
+    // Its id, which as an object of its own would cost each search a miss of the processor's cache.
+    private final int objectHash;
+    private final long nonce;
+    private final int branch;
 
     /** When this leader took it in, or 0 if an earlier one did. */
     final long since;
@@ -41,9 +42,20 @@ final class ResidentKeys extends Resident {
     private boolean dropped;
 
     private Kept(StepId id, byte[] taken, long since) {
-      this.id = id;
+      super(hash(id));
+      objectHash = id.objectHash();
+      nonce = id.nonce();
+      branch = id.branch();
       this.taken = taken;
       this.since = since;
+    }
+
+    StepId id() {
+      return new StepId(objectHash, nonce, branch);
+    }
+
+    private boolean has(StepId id) {
+      return nonce == id.nonce() && branch == id.branch() && objectHash == id.objectHash();
     }
 
     /** An encoded {@link Taken}, since few are ever read. */
@@ -57,7 +69,7 @@ final class ResidentKeys extends Resident {
    */
   private final List<Kept> added = new ArrayList<>();
 
-  private final SequencedMap<StepId, Kept> keys = new LinkedHashMap<>();
+  private final LinkedTable<Kept> keys = new LinkedTable<>();
 
   /** Only deletions need it, so the first of them makes it. */
   private @Nullable NavigableMap<StepId, Kept> byObject;
@@ -65,17 +77,32 @@ final class ResidentKeys extends Resident {
   private int bytes;
 
   @Nullable Kept find(StepId id) {
-    return keys.get(id);
+    Kept key = keys.firstInBucket(hash(id));
+    while (key != null && !key.has(id)) {
+      key = key.nextInBucket();
+    }
+    return key;
   }
 
-  SequencedCollection<Kept> all() {
-    return keys.sequencedValues();
+  /** A nonce is random already. */
+  private static int hash(StepId id) {
+    return Long.hashCode(id.nonce()) + id.branch();
+  }
+
+  Iterable<Kept> all() {
+    return keys;
+  }
+
+  Kept oldest() {
+    return keys.oldest();
   }
 
   Collection<Kept> at(int objectHash) {
     if (byObject == null) {
       byObject = new TreeMap<>(BY_OBJECT);
-      byObject.putAll(keys);
+      for (Kept key : keys) {
+        byObject.put(key.id(), key);
+      }
     }
     return byObject
         .subMap(
@@ -91,7 +118,7 @@ final class ResidentKeys extends Resident {
   /** The key must be new. */
   void add(StepId id, byte[] taken, long since) {
     Kept key = new Kept(id, taken, since);
-    keys.put(id, key);
+    keys.add(key);
     added.add(key);
     defer(KEY_BYTES + taken.length);
     bytes += KEY_BYTES + taken.length;
@@ -102,7 +129,7 @@ final class ResidentKeys extends Resident {
 
   /** Returns false if the key is not here. */
   boolean change(StepId id, byte[] taken) {
-    Kept key = keys.get(id);
+    Kept key = find(id);
     if (key == null) {
       return false;
     }
@@ -116,10 +143,11 @@ final class ResidentKeys extends Resident {
 
   /** Returns false if the key is not here. */
   boolean drop(StepId id) {
-    Kept key = keys.remove(id);
+    Kept key = find(id);
     if (key == null) {
       return false;
     }
+    keys.remove(key);
     key.dropped = true;
     if (key.recorded) {
       id.writeTo(record(DROPPED));
@@ -133,7 +161,7 @@ final class ResidentKeys extends Resident {
   }
 
   private void write(int tag, Kept key) {
-    key.id.writeTo(record(tag)).bytes(key.taken);
+    key.id().writeTo(record(tag)).bytes(key.taken);
   }
 
   @Override

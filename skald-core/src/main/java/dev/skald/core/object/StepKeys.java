@@ -72,7 +72,7 @@ final class StepKeys {
   boolean anyUndoable(Address object, BiPredicate<StepId, Taken> test) throws Failure {
     for (Kept key : resident.at(object.hash())) {
       Taken taken = Taken.read(key.taken());
-      if (object.equals(taken.object()) && test.test(key.id, taken)) {
+      if (object.equals(taken.object()) && test.test(key.id(), taken)) {
         return true;
       }
     }
@@ -88,7 +88,7 @@ final class StepKeys {
 
   private boolean oldestIsDue() {
     return resident.bytes() > 0
-        && context.passed() - Math.max(electedAt, resident.all().getFirst().since)
+        && context.passed() - Math.max(electedAt, resident.oldest().since)
             >= RESIDENT_MILLIS
         && context.batch.hasRoomFor(WorkClass.NEW);
   }
@@ -100,8 +100,8 @@ final class StepKeys {
   }
 
   private void spillOldest() {
-    Kept oldest = resident.all().getFirst();
-    resident.drop(oldest.id);
-    spilled.add(oldest.id, oldest.taken());
+    Kept oldest = resident.oldest();
+    resident.drop(oldest.id());
+    spilled.add(oldest.id(), oldest.taken());
   }
 }

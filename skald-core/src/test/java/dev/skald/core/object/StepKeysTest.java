@@ -124,7 +124,7 @@ class StepKeysTest {
       keys.add(id(saga), undoable(HOT, context.mostResidentBytes / 4));
     }
 
-    assertThat(keys.resident.all()).map(key -> key.id).containsExactly(id(7), id(8), id(9));
+    assertThat(keys.resident.all()).map(ResidentKeys.Kept::id).containsExactly(id(7), id(8), id(9));
     assertThat(rows()).isEqualTo(7);
   }
 
@@ -204,6 +204,7 @@ class StepKeysTest {
         default -> {}
       }
     }
-    assertThat(rows()).isGreaterThan(2048).isEqualTo(model.size() - keys.resident.all().size());
+    assertThat(rows()).isGreaterThan(2048);
+    assertThat(keys.resident.all()).hasSize(model.size() - rows());
   }
 }
