@@ -20,6 +20,7 @@ import dev.skald.core.wire.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Calls implements CallIntake {
   private static final long DEADLINE_CHECK_MILLIS = 200;
+  private static final int MOST_WARMED = 32;
 
   /** A release makes held calls due at once. This is for those that it misses. */
   private static final long HELD_RECHECK_MILLIS = 120_000;
@@ -60,6 +62,9 @@ public final class Calls implements CallIntake {
     long deadline(Call step);
 
     boolean isBeingUndone(Call step);
+
+    /** These calls are about to end, so their owners may be drawn into the processor's cache. */
+    default void warm(List<Call> calls) {}
 
     /** An operator has recorded that of the call. What follows from it is told next. */
     void resolved(Call call, String finding);
@@ -377,6 +382,7 @@ public final class Calls implements CallIntake {
   /** Gives attempts their answers and records how they have ended, while the batch has room. */
   public void settle(Listener listener) {
     long now = context.loop.millis();
+    int warmed = 0;
     while (hasOutcomes() && context.hasRoom()) {
       if (inquiries.anyEnded()) {
         inquiries.finishNext();
@@ -388,6 +394,9 @@ public final class Calls implements CallIntake {
           task.work.run();
         }
         continue;
+      }
+      if (warmed-- == 0) {
+        warmed += warmEnded(listener);
       }
       InFlightCall flight = ended.remove();
       Ending ending = flight.ending();
@@ -401,6 +410,17 @@ public final class Calls implements CallIntake {
       flight.calls().remove(flight.slot());
       resolutions.ended(flight, ending, listener);
     }
+  }
+
+  /** Lets the cache misses of the next few endings overlap, and says how many those are. */
+  private int warmEnded(Listener listener) {
+    List<Call> next = new ArrayList<>();
+    for (Iterator<InFlightCall> each = ended.iterator();
+        each.hasNext() && next.size() < MOST_WARMED; ) {
+      next.add(each.next().call());
+    }
+    listener.warm(next);
+    return next.size();
   }
 
   /**

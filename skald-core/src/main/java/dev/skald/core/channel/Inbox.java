@@ -100,6 +100,7 @@ public final class Inbox {
   private final class Queue {
     final Congestion congestion = new Congestion(context.loop.millis());
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+    final Lookahead ahead = new Lookahead();
     long bytes;
     long overtakingBytes;
 
@@ -119,6 +120,7 @@ public final class Inbox {
   }
 
   private Predicate<Envelope.StepReply> needsRow = reply -> true;
+  private Consumer<List<Envelope>> warmer = messages -> {};
   private final BatchContext context;
   private final ObjIntConsumer<Receipt> receipts;
   private final Marks marks;
@@ -278,6 +280,11 @@ public final class Inbox {
     this.needsRow = needsRow;
   }
 
+  /** Shows {@code warmer} a few messages at a time, shortly before they are handed over. */
+  public void warmWith(Consumer<List<Envelope>> warmer) {
+    this.warmer = warmer;
+  }
+
   /** Names the row of each object and saga that a parcel's messages are for. */
   private void listRows(Input parcel, Consumer<Key> needed) {
     Input messages = parcel.duplicate();
@@ -326,7 +333,7 @@ public final class Inbox {
       while (room && messages.remaining() > 0) {
         int at = messages.position();
         try {
-          Envelope envelope = read(messages);
+          Envelope envelope = next(queue, messages);
           // After a split, both halves get the parcels that were made for the whole.
           if (context.shard.holds(envelope.destination())) {
             handler.accept(envelope);
@@ -360,15 +367,17 @@ public final class Inbox {
     }
   }
 
-  /**
-   * Tells a bad message from a bad row, which its handler may meet and which must halt the node.
-   */
-  private static Envelope read(Input messages) {
-    try {
-      return Envelope.read(messages);
-    } catch (MalformedException malformed) {
-      throw new BadMessageException(String.valueOf(malformed.getMessage()));
+  /** Takes a message from the queue's first parcel. */
+  private Envelope next(Queue queue, Input parcel) {
+    if (queue.ahead.isEmpty()) {
+      for (Arrival arrival : queue.arrivals) {
+        if (!queue.ahead.add(arrival.messages())) {
+          break;
+        }
+      }
+      warmer.accept(queue.ahead.messages());
     }
+    return queue.ahead.take(parcel);
   }
 
   /** Forgets a parcel from {@code at} on, and those behind it. Their sender still has them. */
@@ -381,6 +390,7 @@ public final class Inbox {
 
   private void forgetQueued(Source source) {
     Queue queue = queues[source.lane.ordinal()];
+    queue.ahead.clear();
     queue.arrivals.removeIf(queued -> queued.source().equals(source));
     queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();
     source.expected = source.mark.handled;

@@ -5,6 +5,7 @@ import dev.skald.core.call.Calls;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.saga.SagaEngine;
+import java.util.List;
 
 /** Tells the saga or the object that asked for an outside call what has become of it. */
 final class CallOwners implements Calls.Listener {
@@ -16,6 +17,11 @@ final class CallOwners implements Calls.Listener {
 
     this.objects = objects;
     this.sagas = sagas;
+  }
+
+  @Override
+  public void warm(List<Call> calls) {
+    sagas.warmOwners(calls);
   }
 
   @Override

@@ -65,6 +65,12 @@ final class Dispatcher {
     callRelease = new CallRelease(context, this::retry);
   }
 
+  /** Draws what these messages will need into the processor's cache. It changes nothing. */
+  void warm(List<Envelope> messages) {
+    sagas.warm(messages);
+    objects.warm(messages);
+  }
+
   void handle(Envelope envelope) {
     switch (envelope) {
       case Envelope.Step step -> objects.apply(step);

@@ -69,6 +69,7 @@ public final class Leader {
     inbox.fetchSagasOnlyIf(reply -> !sagas.isResident(reply.saga()));
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
+    inbox.warmWith(dispatcher::warm);
     admission = new Admission(context, dispatcher, objects, inbox);
     cutRequests = new CutRequests(context);
     census = new StalledCensus(context);

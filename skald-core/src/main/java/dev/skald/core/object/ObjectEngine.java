@@ -34,6 +34,7 @@ public final class ObjectEngine {
   private final Alarms alarms;
   private final ObjectReader reader;
   private final SlowTurns slow;
+  private final StepWarmer warmer;
 
   public ObjectEngine(
       TurnContext context,
@@ -50,6 +51,7 @@ public final class ObjectEngine {
     Spacing spacing = new Spacing();
     Parking parking = new Parking(context);
     stepKeys = new StepKeys(context);
+    warmer = new StepWarmer(context.rows, stepKeys.resident);
     Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
     clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
@@ -119,6 +121,11 @@ public final class ObjectEngine {
 
   public void deliver(Envelope.Event event) {
     events.deliver(event);
+  }
+
+  /** These messages are about to be handled. */
+  public void warm(List<Envelope> messages) {
+    warmer.warm(messages);
   }
 
   public void apply(Envelope.Step step) {

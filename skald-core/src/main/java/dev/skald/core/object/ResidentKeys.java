@@ -1,5 +1,6 @@
 package dev.skald.core.object;
 
+import dev.skald.core.channel.StepKey;
 import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.state.LinkedTable;
 import dev.skald.core.state.Resident;
@@ -42,7 +43,7 @@ final class ResidentKeys extends Resident {
     private boolean dropped;
 
     private Kept(StepId id, byte[] taken, long since) {
-      super(hash(id));
+      super(hash(id.nonce(), id.branch()));
       objectHash = id.objectHash();
       nonce = id.nonce();
       branch = id.branch();
@@ -77,16 +78,22 @@ final class ResidentKeys extends Resident {
   private int bytes;
 
   @Nullable Kept find(StepId id) {
-    Kept key = keys.firstInBucket(hash(id));
+    Kept key = keys.firstInBucket(hash(id.nonce(), id.branch()));
     while (key != null && !key.has(id)) {
       key = key.nextInBucket();
     }
     return key;
   }
 
+  /** Draws a key into the processor's cache, and gives a number that means nothing. */
+  int warm(StepKey step) {
+    Kept key = keys.firstInBucket(hash(step.nonce(), step.branch()));
+    return key == null ? 0 : key.taken.length;
+  }
+
   /** A nonce is random already. */
-  private static int hash(StepId id) {
-    return Long.hashCode(id.nonce()) + id.branch();
+  private static int hash(long nonce, int branch) {
+    return Long.hashCode(nonce) + branch;
   }
 
   Iterable<Kept> all() {

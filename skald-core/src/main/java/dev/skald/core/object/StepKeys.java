@@ -88,8 +88,7 @@ final class StepKeys {
 
   private boolean oldestIsDue() {
     return resident.bytes() > 0
-        && context.passed() - Math.max(electedAt, resident.oldest().since)
-            >= RESIDENT_MILLIS
+        && context.passed() - Math.max(electedAt, resident.oldest().since) >= RESIDENT_MILLIS
         && context.batch.hasRoomFor(WorkClass.NEW);
   }
 

@@ -59,6 +59,10 @@ final class ResidentSagas extends Resident {
     return saga;
   }
 
+  @Nullable SagaRow firstInBucket(int hash) {
+    return byHash[hash & (byHash.length - 1)];
+  }
+
   private int bucketOf(Address address) {
     return address.hash() & (byHash.length - 1);
   }

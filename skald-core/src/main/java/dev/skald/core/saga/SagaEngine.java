@@ -330,6 +330,16 @@ public final class SagaEngine {
     return store.isResident(address);
   }
 
+  /** These messages are about to be handled. */
+  public void warm(List<Envelope> messages) {
+    for (int i = 0; i < messages.size(); i++) {
+      if (messages.get(i) instanceof Envelope.StepReply reply) {
+        store.warmer.add(reply.saga().hash());
+      }
+    }
+    store.warmer.warm();
+  }
+
   public void receive(Envelope.StepReply reply) {
     // A saga outlives every reply that it needs; only one that an undo overtook can come later.
     SagaRow saga = store.sender(reply.saga(), reply.key());
@@ -362,6 +372,14 @@ public final class SagaEngine {
       case UNDO_WAITS -> machine.undoWaits(saga, index, new String(reply.detail(), UTF_8));
       case UNDO_FAILED -> machine.undoFailed(saga, index, new String(reply.detail(), UTF_8));
     }
+  }
+
+  /** These calls are about to end. */
+  public void warmOwners(List<Call> calls) {
+    for (int i = 0; i < calls.size(); i++) {
+      store.warmer.add(calls.get(i).owner().hash());
+    }
+    store.warmer.warm();
   }
 
   public void callApplied(Call call, byte[] result) {

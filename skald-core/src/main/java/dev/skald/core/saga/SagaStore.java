@@ -99,6 +99,7 @@ final class SagaStore {
   private final IdleSagas idle;
   private final Consumer<SagaRow> spilling;
   final RunningSagas running;
+  final SagaWarmer warmer;
 
   SagaStore(TurnContext context, Journal journal, Redactor redactor, Consumer<SagaRow> spilling) {
     this.spilling = spilling;
@@ -108,6 +109,7 @@ final class SagaStore {
     rows = context.rows;
     resident = context.resident(Resident.Kind.SAGAS, ResidentSagas::new);
     idle = new IdleSagas(context, resident);
+    warmer = new SagaWarmer(resident);
     running = new RunningSagas(rows, resident);
     timers = context.newQueue(Table.SAGA_TIMER.key());
     context.beforeSplit(() -> resident.forEach(this::spill));

@@ -80,6 +80,26 @@ final class RowCache {
     return new Input(value);
   }
 
+  /** Reads these keys' entries and then their cells, so that the misses of each loop overlap. */
+  long warm(int[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int bucket = bucketOf(hashes[i]);
+      sum += entries[bucket] + entries[bucket + BUCKET - 1];
+    }
+    for (int i = 0; i < count; i++) {
+      long hash = (long) hashes[i] << PLACE_BITS;
+      int bucket = bucketOf(hashes[i]);
+      for (int at = bucket; at < bucket + BUCKET; at++) {
+        if ((entries[at] & ~PLACE_MASK) == hash && isLive(entries[at])) {
+          long place = placeOf(entries[at]);
+          sum += segmentAt(place)[offsetOf(place)];
+        }
+      }
+    }
+    return sum;
+  }
+
   /** Takes a row's present value. It keeps none that is large. */
   void put(Key key, byte[] bytes, int from, int length) {
     int entry = find(key);

@@ -193,6 +193,14 @@ public final class Rows {
     committed.readAhead(keys.stream().filter(this::onlyInStore).toList());
   }
 
+  /**
+   * Draws cached objects' rows into the processor's cache, given the hash codes of their keys. What
+   * it returns means nothing, but the reads are optimized away unless that is kept.
+   */
+  public long warmObjects(int[] hashes, int count) {
+    return objects.warm(hashes, count);
+  }
+
   /** Whether reading the row means asking the store. */
   boolean onlyInStore(Key key) {
     return slots.find(key) == null
