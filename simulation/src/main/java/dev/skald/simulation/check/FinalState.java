@@ -2,13 +2,19 @@ package dev.skald.simulation.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.core.channel.Outbox;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Store;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Resident;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Node;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -20,6 +26,9 @@ import java.util.Set;
 /** Looks at the disks of a cluster whose work has all ended. */
 public final class FinalState {
   private static final long CHECKPOINT_MILLIS = 60_000;
+
+  /** A leader replaces the records of work that has ended with an image in less than this. */
+  private static final long IMAGE_MILLIS = 5000;
 
   /** Every other table, including any added later, must end empty. */
   private static final Set<Table> LASTING =
@@ -41,11 +50,34 @@ public final class FinalState {
           Table.RESTORES,
           Table.SERVICE);
 
+  /** These keep their numbers. Every other kind of resident work must end empty too. */
+  private static final EnumSet<Resident.Kind> NUMBERED =
+      EnumSet.of(Resident.Kind.CHANNELS, Resident.Kind.INBOX_MARKS);
+
+  /** Replays any kind of resident work, and only notes whether it has a record. */
+  private static final class AnyRecord extends Resident {
+    boolean found;
+
+    @Override
+    protected void replay(int tag, Input in) {
+      found = true;
+      in.skip(in.remaining());
+    }
+
+    @Override
+    protected void recordImage() {}
+  }
+
   private FinalState() {}
 
   /** Checks that replicas agree, and that nothing is left behind. */
   public static void check(Cluster cluster) {
     awaitCheckpoints(cluster);
+    if (!residentWork(cluster).isEmpty()) {
+      cluster.time().runFor(IMAGE_MILLIS);
+      awaitCheckpoints(cluster);
+      Invariant.NOTHING_LEFT_BEHIND.requireEqual("Resident work", residentWork(cluster), List.of());
+    }
     for (ShardSpec shard : cluster.topology().shards()) {
       Node first = cluster.node(shard.nodes().getFirst());
       for (int index : shard.nodes()) {
@@ -60,6 +92,22 @@ public final class FinalState {
             () -> "Shard " + shard.id() + " still has " + describe(key));
       }
     }
+  }
+
+  /** The stored records stand for the leaders' memory, since every replay is compared with that. */
+  private static List<String> residentWork(Cluster cluster) {
+    List<String> work = new ArrayList<>();
+    for (ShardSpec shard : cluster.topology().shards()) {
+      Store store = cluster.node(shard.nodes().getFirst()).disk().copyOfStore(shard.id());
+      Rows rows = new Rows(new CommittedState(store));
+      for (Resident.Kind kind : EnumSet.complementOf(NUMBERED)) {
+        if (rows.replay(kind, AnyRecord::new).found) {
+          work.add("records of " + kind + " on shard " + shard.id());
+        }
+      }
+      Outbox.forEachResident(rows, message -> work.add(message + " from shard " + shard.id()));
+    }
+    return work;
   }
 
   /**

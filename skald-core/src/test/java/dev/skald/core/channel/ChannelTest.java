@@ -215,6 +215,18 @@ class ChannelTest {
   }
 
   @Test
+  void aParcelWaitsTooIfAnotherHasAlreadyBegunTheCut() {
+    cut(sender);
+    List<byte[]> parcels = commitEach(1);
+    deliver(parcels);
+    deliver(parcels);
+    assertThat(handle()).isEmpty();
+
+    receiver.cuts.sealed();
+    assertThat(handle()).containsExactly(1);
+  }
+
+  @Test
   void aReleaseHurriesNoCommitAndLeavesWithTheNextParcel() {
     release(1);
     assertThat(sender.batch.due(false)).isFalse();

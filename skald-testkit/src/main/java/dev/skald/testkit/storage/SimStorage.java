@@ -322,6 +322,11 @@ public final class SimStorage {
     return Collections.unmodifiableNavigableMap(contents(shard).rows);
   }
 
+  /** A store's durable rows, to be read with no faults and no effect on the run. */
+  public Store copyOfStore(int shard) {
+    return new SimStorage(scheduler, random, limits).putStore(shard, contents(shard).encode());
+  }
+
   /** How far into the log a store's durable rows go. */
   public Position position(int shard) {
     return contents(shard).position;
