@@ -13,17 +13,29 @@ import dev.skald.simulation.lab.Relay;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import java.util.List;
+import java.util.ArrayList;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.port.Store;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.CommittedState;
+import dev.skald.simulation.lab.Lab;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.testkit.storage.SimStorage;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Where unconfirmed parcels are kept: in memory at first, and in rows once their receiver is
  * silent.
  */
 class SpilledParcelsTest {
-  @Test
-  void residentParcelsOutlastTheirLeader() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void residentParcelsOutlastTheirLeader(boolean inACheckpoint) {
     Stage.play(
         new Layout(3, 2, 9, new Settings(Stage.RETENTION, 64 << 10, 8)),
         stage -> {
@@ -34,6 +46,11 @@ class SpilledParcelsTest {
           Network.Trap lost = stage.network.trap(frame -> frame.kind() == Frames.Kind.PARCEL);
           stage.leader(0).submit(emits, answers -> {});
           stage.await(() -> lost.caught().size() >= hearers.size());
+          if (inACheckpoint) {
+            writeUntilACheckpoint(stage);
+            assertThat(storedAsResident(stage)).hasSameSizeAs(hearers);
+            assertThat(stage.storedRows(0, Table.OUTBOX)).isZero();
+          }
 
           stage.blackout();
           lost.open();
@@ -72,6 +89,23 @@ class SpilledParcelsTest {
 
   private static Request emit(Stage stage, String sender, String to, int padding) {
     return stage.client.call("relay", sender, new Relay.Emit(to, 1, Flaw.NONE, padding));
+  }
+
+  /** An idle shard would take one only after its parcels had spilled. */
+  private static void writeUntilACheckpoint(Stage stage) {
+    SimStorage disk = stage.leader(0).disk();
+    long applied = stage.cluster.leaders().get(stage.id(0)).applied();
+    while (disk.position(stage.id(0)).index() < applied) {
+      Tape.Append large = new Tape.Append(1, false, Flaw.NONE, Lab.padding(20_000));
+      stage.call("tape", stage.keyOn(0, "tape"), large);
+    }
+  }
+
+  private static List<Envelope> storedAsResident(Stage stage) {
+    List<Envelope> messages = new ArrayList<>();
+    Store store = stage.leader(0).disk().copyOfStore(stage.id(0));
+    Outbox.forEachResident(new Rows(new CommittedState(store)), messages::add);
+    return messages;
   }
 
   private static void assertHeard(Stage stage, String sender, String hearer, int events) {

@@ -65,6 +65,7 @@ class ResolvingTest {
     assertThat(resolve("repeat").status()).isEqualTo(200);
     assertThat(keys).containsOnly(first);
 
+    assertThat(resolve(Map.of("applied", false, "newKey", true)).status()).isEqualTo(409);
     assertThat(resolve("newKey").status()).isEqualTo(200);
     assertThat(keys.getLast()).isNotEqualTo(first).isEqualTo(call());
   }

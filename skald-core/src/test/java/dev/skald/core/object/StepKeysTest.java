@@ -111,6 +111,22 @@ class StepKeysTest {
   }
 
   @Test
+  void norDoesFreeingASpilledKeyTwice() {
+    keys.add(id(1), Taken.CLOSED);
+    tick(5000);
+    assertThat(rows()).isOne();
+    keys.remove(id(1));
+
+    keys.remove(id(1));
+    assertThat(keys.find(id(1))).isNull();
+
+    keys.add(id(1), Taken.CLOSED);
+    tick(5000);
+    assertThat(rows()).isOne();
+    assertThat(keys.find(id(1))).isEqualTo(Taken.CLOSED);
+  }
+
+  @Test
   void aKeyThatIsFreedInItsOwnBatchIsNeverLogged() {
     keys.add(id(1), undoable(HOT, 10_000));
     keys.remove(id(1));
