@@ -24,7 +24,7 @@ class ColdReadsTest {
       shop.time.runFor(1);
     }
     shop.run(1);
-    FinalState.awaitCheckpoints(shop.cluster);
+    emptyCaches(shop);
     shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(MISS_MICROS));
 
     // One read at a time, each of the three shards could serve only 330 a second.
@@ -57,11 +57,7 @@ class ColdReadsTest {
     String cold = shop.keyWhere("cold", shard -> shard == 0);
     String cached = shop.keyWhere("cached", shard -> shard == 0);
     shop.ask(deposit(cold, "first"));
-    FinalState.awaitCheckpoints(shop.cluster);
-    // A checkpoint leaves objects in the leader's cache, but a restart does not.
-    shop.cluster.nodes().forEach(Node::crash);
-    shop.cluster.nodes().forEach(Node::start);
-    shop.run(10);
+    emptyCaches(shop);
     shop.ask(deposit(cached, "first"));
     shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(100_000));
 
@@ -83,7 +79,7 @@ class ColdReadsTest {
   void aReadThatTakesMinutesHoldsUpNeitherItsOwnMessageNorThoseBehindIt() {
     Shop shop = new Shop(3, 1, 500, 1);
     shop.ask(deposit("cold", "first"));
-    FinalState.awaitCheckpoints(shop.cluster);
+    emptyCaches(shop);
     shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(600_000_000));
     Shop.Stream checkouts = shop.checkouts(() -> "sku", () -> "cold", 0).rate(50);
     Shop.Period stuck = shop.run(1);
@@ -96,6 +92,14 @@ class ColdReadsTest {
     assertThat(checkouts.share(stuck, Shop.Visit::finished)).isPositive();
     assertThat(checkouts.share(later, Shop.Visit::finished)).isOne();
     assertThat(checkouts.p99(later)).isLessThan(100);
+  }
+
+  /** A checkpoint leaves objects in the leader's cache, but a restart does not. */
+  private static void emptyCaches(Shop shop) {
+    FinalState.awaitCheckpoints(shop.cluster);
+    shop.cluster.nodes().forEach(Node::crash);
+    shop.cluster.nodes().forEach(Node::start);
+    shop.run(10);
   }
 
   private static Request.Call deposit(String wallet, String key) {
