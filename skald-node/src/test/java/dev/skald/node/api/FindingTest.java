@@ -24,7 +24,6 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Output;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.RequestHead;
@@ -378,7 +377,7 @@ class FindingTest {
           .forEach(
               (key, block) -> {
                 if (key[0] == Store.JOURNAL_TABLE) {
-                  misdate(block, dates, ahead);
+                  misdate(block, ahead);
                 } else if (Arrays.equals(key, marks)) {
                   block[0] = 0; // The list is now empty.
                 }
@@ -392,17 +391,10 @@ class FindingTest {
   }
 
   /** Moves a block's expiry and its entries' dates, as a fast clock did on 0.2.0. */
-  private static void misdate(byte[] block, List<JsonNode> dates, long ahead) {
-    String bytes = new String(block, ISO_8859_1);
-    for (JsonNode date : dates) {
-      bytes = bytes.replace(varint(date.asLong()), varint(date.asLong() + ahead));
-    }
-    System.arraycopy(bytes.getBytes(ISO_8859_1), 0, block, 0, block.length);
+  private static void misdate(byte[] block, long ahead) {
+    int timeAt = 14; // Its entries' dates count from there.
+    Bytes.setLong(block, timeAt, Bytes.getLong(block, timeAt) + ahead);
     Bytes.setLong(block, 0, Bytes.getLong(block, 0) + ahead);
-  }
-
-  private static String varint(long value) {
-    return new String(new Output(10).varint(value).toBytes(), ISO_8859_1);
   }
 
   private void assertThatTheFeedSkipsNoLaterEntry(String cursor) {
