@@ -18,9 +18,15 @@ time-out. That suits a caller who never sends the call again. Kafka does send it
 **Chosen: lanes on the client's `Transport`.** A key belongs to one of four lanes. A lane has one batch in flight, which begins with its oldest unsettled records.
 Every copy of every batch then holds only repeats and records whose turn it is, so a paused worker that wakes up needs no fencing.
 
-The same reasoning says what may be a dead letter: only a record that every repeat would turn away. A 422 is stored under its key, and a 400 follows from the body.
+The same reasoning says what may be a dead letter: only a record that every repeat would turn away. A 422 is stored under its key, and so is what causes a 409.
 A 500 leaves the key unused and may depend on the state, so it fails the task, much as an object's event that throws is parked.
-What remains is a 400 that a deploy makes valid between a crash and the replay. To close that, a node would have to store 400s under their keys.
+We first took a 400 for final, but it follows from the body and the build. A deploy between a crash and the replay could apply it behind its successors.
+
+| option | outcome |
+| --- | --- |
+| The node stores 400s under their keys. | It would keep the dead letter, but changes the core, and every client that mends a body would meet 409. |
+| Hold the key's later records until the offset is committed. | Connect does not tell a sink that a commit has succeeded, and a paused worker could still send the record. |
+| **A 400 fails the task, as a 500 does.** | Chosen. If a producer was deployed first, a deploy and a restart lose nothing. The price is that one such record stops the task, so `skald.skip.invalid` is there for topics with no order. |
 
 Only a partition's oldest unsettled record fails the task. If any record could, an operator who skipped it would also skip earlier ones in other lanes.
 The task checks each dead letter's write itself before it commits past it.

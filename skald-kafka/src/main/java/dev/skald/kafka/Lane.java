@@ -31,12 +31,14 @@ final class Lane {
   private final IdentityHashMap<Delivery, Integer> errors = new IdentityHashMap<>();
   private final Target target;
   private final ReplayGuard guard;
+  private final boolean skipsInvalid;
   private final Runnable onProgress;
   private long restMillis;
 
-  Lane(Target target, ReplayGuard guard, Runnable onProgress) {
+  Lane(Target target, ReplayGuard guard, boolean skipsInvalid, Runnable onProgress) {
     this.target = target;
     this.guard = guard;
+    this.skipsInvalid = skipsInvalid;
     this.onProgress = onProgress;
   }
 
@@ -102,15 +104,16 @@ final class Lane {
       Outcome outcome = outcomes.get(i);
       // Any other may have been turned away just to keep the order.
       boolean firstOfKey = keys.add(delivery.message().key());
+      boolean rejected = outcome.rejected() || (skipsInvalid && outcome.invalid());
       if (outcome.applied()) {
         delivery.entry().applied();
-      } else if (outcome.rejected()) {
+      } else if (rejected) {
         delivery.entry().rejected(new DataException(outcome.toString()));
       } else if (firstOfKey && !troubled) {
         troubled = true;
         failed(delivery, outcome);
       }
-      if (delivery.entry().isStuck() || !(outcome.applied() || outcome.rejected())) {
+      if (delivery.entry().isStuck() || !(outcome.applied() || rejected)) {
         again.add(delivery);
       } else if (!errors.isEmpty()) {
         errors.remove(delivery);

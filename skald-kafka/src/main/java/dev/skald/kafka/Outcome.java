@@ -19,9 +19,14 @@ record Outcome(int status, String detail) {
     return status / 100 == 2;
   }
 
-  /** Whether the record itself is at fault, so that every repeat would be turned away too. */
+  /** Whether Skald has stored something by which every repeat would be turned away too. */
   boolean rejected() {
-    return status == 400 || status == 409 || status == 410 || status == 413 || status == 422;
+    return status == 409 || status == 410 || status == 422;
+  }
+
+  /** Whether this build can't take the record. Nothing is stored, and another build might. */
+  boolean invalid() {
+    return status == 400 || status == 413;
   }
 
   /** Whether the trouble should pass without an operator. */

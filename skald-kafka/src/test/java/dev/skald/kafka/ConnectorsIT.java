@@ -119,7 +119,9 @@ class ConnectorsIT extends Rig {
             Tape.append(2))) {
       broker.send("bad", "bad", value);
     }
-    worker.configure("bad", appends("bad"));
+    Map<String, String> settings = new HashMap<>(appends("bad"));
+    settings.put("skald.skip.invalid", "true");
+    worker.configure("bad", settings);
     awaitCommitted("bad", 7);
 
     assertThat(nodes.tape("bad")).isEqualTo(new Tape(3, 0));

@@ -72,11 +72,27 @@ class PipelineTest extends EmbeddedNode {
     List<Pipeline> rivals = List.of(pipeline(), pipeline(), pipeline());
     for (int offset = 0, n = 0; offset < 3000; offset++) {
       SinkRecord record =
-          record(offset, now, "raced", offset % 300 == 7 ? "{\"m\":1}" : Tape.append(n++));
+          record(offset, now, "raced", offset % 300 == 7 ? Tape.append(-1) : Tape.append(n++));
       rivals.forEach(rival -> rival.add(record));
     }
     rivals.forEach(rival -> assertThat(safeOffset(rival, 3000, LONG)).isEqualTo(3000));
     assertThat(tape("raced")).isEqualTo(new Tape(2990, 0));
+  }
+
+  @Test
+  void nothingOvertakesARecordThatAnotherBuildMightAccept() throws Exception {
+    deadLetter.complete(null);
+    Pipeline before = pipeline();
+    before.add(record(0, now, "deployed", "{\"m\":0}"));
+    before.add(record(1, now, "deployed", Tape.append(1)));
+    assertThat(failure(before)).contains("offset 0", "400");
+    before.close();
+
+    Pipeline replay = pipeline(); // The first record has the same key, and is now valid.
+    replay.add(record(0, now, "deployed", Tape.append(0)));
+    replay.add(record(1, now, "deployed", Tape.append(1)));
+    assertThat(safeOffset(replay, 2, LONG)).isEqualTo(2);
+    assertThat(tape("deployed")).isEqualTo(new Tape(2, 0));
   }
 
   @Test
@@ -129,7 +145,7 @@ class PipelineTest extends EmbeddedNode {
   @ValueSource(strings = {"{", "{\"m\":1}"})
   void withNoDeadLetterTopicABadRecordFailsTheTask(String bad) throws Exception {
     reporter = null;
-    Pipeline pipeline = pipeline();
+    Pipeline pipeline = pipeline("skald.skip.invalid=true");
     pipeline.add(record(0, now, bad, bad));
     pipeline.add(record(1, now, bad, Tape.append(0)));
     assertThat(failure(pipeline)).contains("offset 0", "errors.deadletterqueue.topic.name");
