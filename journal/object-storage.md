@@ -37,8 +37,10 @@ with a wrong clock, written but not yet withdrawn. The other only matters to two
 
 We expected one of two overlapping attempts always to succeed. Both can fail, when the first withdraws a list that the second is about to read. The next attempt succeeds.
 
-One gap remains. A coordinator may pause after its last check for the whole of another backup, then write its list, and die before it withdraws that. The list
-may then name deleted files. `restore` fails on it and names the missing file, and the other backup is whole.
+That left a gap. A coordinator could pause after its first check for the whole of another backup, write a list that named deleted files, and die before it withdrew that.
+No check can close this while a write is what commits a backup. So a delete commits it: the list is written under a mark in `pending/`, which goes once the second check has passed.
+A late delete brings nothing back. The test now looks at the bucket after each step of the paused coordinator. Hiding every list that lacks a file was rejected,
+because `restore` would then silently go back past a damaged backup.
 
 ## Libraries
 

@@ -14,6 +14,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -111,7 +112,7 @@ final class BackupFolder extends BackupStore {
    * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
    */
   void prune(int keep, Consumer<String> warn) throws IOException {
-    remove(unneeded(keep, warn), name -> name.matches(FILE_NAME + "|draft-[0-9]+"));
+    remove(unneeded(keep, Set.of(), warn), name -> name.matches(FILE_NAME + "|draft-[0-9]+"));
   }
 
   /** Deletes the files that no list names, which failed runs and deleted backups have left. */

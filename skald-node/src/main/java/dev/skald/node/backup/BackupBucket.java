@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  *   <li>A backup shares only the files of the last backup that was listed before its own cut, and
  *       those of later cuts.
  *   <li>A backup deletes only files of earlier cuts, and only if it was listed before the next cut.
+ *   <li>A list is marked as pending, and is no backup, until it is known to precede the next cut.
  * </ul>
  */
 public final class BackupBucket extends BackupStore {
   /** Holds the cluster's id. That it can be decrypted shows that the key is right. */
   private static final String OWNER = "cluster";
+
+  /** Holds the marks. Only its writer removes one, since no other knows that no list will come. */
+  private static final String PENDING = "pending/";
 
   /** Stands for a list that can't be decrypted. It is no backup, but may name any file. */
   private static final byte[] UNDECRYPTABLE = "{}".getBytes(UTF_8);
@@ -103,10 +107,10 @@ public final class BackupBucket extends BackupStore {
     }
   }
 
-  /** The backup with the highest cut. Names come from clocks, so they don't tell. */
+  /** The list with the highest cut, even if pending. Names come from clocks, so they don't tell. */
   Optional<Contents> lastCut() throws IOException {
     Optional<Contents> last = Optional.empty();
-    for (String name : names()) {
+    for (String name : lists()) {
       last =
           Stream.concat(last.stream(), readIfIntact(name).stream())
               .max(Comparator.comparingLong(Contents::cut));
@@ -150,11 +154,21 @@ public final class BackupBucket extends BackupStore {
     if (!new HashSet<>(list(FILES)).containsAll(contents.files())) {
       throw new IOException("A file that was uploaded is not in " + url);
     }
-    fence.check();
-    String name = write(time, contents);
+    String name = nextName(time);
+    objects.put(PENDING + name, PENDING + name, out -> {});
+    try {
+      fence.check();
+    } catch (IOException overtaken) {
+      delete(PENDING + name);
+      throw overtaken;
+    }
+    writeAs(name, contents);
     Optional<Unneeded> unneeded = Optional.empty();
     try {
-      unneeded = Optional.of(unneeded(keep, warn)); // Before the fence, so it sees no later backup.
+      Set<String> others = new HashSet<>(pending());
+      others.remove(name);
+      // Before the fence, so it sees no later backup.
+      unneeded = Optional.of(unneeded(keep, others, warn));
     } catch (IOException | ConfigException e) {
       warnOfPruning(e, warn);
     }
@@ -162,11 +176,13 @@ public final class BackupBucket extends BackupStore {
       fence.check();
     } catch (IOException overtaken) {
       delete(pathOfList(name)); // The later backup may not have seen it, and may delete its files.
+      delete(PENDING + name);
       throw overtaken;
     }
+    delete(PENDING + name); // However late this comes, it can't bring back a list that was pruned.
     long cut = contents.cut();
     try {
-      // A list that follows this one is of an earlier cut, and is about to be withdrawn.
+      // A list that follows this one is of no later cut, so it must not displace it.
       if (unneeded.isPresent() && !unneeded.get().backups().contains(name)) {
         remove(unneeded.get(), file -> cutOf(file) >= 0 && cutOf(file) < cut);
       }
@@ -178,6 +194,11 @@ public final class BackupBucket extends BackupStore {
 
   private static void warnOfPruning(Exception cause, Consumer<String> warn) {
     warn.accept("The backup is whole, but older ones were not deleted: " + cause.getMessage());
+  }
+
+  @Override
+  protected List<String> pending() throws IOException {
+    return list(PENDING);
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -118,8 +119,20 @@ public abstract class BackupStore implements AutoCloseable {
     }
   }
 
-  /** The complete backups, by name. macOS keeps the attributes of a copied file in ._NAME. */
+  /** The names under which a list, if there is one, is not yet a backup. */
+  protected List<String> pending() throws IOException {
+    return List.of();
+  }
+
+  /** The complete backups, by name. */
   public List<String> names() throws IOException {
+    List<String> names = new ArrayList<>(lists());
+    names.removeAll(pending()); // Read second, since a name is pending before its list appears.
+    return names;
+  }
+
+  /** Pending ones too. macOS keeps the attributes of a copied file in ._NAME. */
+  protected List<String> lists() throws IOException {
     return list(LISTS).stream()
         .filter(name -> name.endsWith(".json") && !name.startsWith("._"))
         .map(name -> name.substring(0, name.length() - ".json".length()))
@@ -213,17 +226,21 @@ public abstract class BackupStore implements AutoCloseable {
   /** Completes a backup whose files are all there, and gives its name. */
   public String write(Instant time, Contents contents) throws IOException {
     String name = nextName(time);
+    writeAs(name, contents);
+    return name;
+  }
+
+  protected void writeAs(String name, Contents contents) throws IOException {
     Signed signed = new Signed(contents.format(), checksum(contents), contents);
     writeList(
         pathOfList(name),
         Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(signed) + "\n");
-    return name;
   }
 
   /** Names give the order in which backups are restored and pruned, so they never go back. */
-  private String nextName(Instant time) throws IOException {
+  protected String nextName(Instant time) throws IOException {
     String name = NAMES.format(time);
-    List<String> earlier = ownNames();
+    List<String> earlier = Stream.concat(lists().stream(), pending().stream()).filter(BackupStore::isOwn).sorted().toList();
     return earlier.isEmpty() || name.compareTo(earlier.getLast()) > 0
         ? name
         : NAMES.format(NAMES.parse(earlier.getLast(), Instant::from).plusMillis(1));
@@ -231,7 +248,11 @@ public abstract class BackupStore implements AutoCloseable {
 
   /** Leaves out any backup that an operator has renamed. */
   private List<String> ownNames() throws IOException {
-    return names().stream().filter(name -> name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z")).toList();
+    return names().stream().filter(BackupStore::isOwn).toList();
+  }
+
+  private static boolean isOwn(String name) {
+    return name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z");
   }
 
   /** One of the files that a backup names. */
@@ -268,23 +289,22 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   /**
-   * Chooses all but the latest {@code keep} backups. A damaged list does not count as one of those,
+   * Chooses all but the latest {@code keep} backups. A list that is damaged or {@code uncounted} is not one of those,
    * and keeps whichever files it may name. Throws if a list can't be read at all.
    */
-  protected Unneeded unneeded(int keep, Consumer<String> warn) throws IOException {
-    Set<String> own = new HashSet<>(ownNames());
+  protected Unneeded unneeded(int keep, Set<String> uncounted, Consumer<String> warn) throws IOException {
     List<String> old = new ArrayList<>();
     Set<String> needed = new HashSet<>();
     int kept = 0;
-    for (String name : names().reversed()) {
-      if (own.contains(name) && kept == keep) {
+    for (String name : lists().reversed()) {
+      if (isOwn(name) && kept == keep) {
         old.add(name);
         continue;
       }
       byte[] json = bytesOfList(name);
       try {
         needed.addAll(parse(name, json).files());
-        kept += own.contains(name) ? 1 : 0;
+        kept += isOwn(name) && !uncounted.contains(name) ? 1 : 0;
       } catch (IOException damaged) {
         warn.accept(damaged.getMessage() + ". It can't be restored; delete it or move it away.");
         needed.addAll(filesNamedIn(json));

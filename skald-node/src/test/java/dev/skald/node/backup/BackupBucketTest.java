@@ -110,7 +110,10 @@ class BackupBucketTest {
         other.advance(second);
         one.advance(moreSteps);
         other.advance(STEPS);
-        one.advance(STEPS);
+        while (!one.ended.isDone()) { // It may die after any step.
+          assertSomeListedAndAllWhole();
+          one.advance(1);
+        }
         assertThat(CompletableFuture.allOf(one.ended, other.ended)).isCompleted();
         assertSomeListedAndAllWhole();
 
