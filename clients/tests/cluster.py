@@ -1,4 +1,4 @@
-"""Real nodes on loopback. They take free ports among the 1,000 from $PORTS."""
+"""Real nodes on loopback. They take free ports among the 1,000 from $PORTS. See .ci/suites for each suite's range."""
 
 import json
 import os
