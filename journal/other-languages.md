@@ -12,7 +12,9 @@ every attempt.
 They keep every rule that decides an answer: one key for all attempts, errors told from a proxy's by their exact form, doubts that last through
 the caller's own repeats, and type hashes. One pytest suite sends the same scripted faults to all three, each behind a small driver process.
 
-They leave out what only saves time: the WebSocket, routing to leaders, batches that form by themselves, and taking open requests from a silent node.
+They leave out what only saves time: the WebSocket, routing to leaders, and batches that form by themselves.
+At first they also waited 6 s for a silent host. Now each open request watches its node, in ticks of 200 ms. Python runs each attempt on a thread of its own for that,
+since shutting a socket from outside would need urllib3's internals, and would not end a connect.
 The last has a price. With one of three nodes paused for 11 s, a caller that made deposits one after another lost 6.0 s once, in both languages,
 and every balance was exact. A blocked urllib3 read can't be given up from another thread without reaching into its socket, and we wanted one rule in both clients.
 

@@ -31,6 +31,7 @@ class Reply:
 
 HANG_UP = Reply(0, b"")
 SILENCE = Reply(0, b"")
+POWER_CUT = Reply(0, b"")  # The node never answers anything again.
 CUT_SHORT = Reply(200, b"1", {"Content-Length": "100", "Connection": "close"})
 STALL_IN_BODY = Reply(200, b"1", {"Content-Length": "100"})
 
@@ -87,7 +88,8 @@ class Handler(BaseHTTPRequestHandler):
         return Reply(200, entries, headers)
 
     def send(self, reply):
-        if not reply.status:
+        self.server.dark |= reply is POWER_CUT
+        if self.server.dark or not reply.status:
             self.close_connection = reply is HANG_UP
             return
         body = reply.body if isinstance(reply.body, bytes) else json.dumps(reply.body).encode()
@@ -109,7 +111,7 @@ class MockNodes:
     def add(self, tls=None, sick=False):
         """Starts a node, and gives its URL."""
         server = ThreadingHTTPServer(("127.0.0.1", free_ports(1)), Handler)
-        server.script, server.sick = self, sick
+        server.script, server.sick, server.dark = self, sick, False
         if tls:
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         self.servers.append(server)

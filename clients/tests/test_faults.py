@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from cluster import free_ports, output, until
-from mock_nodes import CUT_SHORT, HANG_UP, SILENCE, STALL_IN_BODY, MockNodes, Reply, problem, proxy
+from mock_nodes import CUT_SHORT, HANG_UP, POWER_CUT, SILENCE, STALL_IN_BODY, MockNodes, Reply, problem, proxy
 
 DONE = Reply(200, 1)
 RUNNING = Reply(202, {"status": "running"})
@@ -57,6 +57,13 @@ def test_a_silent_node_is_left(client, nodes, fault):
     client.connect([nodes.add(), nodes.add()], attempt_timeout=0.5)
     nodes.will(fault, DONE)
     assert client.append() == "1"
+    assert len({each.key for each in nodes.attempts}) == 1
+
+
+def test_a_host_that_loses_power_is_left_before_the_attempt_times_out(client, nodes):
+    client.connect([nodes.add(), nodes.add()], timeout=60, attempt_timeout=61)
+    nodes.will(POWER_CUT, problem(403))
+    assert verdict(client.append()) == (403, "unknown")
     assert len({each.key for each in nodes.attempts}) == 1
 
 

@@ -18,7 +18,9 @@ export class Node {
   /** The errors of connections that never opened, and so carried no request. */
   readonly #unopened = new WeakSet<object>();
   #avoided = false;
-  #nextProbe = 0;
+  #probedAt = -Infinity;
+  /** When it last answered anything. */
+  heardAt = -Infinity;
 
   constructor(url: URL, connectTimeoutMs: number, ca: string | undefined) {
     this.#url = url;
@@ -34,14 +36,25 @@ export class Node {
 
   /** Whether to send it requests. Checks its health in the background, at most once a second. */
   usable(): boolean {
-    if (performance.now() >= this.#nextProbe) {
-      this.#nextProbe = performance.now() + PROBE_EVERY_MS;
+    this.probe(PROBE_EVERY_MS);
+    return !this.#avoided;
+  }
+
+  /** Checks its health in the background, unless a check began in the last `intervalMs`. */
+  probe(intervalMs: number): void {
+    if (performance.now() >= this.#probedAt + intervalMs) {
+      this.#probedAt = performance.now();
       // Any other error is a proxy's that does not pass the probe on, and says nothing of health.
       void this.attempt({ method: "GET", path: "/health" }, PROBE_EVERY_MS).then((answer) => {
         this.#avoided = worthRetrying(answer);
       });
     }
-    return !this.#avoided;
+  }
+
+  /** Avoids it until it passes a probe, and gives the answer for a request that is left open there. */
+  abandon(): Answer {
+    this.#avoided = true;
+    return madeUp(503, `${this.#url.origin} has fallen silent`, true);
   }
 
   /** Sends the request once. It never rejects. */
@@ -58,6 +71,7 @@ export class Node {
         signal: abort.signal,
         idempotent: false,
       });
+      this.heardAt = performance.now();
       const seconds = String(response.headers["retry-after"]);
       const retryAfterMs = /^\d{1,6}$/.test(seconds) ? Number(seconds) * 1000 : 0;
       const json = parseIfJson(await response.body.text());

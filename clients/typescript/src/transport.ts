@@ -2,6 +2,7 @@ import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Answer, madeUp, worthRetrying } from "./answer.js";
 import { type HttpRequest, Node } from "./node.js";
+import { SilenceWatch, TICK_MS } from "./silence.js";
 
 export interface ClientOptions {
   /** The URLs of some nodes, or of a load balancer. */
@@ -100,7 +101,19 @@ export class Transport {
       return madeUp(400, `The request could not be made: ${String(error)}`, false);
     }
     const headers = { ...request.headers, authorization, "content-type": "application/json" };
-    return node.attempt({ ...request, headers }, this.#attemptTimeoutMs + holdMs);
+    const answer = node.attempt({ ...request, headers }, this.#attemptTimeoutMs + holdMs);
+    return this.#nodes.length === 1 ? answer : this.#unlessSilent(node, answer);
+  }
+
+  #unlessSilent(node: Node, answer: Promise<Answer>): Promise<Answer> {
+    const watch = new SilenceWatch(node, this.#nodes);
+    let timer: NodeJS.Timeout | undefined;
+    const abandoned = new Promise<Answer>((resolve) => {
+      timer = setInterval(() => {
+        if (watch.tick()) resolve(node.abandon());
+      }, TICK_MS);
+    });
+    return Promise.race([answer, abandoned]).finally(() => clearInterval(timer));
   }
 
   #authorization(): string {

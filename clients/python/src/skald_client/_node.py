@@ -1,3 +1,4 @@
+import math
 import os
 import re
 import ssl
@@ -24,14 +25,24 @@ class Node:
         # By process: a forked worker that shared its parent's connections would read another's answers.
         self._pools: dict[int, urllib3.HTTPConnectionPool] = {}
         self._avoided = False
-        self._next_probe = 0.0
+        self._probed_at = -math.inf
+        self.heard_at = -math.inf
 
     def usable(self) -> bool:
         """Whether to send it requests. Checks its health in the background, about once a second at most."""
-        if time.monotonic() >= self._next_probe:
-            self._next_probe = time.monotonic() + PROBE_EVERY
-            threading.Thread(target=self._probe, name="skald-probe", daemon=True).start()
+        self.probe(PROBE_EVERY)
         return not self._avoided
+
+    def probe(self, interval: float) -> None:
+        """Checks its health in the background, unless a check began in the last `interval` seconds."""
+        if time.monotonic() >= self._probed_at + interval:
+            self._probed_at = time.monotonic()
+            threading.Thread(target=self._probe, name="skald-probe", daemon=True).start()
+
+    def abandon(self) -> Answer:
+        """Avoids it until it passes a probe, and gives the answer for a request that is left open there."""
+        self._avoided = True
+        return Answer(503, f"{self._url.netloc} has fallen silent", unknown=True)
 
     def attempt(self, request: Request, headers: dict[str, str], timeout: float) -> Answer:
         """Sends the request once."""
@@ -49,6 +60,7 @@ class Node:
         except (HTTPError, OSError) as error:
             self._avoided = True
             return Answer(503, f"{self._url.netloc} did not answer: {error}", unknown=not _never_opened(error))
+        self.heard_at = time.monotonic()
         seconds = response.headers.get("Retry-After", "")
         retry_after = int(seconds) if re.fullmatch("[0-9]{1,6}", seconds) else 0
         return received(response.status, response.data, retry_after, response.headers.get("Skald-Type-Hash", ""))

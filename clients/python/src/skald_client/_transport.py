@@ -4,12 +4,14 @@ import re
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 
 from urllib3.util import parse_url
 
 from ._answer import Answer
 from ._node import Node
 from ._request import Request
+from ._silence import unless_silent
 
 LOOPBACK = re.compile(r"localhost|127(\.[0-9]+){3}|\[::1\]")
 TOKEN = re.compile("[!-~]+")
@@ -86,7 +88,9 @@ class Transport:
             headers = self._headers()
         except Exception as error:  # noqa: BLE001 - Raised as it is, this would hide the doubt about earlier attempts.
             return Answer(400, f"The request could not be made: {error}", unknown=False)
-        return node.attempt(request, headers, self._attempt_timeout)
+        attempt = partial(node.attempt, request, headers, self._attempt_timeout)
+        others = [other for other in self._nodes if other is not node]
+        return unless_silent(node, others, attempt) if others else attempt()
 
     def close(self) -> None:
         self._closed = True

@@ -1,0 +1,47 @@
+"""Takes a request away from a silent node, since a host that loses power closes no connection."""
+
+import contextvars
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
+
+from ._answer import Answer
+from ._node import Node
+
+TICK = 0.2
+
+
+def unless_silent(node: Node, others: Sequence[Node], attempt: Callable[[], Answer]) -> Answer:
+    """After one quiet tick the node is probed, and after two another is. It is silent once only others have answered.
+
+    Time is counted in ticks, so that a client that was paused itself blames nobody.
+    """
+    heard, quiet_ticks, suspected_at = node.heard_at, 0, 0.0
+    answer = _in_background(attempt)
+    while not wait([answer], TICK).done:
+        before, heard = heard, node.heard_at
+        quiet_ticks = quiet_ticks + 1 if heard == before else 0
+        if quiet_ticks <= 2:
+            suspected_at = time.monotonic()
+        elif any(other.heard_at > suspected_at for other in others):
+            return node.abandon()
+        if quiet_ticks >= 1:
+            node.probe(TICK)
+        if quiet_ticks >= 2:
+            others[quiet_ticks % len(others)].probe(TICK)
+    return answer.result()
+
+
+def _in_background(attempt: Callable[[], Answer]) -> Future[Answer]:
+    """A blocked socket can't be interrupted. An executor's threads would not survive a fork, and would delay exit."""
+    answer: Future[Answer] = Future()
+
+    def run() -> None:
+        try:
+            answer.set_result(attempt())
+        except Exception as error:  # noqa: BLE001 - The caller's thread raises it.
+            answer.set_exception(error)
+
+    threading.Thread(target=contextvars.copy_context().run, args=[run], name="skald-attempt", daemon=True).start()
+    return answer
