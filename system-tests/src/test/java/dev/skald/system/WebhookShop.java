@@ -24,6 +24,7 @@ public final class WebhookShop {
           String.class,
           plan -> {
             plan.step("reserve", (sku, done) -> new Stock.Reserve(1).to(sku));
+            plan.awaitSignal("approved", Boolean.class, Duration.ofHours(1));
             return plan.awaitSignal("paid", String.class, Duration.ofHours(1));
           });
 

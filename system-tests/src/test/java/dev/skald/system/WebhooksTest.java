@@ -37,13 +37,15 @@ class WebhooksTest {
           .isEqualTo(json("{'outcome':'ignored'}"));
       assertThat(cluster.insist("GET", "/v1/sagas/sale/o1", "").sagaStatus()).isEqualTo("running");
 
+      cluster.insist("POST", "/v1/sagas/sale/o1/signals/approved", "true");
       deliver(cluster, paid);
       assertThat(cluster.runSaga("sale/o1", "'oar'")).isEqualTo("completed");
 
       cluster.insist("PUT", "/v1/sagas/sale/o2", "'oar'");
+      String late = event("succeeded", "o2");
+      assertThat(post(cluster, late, SECRET, 0).status()).as("before its wait").isEqualTo(429);
       cluster.insist("POST", "/v1/sagas/sale/o2/cancel", "");
       assertThat(cluster.runSaga("sale/o2", "'oar'")).isEqualTo("compensated");
-      String late = event("succeeded", "o2");
       deliver(cluster, late);
 
       cluster.kill("n1");
@@ -87,7 +89,8 @@ class WebhooksTest {
         Answer answer =
             cluster.send(
                 cluster.request("POST", "/v1/webhooks/stripe", event, "Stripe-Signature", header));
-        if (answer.status() != 503 && answer.status() != 429) {
+        boolean early = answer.body().toString().contains("not yet waiting");
+        if (early || (answer.status() != 503 && answer.status() != 429)) {
           return answer;
         }
       } catch (IOException nodeIsDown) {

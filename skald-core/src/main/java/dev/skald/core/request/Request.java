@@ -254,8 +254,16 @@ public sealed interface Request {
     }
   }
 
-  /** Gives a saga a signal, and answers as {@link Inspect} does. */
-  record Signal(Address address, String name, byte[] body, String caller) implements Addressed {
+  /**
+   * Gives a saga a signal, and answers as {@link Inspect} does.
+   *
+   * @param mayBeEarly whether a saga keeps it for a wait that it has not reached, and may never
+   */
+  record Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly) implements Addressed {
+    public Signal(Address address, String name, byte[] body, String caller) {
+      this(address, name, body, caller, true);
+    }
+
     /** The saga has that signal with another body, or is being undone. */
     @Override
     public boolean isSettledBy(ResultCode code) {

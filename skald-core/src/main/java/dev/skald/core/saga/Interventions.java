@@ -68,8 +68,18 @@ final class Interventions {
         body,
         Entry.client(request.caller()),
         true,
-        (plan, step) -> body.read(plan.signalCodec(step)).json());
+        (plan, step) -> {
+          if (!request.mayBeEarly() && !awaits(saga, step)) {
+            throw new Failure(ResultCode.BUSY, "the saga is not yet waiting for that signal");
+          }
+          return body.read(plan.signalCodec(step)).json();
+        });
     return saga;
+  }
+
+  private static boolean awaits(SagaRow saga, int step) {
+    return saga.branches.stream()
+        .anyMatch(branch -> branch.step == step && branch.state == Branch.State.PENDING);
   }
 
   SagaRow cancel(Request.Cancel request) throws Failure {

@@ -39,11 +39,15 @@ final class Translator<E> {
   /** The rest of the retention allows for the provider's clock, and for the way to the shard. */
   private final Duration maxAge;
 
+  /** An event that was taken longer before its time could outlive its key. */
+  private final Duration maxLead;
+
   Translator(Webhook<E> webhook, Catalog catalog, Duration retention) {
     this.webhook = webhook;
     this.catalog = catalog;
     sender = "webhook:" + webhook.name();
     maxAge = retention.minus(retention.dividedBy(10));
+    maxLead = retention.dividedBy(20);
   }
 
   /** Throws what the mapping throws, or IllegalArgumentException if its result can't be sent. */
@@ -77,7 +81,9 @@ final class Translator<E> {
     return switch (delivery) {
       case Delivery.Ignore() -> new Reply(Answer.json(Map.of("outcome", "ignored")));
       case Delivery.OrElse(var first, var second) -> next(first, next(second, fallback, now), now);
-      case Delivery.Signal signal -> new Submit(request(signal), ResultCode.CONFLICT, fallback);
+      case Delivery.Signal signal -> new Submit(request(signal, fallback == null), ResultCode.CONFLICT, fallback);
+      case Delivery.Call call when call.created().isAfter(now.plus(maxLead)) ->
+          new Reply(Answer.problem(400, "The event is dated in the future, at " + call.created()));
       case Delivery.Call call ->
           call.created().isBefore(now.minus(maxAge))
               ? new Reply(Answer.problem(410, "The event is too old to tell if it has come before"))
@@ -85,7 +91,8 @@ final class Translator<E> {
     };
   }
 
-  private Request.Signal request(Delivery.Signal signal) {
+  /** A signal that was kept for later would miss its fallback if the saga never came to use it. */
+  private Request.Signal request(Delivery.Signal signal, boolean mayBeEarly) {
     String type = signal.saga().name();
     SagaModel plan = catalog.saga(type, signal.saga().version());
     if (plan == null || !plan.saga().exposed()) {
@@ -93,7 +100,7 @@ final class Translator<E> {
     }
     plan.codecFor(signal.name(), signal.value());
     return new Request.Signal(
-        address(type, signal.id()), signal.name(), Json.writeRequest(signal.value()), sender);
+        address(type, signal.id()), signal.name(), Json.writeRequest(signal.value()), sender, mayBeEarly);
   }
 
   private Request.Call request(Delivery.Call call) {

@@ -67,6 +67,7 @@ class WebhookRoutesTest extends ApiFixture {
       case "signal" -> Delivery.signal(SALE, "s1", "paid", 5L);
       case "call" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(21)));
       case "old" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(22)));
+      case "ahead" -> Delivery.call(new Till.Add(5), "t1", "e1", now.plus(Duration.ofHours(2)));
       case "ignore" -> Delivery.ignore();
       case "signal-call" -> map("signal").orElse(map("call"));
       case "signal-old" -> map("signal").orElse(map("old"));
@@ -108,6 +109,7 @@ class WebhookRoutesTest extends ApiFixture {
     "signal, CONFLICT, 409, 1",
     "call, REFUSED, 422, 1",
     "ignore, OK, 200, 0",
+    "ahead, OK, 400, 0",
     "old, OK, 410, 0",
     "old-ignore, OK, 410, 0",
     "signal-old, OK, 200, 1",
