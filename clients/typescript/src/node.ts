@@ -51,15 +51,18 @@ export class Node {
     }
   }
 
-  /** Avoids it until it passes a probe, and gives the answer for a request that is left open there. */
+  /** Avoids it until it passes a probe, and gives the answer for a request that is given up there. */
   abandon(): Answer {
     this.#avoided = true;
     return madeUp(503, `${this.#url.origin} has fallen silent`, true);
   }
 
   /** Sends the request once. It never rejects. */
-  async attempt({ method, path, headers, body }: HttpRequest, timeoutMs: number): Promise<Answer> {
-    const abort = new AbortController();
+  async attempt(
+    { method, path, headers, body }: HttpRequest,
+    timeoutMs: number,
+    abort = new AbortController(),
+  ): Promise<Answer> {
     const timer = setTimeout(() => abort.abort(new Error("it took too long")), timeoutMs);
     try {
       path = this.#url.pathname.replace(/\/$/, "") + path;

@@ -101,16 +101,19 @@ export class Transport {
       return madeUp(400, `The request could not be made: ${String(error)}`, false);
     }
     const headers = { ...request.headers, authorization, "content-type": "application/json" };
-    const answer = node.attempt({ ...request, headers }, this.#attemptTimeoutMs + holdMs);
-    return this.#nodes.length === 1 ? answer : this.#unlessSilent(node, answer);
+    const abort = new AbortController();
+    const answer = node.attempt({ ...request, headers }, this.#attemptTimeoutMs + holdMs, abort);
+    return this.#nodes.length === 1 ? answer : this.#unlessSilent(node, answer, abort);
   }
 
-  #unlessSilent(node: Node, answer: Promise<Answer>): Promise<Answer> {
+  #unlessSilent(node: Node, answer: Promise<Answer>, abort: AbortController): Promise<Answer> {
     const watch = new SilenceWatch(node, this.#nodes);
     let timer: NodeJS.Timeout | undefined;
     const abandoned = new Promise<Answer>((resolve) => {
       timer = setInterval(() => {
-        if (watch.tick()) resolve(node.abandon());
+        if (!watch.tick()) return;
+        resolve(node.abandon());
+        abort.abort();
       }, TICK_MS);
     });
     return Promise.race([answer, abandoned]).finally(() => clearInterval(timer));

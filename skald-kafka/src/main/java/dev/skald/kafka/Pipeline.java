@@ -58,7 +58,8 @@ final class Pipeline implements AutoCloseable {
             .name("skald-sink-", 1)
             .uncaughtExceptionHandler((thread, e) -> crash = e);
     for (int i = 0; i < LANES; i++) {
-      Lane lane = new Lane(target, guard, config.getBoolean(SinkConfig.SKIP_INVALID), progress::release);
+      Lane lane =
+          new Lane(target, guard, config.getBoolean(SinkConfig.SKIP_INVALID), progress::release);
       lanes.add(lane);
       threads.add(builder.start(lane::run));
     }

@@ -54,7 +54,11 @@ final class SinkConfig extends ClusterConfig {
               Instant.EPOCH.toString(),
               Importance.LOW,
               "Until this time, records of any age are applied, even if that is for a second time.")
-          .define(SKIP_INVALID, ConfigDef.Type.BOOLEAN, false, Importance.LOW,
+          .define(
+              SKIP_INVALID,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
               "Makes a dead letter of a record that gets 400 or 413, though a replay may apply it late.")
           .define(
               BUFFER,

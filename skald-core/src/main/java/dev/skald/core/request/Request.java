@@ -259,7 +259,8 @@ public sealed interface Request {
    *
    * @param mayBeEarly whether a saga keeps it for a wait that it has not reached, and may never
    */
-  record Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly) implements Addressed {
+  record Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly)
+      implements Addressed {
     public Signal(Address address, String name, byte[] body, String caller) {
       this(address, name, body, caller, true);
     }

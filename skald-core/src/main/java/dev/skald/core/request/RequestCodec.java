@@ -60,7 +60,11 @@ public final class RequestCodec {
       case Request.Journal r -> begin(Tag.JOURNAL, r, out).string(r.cursor()).varint(r.limit());
       case Request.Inspect r -> begin(Tag.INSPECT, r, out).varint(r.waitMillis());
       case Request.Signal r ->
-          begin(Tag.SIGNAL, r, out).string(r.name()).bytes(r.body()).string(r.caller()).bool(r.mayBeEarly());
+          begin(Tag.SIGNAL, r, out)
+              .string(r.name())
+              .bytes(r.body())
+              .string(r.caller())
+              .bool(r.mayBeEarly());
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
       case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
       case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
@@ -111,7 +115,8 @@ public final class RequestCodec {
       case READ -> new Request.Read(Address.read(in));
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint());
-      case SIGNAL -> new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string(), in.bool());
+      case SIGNAL ->
+          new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string(), in.bool());
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case PURGE -> new Request.Purge(Address.read(in), in.string());

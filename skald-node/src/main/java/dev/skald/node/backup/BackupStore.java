@@ -240,7 +240,11 @@ public abstract class BackupStore implements AutoCloseable {
   /** Names give the order in which backups are restored and pruned, so they never go back. */
   protected String nextName(Instant time) throws IOException {
     String name = NAMES.format(time);
-    List<String> earlier = Stream.concat(lists().stream(), pending().stream()).filter(BackupStore::isOwn).sorted().toList();
+    List<String> earlier =
+        Stream.concat(lists().stream(), pending().stream())
+            .filter(BackupStore::isOwn)
+            .sorted()
+            .toList();
     return earlier.isEmpty() || name.compareTo(earlier.getLast()) > 0
         ? name
         : NAMES.format(NAMES.parse(earlier.getLast(), Instant::from).plusMillis(1));
@@ -289,10 +293,11 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   /**
-   * Chooses all but the latest {@code keep} backups. A list that is damaged or {@code uncounted} is not one of those,
-   * and keeps whichever files it may name. Throws if a list can't be read at all.
+   * Chooses all but the latest {@code keep} backups. A list that is damaged or {@code uncounted} is
+   * not one of those, and keeps whichever files it may name. Throws if a list can't be read at all.
    */
-  protected Unneeded unneeded(int keep, Set<String> uncounted, Consumer<String> warn) throws IOException {
+  protected Unneeded unneeded(int keep, Set<String> uncounted, Consumer<String> warn)
+      throws IOException {
     List<String> old = new ArrayList<>();
     Set<String> needed = new HashSet<>();
     int kept = 0;

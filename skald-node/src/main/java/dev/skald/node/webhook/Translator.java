@@ -81,7 +81,8 @@ final class Translator<E> {
     return switch (delivery) {
       case Delivery.Ignore() -> new Reply(Answer.json(Map.of("outcome", "ignored")));
       case Delivery.OrElse(var first, var second) -> next(first, next(second, fallback, now), now);
-      case Delivery.Signal signal -> new Submit(request(signal, fallback == null), ResultCode.CONFLICT, fallback);
+      case Delivery.Signal signal ->
+          new Submit(request(signal, fallback == null), ResultCode.CONFLICT, fallback);
       case Delivery.Call call when call.created().isAfter(now.plus(maxLead)) ->
           new Reply(Answer.problem(400, "The event is dated in the future, at " + call.created()));
       case Delivery.Call call ->
@@ -100,7 +101,11 @@ final class Translator<E> {
     }
     plan.codecFor(signal.name(), signal.value());
     return new Request.Signal(
-        address(type, signal.id()), signal.name(), Json.writeRequest(signal.value()), sender, mayBeEarly);
+        address(type, signal.id()),
+        signal.name(),
+        Json.writeRequest(signal.value()),
+        sender,
+        mayBeEarly);
   }
 
   private Request.Call request(Delivery.Call call) {
