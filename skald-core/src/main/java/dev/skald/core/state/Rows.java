@@ -82,7 +82,7 @@ public final class Rows {
     this(committed, format, 0);
   }
 
-  /** A view that keeps about {@code cacheBytes} of objects' rows. */
+  /** A view that keeps about {@code cacheBytes} of objects and collections' entries. */
   public Rows(CommittedState committed, IntSupplier format, long cacheBytes) {
     objects = new RowCache(cacheBytes);
     this.format = format;
@@ -166,7 +166,7 @@ public final class Rows {
     if (slot != null) {
       return (T) slot.row;
     }
-    Input stored = key.table() == Table.OBJECT.id() ? committedObject(key) : committed.get(key);
+    Input stored = isCacheable(key) ? throughCache(key) : committed.get(key);
     try {
       return stored == null ? null : reader.apply(stored);
     } catch (MalformedException unreadable) {
@@ -175,7 +175,11 @@ public final class Rows {
     }
   }
 
-  private @Nullable Input committedObject(Key key) {
+  private static boolean isCacheable(Key key) {
+    return key.table() == Table.OBJECT.id() || key.table() == Table.COLLECTION.id();
+  }
+
+  private @Nullable Input throughCache(Key key) {
     Input value = objects.get(key);
     if (value == null && (value = committed.get(key)) != null) {
       objects.put(key, value.array(), value.position(), value.remaining());
@@ -204,7 +208,7 @@ public final class Rows {
   /** Whether reading the row means asking the store. */
   boolean onlyInStore(Key key) {
     return slots.find(key) == null
-        && !(key.table() == Table.OBJECT.id() && objects.contains(key))
+        && !(isCacheable(key) && objects.contains(key))
         && committed.onlyInStore(key);
   }
 
@@ -406,17 +410,17 @@ public final class Rows {
   }
 
   private void write(Slot slot, Output out) {
-    boolean isObject = slot.key.table() == Table.OBJECT.id();
+    boolean cacheable = isCacheable(slot.key);
     if (slot.row != null) {
       out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
       slot.row.writeTo(rowBuffer.clear());
       out.varint(rowBuffer.size()).raw(rowBuffer.array(), 0, rowBuffer.size());
-      if (isObject) {
+      if (cacheable) {
         objects.put(slot.key, rowBuffer.array(), 0, rowBuffer.size());
       }
     } else if (!slot.inserted) {
       out.u8(BatchFormat.DELETE).bytes(slot.key.bytes());
-      if (isObject) {
+      if (cacheable) {
         objects.remove(slot.key);
       }
     }

@@ -118,6 +118,25 @@ class RowsTest {
         });
   }
 
+  @Test
+  void aCollectionsEntryIsCachedUntilItChanges() {
+    Key entry = Key.of(Table.COLLECTION.key().i32(1));
+    for (byte value = 1; value <= 2; value++) {
+      rows.put(entry, new Row.Raw(new byte[] {value}));
+      commit();
+      state.checkpoint(index -> {});
+      store.finishCheckpoint();
+      store.rows.clear(); // So only the cache can have it.
+
+      assertThat(rows.onlyInStore(entry)).isFalse();
+      assertThat(rows.require(entry, Row.Raw::read).bytes()).containsExactly(value);
+    }
+    rows.delete(entry);
+    commit();
+
+    assertThat(rows.get(entry, Row.Raw::read)).isNull();
+  }
+
   private static Key backupKey(int number) {
     return Key.of(Table.BACKUP.key().u8(number));
   }
