@@ -3,6 +3,7 @@ package dev.skald.s3;
 import dev.skald.node.backup.BucketAccess;
 import dev.skald.node.backup.ObjectStore;
 import java.time.Duration;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -33,6 +34,8 @@ public final class S3Provider implements ObjectStore.Provider {
                 settings ->
                     settings
                         .defaultProfileFile(ProfileFile.aggregator().build())
+                        // Such as for a listing that breaks off.
+                        .retryStrategy(retry -> retry.retryOnException(SdkClientException.class))
                         .apiCallAttemptTimeout(Duration.ofMinutes(2)))
             .httpClientBuilder(
                 UrlConnectionHttpClient.builder()

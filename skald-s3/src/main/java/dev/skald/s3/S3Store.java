@@ -45,7 +45,18 @@ final class S3Store implements ObjectStore {
   public InputStream get(String path, String label) throws IOException {
     try {
       var stored = client.getObject(get -> get.bucket(address.bucket()).key(keyOf(path)));
-      return encryption.decrypt(stored, stored.response().contentLength(), label, urlOf(path));
+      long size = stored.response().contentLength();
+      var download = new Download(stored, size, at -> rest(path, stored.response().eTag(), at));
+      return encryption.decrypt(download, size, label, urlOf(path));
+    } catch (SdkException e) {
+      throw failure("read", path, e);
+    }
+  }
+
+  private InputStream rest(String path, String tag, long from) throws IOException {
+    try {
+      return client.getObject(
+          get -> get.bucket(address.bucket()).key(keyOf(path)).ifMatch(tag).range("bytes=" + from + "-"));
     } catch (SdkException e) {
       throw failure("read", path, e);
     }
