@@ -80,7 +80,7 @@ final class GuardCommand implements Callable<Integer> {
   }
 
   /** A line for each check that fails now. Nothing is cached, so a yes is never old. */
-  private static String objections(HttpClient client, List<URI> nodes) {
+  static String objections(HttpClient client, List<URI> nodes) {
     List<CompletableFuture<String>> asked =
         nodes.stream()
             .flatMap(node -> Stream.of(node + "/health/steady", node + "/health/safe-to-stop"))
