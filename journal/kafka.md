@@ -39,8 +39,9 @@ The task checks each dead letter's write itself before it commits past it.
 | Store a high-water mark in a topic of the connector's own. | It tells a backlog from a replay, but is a second store to keep in step, and a renamed connector or a lost topic defeats it silently. |
 | **Judge by the record's timestamp.** | Chosen. It has no state. It also stops at an old backlog, where the operator must say to go on. |
 
-The leave to replay is a time and not a flag, since a flag would stay on. The retention is the least of a setting and all the nodes' values, because the operator who meets
-the error may well raise the cluster's, which brings no key back. The timestamp is in the idempotency key too, or a topic that was made again would have its records taken for repeats.
+The leave to replay is a time and not a flag, since a flag would stay on. The operator who meets the error may well raise the cluster's retention, which brings no key back.
+At first a setting of the sink had to keep the old value, so the default was unsafe. Now the directory notes each raise in `KeptKeys`, which webhooks needed too.
+A file on each node would have spared the core, but is lost with the disk and at a restore. The timestamp is in the idempotency key too, or a topic that was made again would have its records taken for repeats.
 
 ## The source's offsets
 

@@ -39,25 +39,21 @@ final class ReplayGuard {
   private final Instant replayUntil;
   private final InstantSource clock;
 
-  /** It never grows, since a longer retention brings back no key that has already expired. */
   private long retentionMillis;
-
+  private long keysFrom;
   private long askAt = System.nanoTime();
 
   ReplayGuard(Transport transport, SinkConfig config, InstantSource clock) {
     this.transport = transport;
     this.clock = clock;
     replayUntil = config.replayUntil;
-    retentionMillis = config.getLong(SinkConfig.RETENTION);
   }
 
   /** A twentieth of the retention is left over, for clocks' errors and requests under way. */
   synchronized Window window() throws ExecutionException, InterruptedException {
     if (System.nanoTime() - askAt >= 0) {
-      JsonNode cluster = transport.send(HttpCall.of("GET", "v1", "admin", "cluster")).get();
-      for (JsonNode node : cluster.required("nodes")) {
-        retentionMillis =
-            Math.min(retentionMillis, node.path("retentionMillis").asLong(Long.MAX_VALUE));
+      while (!learnWhichKeysAreKept()) {
+        Thread.sleep(100);
       }
       askAt = System.nanoTime() + ASK_EVERY_NANOS;
     }
@@ -65,7 +61,21 @@ final class ReplayGuard {
     return now.isBefore(replayUntil)
         ? new Window(Long.MIN_VALUE, Long.MAX_VALUE)
         : new Window(
-            now.toEpochMilli() - retentionMillis / 10 * 9,
+            Math.max(keysFrom, now.toEpochMilli() - retentionMillis / 10 * 9),
             now.toEpochMilli() + retentionMillis / 20);
+  }
+
+  /** False if no node knows yet, as while a cluster starts. */
+  private boolean learnWhichKeysAreKept() throws ExecutionException, InterruptedException {
+    JsonNode cluster = transport.send(HttpCall.of("GET", "v1", "admin", "cluster")).get();
+    retentionMillis = Long.MAX_VALUE;
+    for (JsonNode node : cluster.required("nodes")) {
+      long its = node.path("keys").path("retentionMillis").asLong(0);
+      if (its > 0) {
+        retentionMillis = Math.min(retentionMillis, its);
+        keysFrom = Math.max(keysFrom, node.path("keys").required("from").asLong());
+      }
+    }
+    return retentionMillis < Long.MAX_VALUE;
   }
 }

@@ -1,7 +1,6 @@
 package dev.skald.kafka;
 
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
@@ -12,7 +11,6 @@ import org.apache.kafka.common.config.ConfigException;
 final class SinkConfig extends ClusterConfig {
   static final String HANDLER = "skald.handler";
   static final String SAGA = "skald.saga";
-  static final String RETENTION = "skald.retention.ms";
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
   /**
@@ -41,13 +39,6 @@ final class SinkConfig extends ClusterConfig {
               "The handler to call, or several, of which a record's header skald.handler names one.")
           .define(
               SAGA, ConfigDef.Type.STRING, "", Importance.HIGH, "The type of the sagas to start.")
-          .define(
-              RETENTION,
-              ConfigDef.Type.LONG,
-              Duration.ofDays(1).toMillis(),
-              ConfigDef.Range.atLeast(1000),
-              Importance.LOW,
-              "How far back the cluster has its idempotency keys. Its own retention counts if shorter.")
           .define(
               REPLAY_UNTIL,
               ConfigDef.Type.STRING,

@@ -3,7 +3,11 @@ package dev.skald.kafka;
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.node.Skald;
+import dev.skald.testsupport.Ports;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,6 +24,7 @@ import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -153,14 +158,33 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
-  void theClustersRetentionCountsIfItIsShorter() throws Exception {
+  void aRecordWhoseKeyMayBeGoneFailsTheTask() throws Exception {
     long day = Duration.ofDays(1).toMillis();
     for (Long time : Arrays.asList(now - day, now + day, null)) {
-      Pipeline pipeline = pipeline("skald.retention.ms=" + 100 * day);
+      Pipeline pipeline = pipeline();
       pipeline.add(record(0, time, "aged", Tape.append(0)));
       assertThat(failure(pipeline)).contains("skald.allow.replay.until");
     }
     assertThat(tape("aged").length()).isZero();
+  }
+
+  @Test
+  void aRaisedRetentionAdmitsNoRecordWhoseKeyHadExpired(@TempDir Path dir) throws Exception {
+    int port = Ports.freeRow();
+    Skald.embedded(Tape.app(), dir, port).close();
+    Path file = dir.resolve("n1/node.toml");
+    String config = Files.readString(file).replaceAll("(?m)^retention.*", "");
+    String token = "skald.token=" + Files.readString(dir.resolve("n1/admin.tokens")).strip();
+    for (String retention : List.of("1h", "24h")) {
+      Files.writeString(file, "retention = \"" + retention + "\"\n" + config);
+      try (Skald node = Skald.embedded(Tape.app(), dir, port)) {
+        Pipeline pipeline = pipeline("skald.urls=" + node.uri(), token);
+        pipeline.add(record(0, now, "raised", Tape.append(0)));
+        pipeline.add(record(1, now - Duration.ofHours(2).toMillis(), "raised", Tape.append(1)));
+        assertThat(failure(pipeline)).contains("offset 1", "skald.allow.replay.until");
+        pipeline.close();
+      }
+    }
   }
 
   @Test

@@ -123,6 +123,7 @@ final class NodeViews implements Views {
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
           view.put("cluster", node.config.cluster());
           view.put("retentionMillis", node.config.retention().toMillis());
+          view.putPOJO("keys", clusterMap.agreement().keys());
           view.put("history", clusterMap.history().toString());
           view.putPOJO("unrelated", node.host.unrelatedPeers().stream().map(this::name).toList());
           view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());

@@ -56,7 +56,11 @@ final class S3Store implements ObjectStore {
   private InputStream rest(String path, String tag, long from) throws IOException {
     try {
       return client.getObject(
-          get -> get.bucket(address.bucket()).key(keyOf(path)).ifMatch(tag).range("bytes=" + from + "-"));
+          get ->
+              get.bucket(address.bucket())
+                  .key(keyOf(path))
+                  .ifMatch(tag)
+                  .range("bytes=" + from + "-"));
     } catch (SdkException e) {
       throw failure("read", path, e);
     }

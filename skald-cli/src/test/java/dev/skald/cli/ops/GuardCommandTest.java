@@ -19,7 +19,8 @@ class GuardCommandTest {
     node.createContext(
         "/",
         probe -> {
-          probe.sendResponseHeaders(probe.getRequestURI().getPath().equals(failing) ? 503 : 200, -1);
+          probe.sendResponseHeaders(
+              probe.getRequestURI().getPath().equals(failing) ? 503 : 200, -1);
           probe.close();
         });
     node.start();

@@ -8,6 +8,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
+import dev.skald.core.deploy.KeptKeys;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
@@ -99,6 +100,7 @@ public final class Builds {
               agreement.everywhere(),
               agreement.staying(),
               agreement.retentionMillis(),
+              agreement.keys(),
               agreement.outdated()));
     }
     record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
@@ -118,7 +120,8 @@ public final class Builds {
       int kind = key.from(1).u8();
       if (kind == AGREEMENT) {
         Agreement old = Agreement.read(new Input(rows.require(key, Row.Raw::read).bytes()));
-        Agreement open = new Agreement(old.revision() + 1, old.format(), null, null, 0, Set.of());
+        Agreement open =
+            new Agreement(old.revision() + 1, old.format(), null, null, 0, old.keys(), Set.of());
         rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
       } else if (kind == NODE || kind == BUILD || kind == NEXT || kind == RETENTION) {
         rows.delete(key);
@@ -158,7 +161,7 @@ public final class Builds {
     }
   }
 
-  private long longestRetention(Set<Integer> nodes) {
+  private LongSummaryStatistics retentions(Set<Integer> nodes) {
     noteRetention(context.env.node(), context.settings.retention().toMillis());
     LongSummaryStatistics all =
         nodes.stream()
@@ -171,7 +174,7 @@ public final class Builds {
           all.getMin() / 1000,
           all.getMax() / 1000);
     }
-    return all.getMax();
+    return all;
   }
 
   private static Manifest parse(BuildReport report) {
@@ -236,13 +239,16 @@ public final class Builds {
     Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
     builds.forEach(build -> everywhere.retainAll(build.parts()));
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
-    long retention = longestRetention(nodes);
+    LongSummaryStatistics retentions = retentions(nodes);
+    long retention = retentions.getMax();
+    KeptKeys keys = agreement.keys().under(retentions.getMin(), context.now());
     Set<Integer> outdated = outdated(nodes);
     if (!agreement.equals(
-        new Agreement(agreement.revision(), format, everywhere, staying, retention, outdated))) {
+        new Agreement(
+            agreement.revision(), format, everywhere, staying, retention, keys, outdated))) {
       agree(
           new Agreement(
-              agreement.revision() + 1, format, everywhere, staying, retention, outdated));
+              agreement.revision() + 1, format, everywhere, staying, retention, keys, outdated));
     }
   }
 

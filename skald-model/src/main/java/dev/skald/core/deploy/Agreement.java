@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param everywhere the parts that every node and the announced next build have; null if unknown
  * @param staying the parts that the next build has, once others may not be used; otherwise null
  * @param retentionMillis the longest retention of any node, or 0 if unknown
+ * @param keys which idempotency keys are certainly still kept
  * @param outdated the nodes whose build can't change all that another running build stores
  */
 public record Agreement(
@@ -25,11 +26,12 @@ public record Agreement(
     @Nullable Set<String> everywhere,
     @Nullable Set<String> staying,
     long retentionMillis,
+    KeptKeys keys,
     Set<Integer> outdated) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
   public static final Agreement INITIAL =
-      new Agreement(0, Format.oldestWritten(), null, null, 0, Set.of());
+      new Agreement(0, Format.oldestWritten(), null, null, 0, new KeptKeys(0, 0), Set.of());
 
   public static Agreement read(Input in) {
     long revision = in.varlong();
@@ -39,19 +41,28 @@ public record Agreement(
     long retentionMillis = in.remaining() > 0 ? in.varlong() : 0;
     // Builds of an older format can't run beside this one, so what they lacked no longer counts.
     return format < Format.oldestWritten()
-        ? new Agreement(revision, Format.oldestWritten(), null, null, retentionMillis, Set.of())
+        ? new Agreement(
+            revision,
+            Format.oldestWritten(),
+            null,
+            null,
+            retentionMillis,
+            new KeptKeys(retentionMillis, 0),
+            Set.of())
         : new Agreement(
             revision,
             format,
             everywhere,
             staying,
             retentionMillis,
+            new KeptKeys(in.varlong(), in.varlong()),
             Set.copyOf(in.list(Input::varint)));
   }
 
   public Output writeTo(Output out) {
     writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
-    out.varint(retentionMillis).varint(outdated.size());
+    out.varint(retentionMillis).varint(keys.retentionMillis()).varint(keys.from());
+    out.varint(outdated.size());
     outdated.stream().sorted().forEach(out::varint);
     return out;
   }

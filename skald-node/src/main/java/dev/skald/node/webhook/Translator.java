@@ -2,6 +2,7 @@ package dev.skald.node.webhook;
 
 import dev.skald.api.Delivery;
 import dev.skald.api.Webhook;
+import dev.skald.core.deploy.KeptKeys;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
@@ -11,9 +12,9 @@ import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.node.http.Answer;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,19 +36,13 @@ final class Translator<E> {
   private final Webhook<E> webhook;
   private final Catalog catalog;
   private final String sender;
+  private final Supplier<KeptKeys> keys;
 
-  /** The rest of the retention allows for the provider's clock, and for the way to the shard. */
-  private final Duration maxAge;
-
-  /** An event that was taken longer before its time could outlive its key. */
-  private final Duration maxLead;
-
-  Translator(Webhook<E> webhook, Catalog catalog, Duration retention) {
+  Translator(Webhook<E> webhook, Catalog catalog, Supplier<KeptKeys> keys) {
     this.webhook = webhook;
     this.catalog = catalog;
     sender = "webhook:" + webhook.name();
-    maxAge = retention.minus(retention.dividedBy(10));
-    maxLead = retention.dividedBy(20);
+    this.keys = keys;
   }
 
   /** Throws what the mapping throws, or IllegalArgumentException if its result can't be sent. */
@@ -83,13 +78,25 @@ final class Translator<E> {
       case Delivery.OrElse(var first, var second) -> next(first, next(second, fallback, now), now);
       case Delivery.Signal signal ->
           new Submit(request(signal, fallback == null), ResultCode.CONFLICT, fallback);
-      case Delivery.Call call when call.created().isAfter(now.plus(maxLead)) ->
-          new Reply(Answer.problem(400, "The event is dated in the future, at " + call.created()));
-      case Delivery.Call call ->
-          call.created().isBefore(now.minus(maxAge))
-              ? new Reply(Answer.problem(410, "The event is too old to tell if it has come before"))
-              : new Submit(request(call), ResultCode.REFUSED, fallback);
+      case Delivery.Call call -> ifRepeatWouldShow(call, fallback, now);
     };
+  }
+
+  /** A twentieth of the retention is left over, for clocks' errors and the way to the shard. */
+  private Next ifRepeatWouldShow(Delivery.Call call, @Nullable Next fallback, Instant now) {
+    KeptKeys kept = keys.get();
+    long retention = kept.retentionMillis();
+    if (retention == 0) {
+      return new Reply(Answer.problem(503, "This node has not yet learned which keys are kept"));
+    }
+    if (call.created().isAfter(now.plusMillis(retention / 20))) {
+      return new Reply(
+          Answer.problem(400, "The event is dated in the future, at " + call.created()));
+    }
+    long oldest = Math.max(kept.from(), now.toEpochMilli() - retention / 10 * 9);
+    return call.created().isBefore(Instant.ofEpochMilli(oldest))
+        ? new Reply(Answer.problem(410, "The event is too old to tell if it has come before"))
+        : new Submit(request(call), ResultCode.REFUSED, fallback);
   }
 
   /** A signal that was kept for later would miss its fallback if the saga never came to use it. */

@@ -2,11 +2,13 @@ package dev.skald.node.webhook;
 
 import dev.skald.api.App;
 import dev.skald.api.Webhook;
+import dev.skald.core.deploy.KeptKeys;
 import dev.skald.core.model.Catalog;
 import dev.skald.node.http.Rejection;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** An application's webhooks, by name. */
 public final class Webhooks implements AutoCloseable {
@@ -15,14 +17,13 @@ public final class Webhooks implements AutoCloseable {
 
   private final Map<String, Endpoint> endpoints = new HashMap<>();
 
-  /** {@code retention} is how long idempotency keys are kept. */
-  public Webhooks(App app, Duration retention, Duration timeout) {
+  public Webhooks(App app, Supplier<KeptKeys> keys, Duration timeout) {
     if (app.webhooks().isEmpty()) {
       return;
     }
     Catalog catalog = new Catalog(app);
     for (Webhook<?> webhook : app.webhooks()) {
-      var translator = new Translator<>(webhook, catalog, retention);
+      var translator = new Translator<>(webhook, catalog, keys);
       endpoints.put(webhook.name(), new Endpoint(webhook.name(), translator, timeout));
     }
   }

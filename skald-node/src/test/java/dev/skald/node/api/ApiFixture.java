@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.App;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.deploy.KeptKeys;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.node.TestLoops;
@@ -47,7 +48,8 @@ abstract class ApiFixture {
 
   volatile boolean removed;
 
-  Webhooks webhooks = new Webhooks(App.named("none"), Duration.ofDays(1), Webhooks.TIMEOUT);
+  volatile KeptKeys keptKeys = new KeptKeys(Duration.ofDays(1).toMillis(), 0);
+  Webhooks webhooks = new Webhooks(App.named("none"), () -> keptKeys, Webhooks.TIMEOUT);
   Guard guard;
   HttpServer server;
   int port;

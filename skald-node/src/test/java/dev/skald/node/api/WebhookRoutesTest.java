@@ -94,12 +94,20 @@ class WebhookRoutesTest extends ApiFixture {
   }
 
   private void serve(Duration timeout) throws IOException {
-    webhooks = new Webhooks(app, Duration.ofDays(1), timeout);
+    webhooks = new Webhooks(app, () -> keptKeys, timeout);
     start(Limits.of(100, 2 << 20), null);
   }
 
   private Wire.Reply post(String webhook, String body) throws IOException {
     return ask("POST /v1/webhooks/" + webhook, "", body, "signature: 7");
+  }
+
+  @Test
+  void aRaisedRetentionAdmitsNoEventWhoseKeyHadExpired() throws IOException {
+    long now = System.currentTimeMillis();
+    keptKeys = keptKeys.under(60_000, now).under(keptKeys.retentionMillis(), now);
+    serve(Duration.ofMinutes(1));
+    assertThat(post("raw", "call").status()).isEqualTo(410);
   }
 
   @ParameterizedTest
