@@ -151,7 +151,9 @@ class SlowHostTest {
           stage.await(() -> slow.host().health().slow());
           stage.cluster.node(0).losePower();
           assertThat(stage.time.runUntil(slow::saysHealthy, 1500)).isTrue();
+          long start = stage.time.micros();
           stage.await(() -> stage.cluster.leaders().size() == SHARDS);
+          assertThat(stage.time.micros() - start).isLessThan(5_000_000);
         });
   }
 
