@@ -49,6 +49,38 @@ never part of the project, so there is no commit to name.
   that storage would lose. Members of a set may become equal once read. We first meant to refuse all of these, which would have broken sound programs. They are
   read back instead, once for the whole value. Tidewell has none.
 
+## With cold caches
+
+The estimate of 2 µs was wrong. In a profile of three saturated nodes, writes took 4.6 CPU-µs of a checkout, reads 1.8, the hash 1.1, and parsing with Jackson 2.8.
+There, every method handle, small array and virtual call is a cache miss, and the nodes' limits on inlining cut the handles' straight-line code into calls.
+
+We timed one checkout's values (13 writes, 11 reads and a hash, of nine types) with the nodes' JVM flags, and wrote over 2 MB before each round. Separate processes
+differed by 60% on this busy machine, which hid every gain. So all versions ran in turns in one JVM, each with its own class loader. That also makes the caches colder, so
+compare only within a table. Each row adds to the one above, and gives three runs' medians in ns. A difference under about 200 is noise.
+
+| change | write | read | hash | kept |
+| --- | --- | --- | --- | --- |
+| None | 4,256, 6,139, 7,531 | 2,043, 2,885, 3,225 | 1,362, 2,193, 2,564 | |
+| Rare paths of `Input` and `Output` in methods of their own | 4,637, 6,550, 7,421 | 1,913, 3,035, 3,264 | | no |
+| String fields pass by their coder | 4,798, 6,619, 7,461 | 1,882, 2,944, 3,184 | | no |
+| A field's name as two numbers (`Literal`) | 4,306, 6,269, 7,221 | 1,743, 2,534, 2,835 | | yes |
+| Common lists are known without a `ClassValue` | 4,356, 6,289, 7,451 | | | no |
+| The write and the constructor's check in one handle | 3,826, 5,248, 5,869 | | | yes |
+| Eight digits at once, with no branch on their number | 3,635, 5,118, 5,689 | | | yes |
+| A name has a handle apart from its value's | 3,275, 4,857, 5,399 | 1,712, 2,524, 2,734 | | yes |
+| A buffer's first size follows the type | 3,275, 4,426, 5,187 | | | yes |
+| Unknown fields in a method of their own | 3,155, 4,306, 4,938 | | 1,332, 2,273, 2,664 | yes |
+| One handle gives all the fields to hash | 3,115, 4,357, 5,388 | 1,623, 2,384, 2,814 | 1,092, 1,572, 1,943 | yes |
+
+The digits, the buffer and the unknown fields each gain about as much as the noise. The name needed its own handle because the JVM refused to inline a field's
+whole method ("already compiled into a big method"), and so lost its constants. Skipping Jackson's detection of the encoding gained nothing.
+
+With only the kept changes, and as the mean of six copies in two JVMs, writes went from 5,188 ns to 3,637, reads from 2,215 to 1,930, and the hash from 1,450 to 1,129.
+We did not measure this on nodes. Parsing stays near 3,400 ns for a checkout and the provider's answer. A parser of our own might cut that, but would repeat a library.
+
+The profile also gave about 8 µs to `Input`, `Output` and `Address`. That gathers at a few callers, where they first touch cold data: 1.4 of the 2.0 µs in `Input.u8` were under
+`ChangeIndex.change`, and 0.95 of the 1.0 in `Bytes.getInt` under `RowCache.holds`. So we take it for those callers' cache misses, which no change to the buffers removes.
+
 ## Options for the rest
 
 | question | rejected | chosen |

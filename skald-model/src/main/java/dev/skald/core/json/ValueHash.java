@@ -32,6 +32,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -52,8 +53,6 @@ public final class ValueHash {
   private interface Form {
     void write(Object value, Output out);
   }
-
-  private record Part(Field field, Form form) {}
 
   private final Map<StoredType, Form> forms = new HashMap<>();
   private final Form root;
@@ -154,20 +153,21 @@ public final class ValueHash {
   private Form struct(Struct struct) {
     Field[] fields =
         struct.fields().stream().sorted(Comparator.comparing(Field::name)).toArray(Field[]::new);
-    Part[] parts = new Part[fields.length];
-    Form form = (record, out) -> fields(record, parts, out);
+    Form[] parts = new Form[fields.length];
+    Function<Object, @Nullable Object[]> values = Field.valuesOf(fields);
+    Form form = (record, out) -> fields(values.apply(record), parts, out);
     forms.put(struct, form);
     for (int i = 0; i < parts.length; i++) {
-      parts[i] = new Part(fields[i], formOf(fields[i].type()));
+      parts[i] = formOf(fields[i].type());
     }
     return form;
   }
 
   /** Their names are part of the shape. */
-  private static void fields(Object record, Part[] parts, Output out) {
+  private static void fields(@Nullable Object[] values, Form[] parts, Output out) {
     out.u8('{');
-    for (Part part : parts) {
-      write(part.form, part.field.of(record), out);
+    for (int i = 0; i < parts.length; i++) {
+      write(parts[i], values[i], out);
     }
   }
 

@@ -66,6 +66,12 @@ final class RecordCoder extends Coder {
     } catch (Throwable thrown) {
       throw Fault.of(thrown);
     }
+    if (struct.unknown != null || !kept.isEmpty()) {
+      writeUnknown(out, record, afterTag, kept);
+    }
+  }
+
+  private void writeUnknown(ValueWriter out, Object record, boolean afterTag, String kept) {
     String own = unknownIn(record);
     String unknown = own.isEmpty() ? kept : kept.isEmpty() ? own : own + "," + kept;
     if (!unknown.isEmpty()) {
@@ -73,20 +79,6 @@ final class RecordCoder extends Coder {
         out.u8(',');
       }
       out.raw(checked(unknown));
-    }
-    if (!out.doubtful && !survivesItsConstructor(record)) {
-      out.doubtful = true;
-    }
-  }
-
-  /** A failure proves nothing, since a constructor may sort in place a list that is only lent. */
-  private boolean survivesItsConstructor(Object record) {
-    try {
-      return (boolean) handles.survives().invokeExact(record);
-    } catch (Error fatal) {
-      throw fatal;
-    } catch (Throwable refused) {
-      return false;
     }
   }
 

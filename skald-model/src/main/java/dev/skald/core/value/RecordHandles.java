@@ -28,18 +28,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One record's fields, composed into handles that the JVM compiles as straight-line code.
  *
- * @param write {@code (ValueWriter, Object) void}: its fields, with commas between them
+ * @param write {@code (ValueWriter, Object) void}: its fields, with commas between them, and then
+ *     its {@link Check}
  * @param read {@code (ValueReader) Object}: exactly what {@code write} wrote
  * @param same {@code (Object, Object) boolean}: compares their stored fields
- * @param survives {@code (Object) boolean}: whether its constructor makes the same of its fields
  * @param make {@code (Object[]) Object}: its constructor
  */
-record RecordHandles(
-    MethodHandle write,
-    MethodHandle read,
-    MethodHandle same,
-    MethodHandle survives,
-    MethodHandle make) {
+record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, MethodHandle make) {
   /** The classes of field that are never boxed, by the suffix of their methods below. */
   private static final Map<Class<?>, String> UNBOXED =
       Map.of(long.class, "Long", int.class, "Int", boolean.class, "Boolean");
@@ -65,12 +60,14 @@ record RecordHandles(
       Slot slot =
           new Slot(
               field.name(),
-              ValueWriter.quoted(i == 0 ? "" : ",", field.name(), ":"),
+              Literal.of(ValueWriter.quoted(i == 0 ? "" : ",", field.name(), ":")),
               coders.get(i));
+      writes.add(dropArguments(slot.handle("writePrefix"), 1, Object.class));
       writes.add(filterArguments(slot.handle("write" + kind), 1, get));
       sames.add(filterArguments(slot.handle("same" + kind), 0, get, get));
       reads[field.index()] =
-          slot.handle("read" + kind).asType(methodType(declared, ValueReader.class));
+          MethodHandles.foldArguments(slot.handle("read" + kind), slot.handle("readPrefix"))
+              .asType(methodType(declared, ValueReader.class));
       lends[field.index()] =
           declared.isPrimitive()
               ? field.getter()
@@ -79,13 +76,16 @@ record RecordHandles(
     if (struct.unknown != null) {
       MethodHandle get = struct.unknown.getter();
       lends[struct.unknown.index()] = get;
-      Slot slot = new Slot("", new byte[0], RawCoder.ANY);
+      Slot slot = new Slot("", Literal.of(new byte[0]), RawCoder.ANY);
       sames.add(filterArguments(slot.handle("sameUnknown"), 0, get, get));
     }
     MethodHandle no = answer(false);
     MethodHandle same =
         join(
             sames, answer(true), (first, second) -> MethodHandles.guardWithTest(first, second, no));
+    MethodHandle survives =
+        MethodHandles.foldArguments(same, from(Object.class, constructor, lends));
+    writes.add(bound(new Check(survives), "run"));
     return new RecordHandles(
         join(
             writes,
@@ -93,8 +93,18 @@ record RecordHandles(
             (first, second) -> MethodHandles.foldArguments(second, first)),
         from(ValueReader.class, constructor, reads),
         same,
-        MethodHandles.foldArguments(same, from(Object.class, constructor, lends)),
         constructor.asSpreader(Object[].class, parameters.size()));
+  }
+
+  /** {@code (Object) Object}: an array of a record's values for {@code fields}. */
+  static MethodHandle valuesOf(Field[] fields) {
+    MethodHandle[] getters =
+        Stream.of(fields)
+            .map(field -> field.getter().asType(MethodType.genericMethodType(1)))
+            .toArray(MethodHandle[]::new);
+    MethodHandle collect =
+        MethodHandles.identity(Object.class).asCollector(Object[].class, fields.length);
+    return from(Object.class, collect, getters);
   }
 
   /** What a component that is not stored comes back as. */
@@ -147,24 +157,51 @@ record RecordHandles(
         join(steps.subList(half, steps.size()), none, both));
   }
 
-  /** One field. The JVM treats a bound record's components as constants. */
-  @SuppressWarnings({"ArrayRecordComponent", "unused"}) // Its methods are found by name.
-  record Slot(String name, byte[] prefix, Coder coder) {
-    MethodHandle handle(String method) {
-      Method found =
-          Stream.of(Slot.class.getDeclaredMethods())
-              .filter(each -> each.getName().equals(method))
-              .findFirst()
-              .orElseThrow();
+  private static MethodHandle bound(Record receiver, String method) {
+    Method found =
+        Stream.of(receiver.getClass().getDeclaredMethods())
+            .filter(each -> each.getName().equals(method))
+            .findFirst()
+            .orElseThrow();
+    try {
+      return insertArguments(MethodHandles.lookup().unreflect(found), 0, receiver);
+    } catch (IllegalAccessException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
+  /** Raises the writer's doubt unless a record's constructor makes the same of its fields. */
+  @SuppressWarnings("unused") // Its method is found by name.
+  record Check(MethodHandle survives) {
+    void run(ValueWriter out, Object record) {
       try {
-        return insertArguments(MethodHandles.lookup().unreflect(found), 0, this);
-      } catch (IllegalAccessException impossible) {
-        throw new IllegalStateException(impossible);
+        out.doubtful = out.doubtful || !(boolean) survives.invokeExact(record);
+      } catch (Error fatal) {
+        throw fatal;
+      } catch (Throwable refused) {
+        // That proves nothing, since a constructor may sort in place a list that is only lent.
+        out.doubtful = true;
       }
+    }
+  }
+
+  /** One field. The JVM treats a bound record's components as constants. */
+  @SuppressWarnings("unused") // Its methods are found by name.
+  record Slot(String name, Literal prefix, Coder coder) {
+    MethodHandle handle(String method) {
+      return bound(this, method);
+    }
+
+    // The prefix has handles of its own, which are small enough to be inlined and so folded.
+    void writePrefix(ValueWriter out) {
+      out.raw(prefix);
+    }
+
+    void readPrefix(ValueReader in) {
+      in.expect(prefix);
     }
 
     void writeLong(ValueWriter out, long value) {
-      out.raw(prefix);
       out.whole(value);
     }
 
@@ -173,12 +210,10 @@ record RecordHandles(
     }
 
     void writeBoolean(ValueWriter out, boolean value) {
-      out.raw(prefix);
       out.bool(value);
     }
 
     void writeObject(ValueWriter out, @Nullable Object value) {
-      out.raw(prefix);
       try {
         coder.write(out, value);
       } catch (RuntimeException thrown) {
@@ -187,22 +222,18 @@ record RecordHandles(
     }
 
     long readLong(ValueReader in) {
-      in.expect(prefix);
       return in.whole();
     }
 
     int readInt(ValueReader in) {
-      in.expect(prefix);
       return in.integer();
     }
 
     boolean readBoolean(ValueReader in) {
-      in.expect(prefix);
       return in.bool();
     }
 
     @Nullable Object readObject(ValueReader in) {
-      in.expect(prefix);
       return coder.read(in);
     }
 

@@ -98,6 +98,20 @@ public sealed interface StoredType {
       boolean nullable,
       @Nullable String added,
       MethodHandle getter) {
+    /** As {@link #of} for each of a record's {@code fields}, at the cost of one. */
+    public static Function<Object, @Nullable Object[]> valuesOf(Field[] fields) {
+      MethodHandle values = RecordHandles.valuesOf(fields);
+      return record -> {
+        try {
+          return (Object[]) (Object) values.invokeExact(record);
+        } catch (RuntimeException | Error unchecked) {
+          throw unchecked;
+        } catch (Throwable impossible) {
+          throw new IllegalStateException(impossible);
+        }
+      };
+    }
+
     /** Its value in {@code record}. None of the application's code runs. */
     public @Nullable Object of(Object record) {
       try {

@@ -41,6 +41,8 @@ public final class ValueCodec {
    */
   public record Migration(ValueCodec from, Function<Object, ?> change, boolean borrowed) {}
 
+  private static final int MAX_FIRST_CAPACITY = 384;
+
   private final ValueTypes types;
   private final JavaType type;
   private final StoredType model;
@@ -52,6 +54,9 @@ public final class ValueCodec {
   private final @Nullable Object initial;
 
   private final OldValues old;
+
+  /** What a write's buffer starts with. It grows to suit the type, and a race does no harm. */
+  private int capacity = 48;
 
   /**
    * Checks the type, and an object's {@code initial} state.
@@ -101,8 +106,11 @@ public final class ValueCodec {
   }
 
   public byte[] write(@Nullable Object value) {
-    Output out = new Output(128);
+    Output out = new Output(capacity);
     write(value, out, null);
+    if (out.array().length > capacity && capacity < MAX_FIRST_CAPACITY) {
+      capacity = Math.min(out.array().length, MAX_FIRST_CAPACITY);
+    }
     return out.finish();
   }
 

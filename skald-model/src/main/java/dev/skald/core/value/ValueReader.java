@@ -67,6 +67,13 @@ final class ValueReader {
     }
   }
 
+  void expect(Literal text) {
+    if (text.length() > end - at || !text.isAt(bytes, at)) {
+      throw new Fault("is malformed");
+    }
+    at += text.length();
+  }
+
   void expect(char expected) {
     if (!take(expected)) {
       throw new Fault(

@@ -2,6 +2,7 @@ package dev.skald.core.value;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ public final class ValueWriter {
   private static final String HEX = "0123456789ABCDEF";
   private static final int LONGEST_CHAR = 6;
   private static final int LONGEST_LONG = 20;
+  private static final int EIGHT_DIGITS = 100_000_000;
+  private static final long ZEROES = 0x3030_3030_3030_3030L;
 
   /** Set if an {@code Object} may be of any class that can be stored. */
   final @Nullable ValueTypes undeclared;
@@ -71,6 +74,12 @@ public final class ValueWriter {
     size += text.length;
   }
 
+  void raw(Literal text) {
+    reserve(text.length());
+    text.copyTo(bytes, size);
+    size += text.length();
+  }
+
   public void nothing() {
     raw(NULL);
   }
@@ -81,26 +90,39 @@ public final class ValueWriter {
 
   public void whole(long value) {
     reserve(LONGEST_LONG);
-    if (value < 0) {
-      bytes[size++] = '-';
+    if (value >= 0 && value < EIGHT_DIGITS) {
+      shortWhole((int) value);
+    } else {
+      longWhole(value);
     }
-    // Negative, since that range is the wider.
-    long rest = value < 0 ? value : -value;
-    int digits = 1;
-    for (long bound = -10; digits < 19 && rest <= bound; bound *= 10) {
-      digits++;
+  }
+
+  /** It has no branch on the number of digits, which a processor can't predict. */
+  private void shortWhole(int value) {
+    long digits = digitsOf(value);
+    int zeroes = Long.numberOfLeadingZeros(digits | 1) / 8;
+    Bytes.setLong(bytes, size, (digits | ZEROES) << (8 * zeroes));
+    size += 8 - zeroes;
+  }
+
+  private void longWhole(long value) {
+    if (value < 0 && value > -EIGHT_DIGITS) {
+      u8('-');
+      shortWhole((int) -value);
+    } else {
+      whole(value / EIGHT_DIGITS);
+      Bytes.setLong(bytes, size, digitsOf(Math.abs((int) (value % EIGHT_DIGITS))) | ZEROES);
+      size += 8;
     }
-    byte[] to = bytes;
-    size += digits;
-    int at = size;
-    for (; rest <= -10; rest /= 100) {
-      int pair = (int) -(rest % 100);
-      to[--at] = (byte) ('0' + pair % 10);
-      to[--at] = (byte) ('0' + pair / 10);
-    }
-    if (digits % 2 == 1) {
-      to[at - 1] = (byte) ('0' - rest);
-    }
+  }
+
+  /** Eight decimal digits, one to a byte. Each multiplication divides all the parts at once. */
+  private static long digitsOf(int value) {
+    long fours = ((long) (value / 10_000) << 32) | (value % 10_000);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x7F_0000_007FL;
+    long pairs = (hundreds << 16) | (fours - 100 * hundreds);
+    long tens = ((pairs * 103) >>> 10) & 0xF_000F_000F_000FL;
+    return (tens << 8) | (pairs - 10 * tens);
   }
 
   public void string(String text) {
