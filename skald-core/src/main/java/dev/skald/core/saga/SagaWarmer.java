@@ -44,11 +44,17 @@ final class SagaWarmer {
       while (saga != null && saga.address.hash() != hashes[i]) {
         saga = saga.nextInBucket;
       }
-      for (int at = 0; saga != null && at < Math.min(MOST_BRANCHES, saga.branches.size()); at++) {
-        sum += saga.branches.get(at).target.size();
-      }
+      sum += saga == null ? 0 : readParts(saga);
     }
     read = sum;
     count = 0;
+  }
+
+  private static long readParts(SagaRow saga) {
+    long sum = (saga.waiter == null ? 0 : saga.waiter.until()) + (saga.input instanceof Record ? 1 : 0);
+    for (int at = 0; at < Math.min(MOST_BRANCHES, saga.branches.size()); at++) {
+      sum += saga.branches.get(at).target.size();
+    }
+    return sum;
   }
 }

@@ -93,7 +93,8 @@ final class RowCache {
       for (int at = bucket; at < bucket + BUCKET; at++) {
         if ((entries[at] & ~PLACE_MASK) == hash && isLive(entries[at])) {
           long place = placeOf(entries[at]);
-          sum += segmentAt(place)[offsetOf(place)];
+          byte[] segment = segmentAt(place);
+          sum += segment[offsetOf(place)] + segment[offsetOf(place + BYTES_FOR_AN_ENTRY - 1)];
         }
       }
     }
