@@ -12,6 +12,7 @@ import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +77,29 @@ class ChannelTest {
     int[] numbers = IntStream.range(0, 500).toArray();
     deliver(commitEach(numbers).reversed());
     assertThat(handle()).isEqualTo(IntStream.of(numbers).boxed().toList());
+  }
+
+  @Test
+  void aMalformedParcelStopsItsChannelOnlyOnceTheMessagesBeforeItAreHandled() {
+    List<byte[]> parcels = commitEach(1, 2, 3);
+    byte[] cut = Arrays.copyOf(parcels.get(1), parcels.get(1).length - 1);
+    deliver(List.of(parcels.get(0), cut, parcels.get(2)));
+    assertThat(handle()).containsExactly(1);
+    deliver(parcels);
+    assertThat(handle()).containsExactly(2, 3);
+  }
+
+  @Test
+  void messagesThatWereDecodedAheadAreDroppedWithTheirParcels() {
+    List<byte[]> parcels = commitEach(1, 2, 3);
+    deliver(parcels);
+    inbox.drain(
+        Lane.ORDINARY,
+        message -> {
+          throw new BadMessageException("it makes no sense");
+        });
+    deliver(parcels);
+    assertThat(handle()).containsExactly(1, 2, 3);
   }
 
   @Test
