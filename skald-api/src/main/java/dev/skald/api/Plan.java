@@ -116,7 +116,16 @@ public final class Plan<I> {
   /** Adds a step that runs once for each of {@code items}, in parallel. */
   public <T, R> Result<List<R>> each(
       String name, Function<I, List<T>> items, Function<T, Work<R>> work) {
-    return all(name, (input, done) -> items.apply(input).stream().map(work).toList());
+    return all(
+        name,
+        (input, done) -> {
+          List<T> each = items.apply(input);
+          List<Work<R>> pieces = new ArrayList<>(each.size());
+          for (T item : each) {
+            pieces.add(work.apply(item));
+          }
+          return pieces;
+        });
   }
 
   /** Adds a step that runs all the given work in parallel. */

@@ -125,7 +125,7 @@ final class Block implements Row.Growing {
   }
 
   private Output writeName(String name) {
-    int place = Math.floorMod(Bytes.mix(name.hashCode()), NAMES);
+    int place = (int) Bytes.mix(name.hashCode()) & (NAMES - 1);
     if (name.equals(names[place])) {
       return bytes.varint(2L * nameOffsets[place] + 1);
     } else if (name.isEmpty()) {

@@ -77,7 +77,8 @@ final class RequestQueue {
       bulk = callsSeveralObjects(requests);
       responses = new Response[requests.size()];
       callsWithoutKeys =
-          requests.stream().allMatch(Request.Call.class::isInstance)
+          requests.getFirst() instanceof Request.Call // This spares each start a stream.
+              && requests.stream().allMatch(Request.Call.class::isInstance)
               && !requests.stream().allMatch(Request::repeatable);
     }
 

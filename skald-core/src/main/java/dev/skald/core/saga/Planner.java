@@ -342,11 +342,10 @@ final class Planner {
 
   /** Null for an action. */
   private static FinalWork.@Nullable OnObject<?> addressed(Object work) {
-    return switch (work) {
-      case Work.OnObject<?> step -> new FinalWork.OnObject<>(step.step(), step.key());
-      case FinalWork.OnObject<?> message -> message;
-      default -> null;
-    };
+    if (work instanceof Work.OnObject<?> step) {
+      return new FinalWork.OnObject<>(step.step(), step.key());
+    }
+    return work instanceof FinalWork.OnObject<?> message ? message : null;
   }
 
   private Piece piece(int step, Plan.Entry<Object> entry, Object work) throws Failure {

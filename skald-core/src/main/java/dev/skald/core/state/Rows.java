@@ -413,6 +413,11 @@ public final class Rows {
     boolean cacheable = isCacheable(slot.key);
     if (slot.row != null) {
       out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
+      if (slot.row instanceof Row.Growing growing) {
+        Output bytes = growing.bytes();
+        out.varint(bytes.size()).raw(bytes.array(), 0, bytes.size());
+        return;
+      }
       slot.row.writeTo(rowBuffer.clear());
       out.varint(rowBuffer.size()).raw(rowBuffer.array(), 0, rowBuffer.size());
       if (cacheable) {
