@@ -51,7 +51,8 @@ final class SagaWarmer {
   }
 
   private static long readParts(SagaRow saga) {
-    long sum = (saga.waiter == null ? 0 : saga.waiter.until()) + (saga.input instanceof Record ? 1 : 0);
+    long sum =
+        (saga.waiter == null ? 0 : saga.waiter.until()) + (saga.input instanceof Record ? 1 : 0);
     for (int at = 0; at < Math.min(MOST_BRANCHES, saga.branches.size()); at++) {
       sum += saga.branches.get(at).target.size();
     }
