@@ -73,3 +73,20 @@ So on crowded cores a backup misses the target of 100 ms, and a lower rate helps
 nor during a copy that lasts for minutes. They don't separate the upload from the cut's checkpoint, the compiler or the store's own work.
 
 At 50 MB/s, the cut paused the shards for at most 7 to 90 ms, with a median of 35, in 36 backups. Each cluster's first, taken as its nodes were starting, took 102 to 485 ms.
+
+### The pace is not the main cause
+
+We meant to lower the default rate, and measured again with the store on a fourth core. The machine's load was 29 to 70, and builds overlapped some runs.
+
+| Backups | p99 of each run (ms) |
+| --- | --- |
+| None | 48, 50 |
+| Full ones, 5 s apart, at 50 MB/s | 76, 2,415 |
+| The same at 10 MB/s | 108, 77, 97 |
+| Of 3 to 4 MB each, 5 s apart, at 50 MB/s | 96 |
+| Only the nodes' first, at 50 MB/s | 99, 110 |
+| Only the nodes' first, at 10 MB/s | 205, 113 |
+
+A fifth of the rate did not make it safe, so the default stays. One first backup did about as much harm as several later ones, and took 4.4 to 4.7 s at 50 MB/s, against 1.8 to 3.2 s.
+The suspect is that all three nodes load the client at once, unpaced, on cores that they share. That is not proved. The next thing to try is to load it before the node serves, when `[backup]` is set.
+With no backup, the loops took 1.1 to 1.2 cores, the log's writers 0.3 and the optimising compiler up to 0.4.
