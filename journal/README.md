@@ -98,6 +98,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [The transition log](transition-log.md) | If the leader logs images of its running work, no other replica need understand a record. |
 | [Taking over from a transition log](takeover-from-a-transition-log.md) | Cold code hardly slows a replay, but reading the store for small records takes it to 27 s. |
 | [Resident keys, and the cost of a turn](resident-keys.md) | A filter keeps spilled keys from slowing new steps, and on real nodes loading the object costs more than the turn. |
+| [Every other path](every-other-path.md) | Reading a collection had come to cost three times as much, and single requests over HTTP are still slower than in 0.1.0. |
 | [Resident calls](resident-calls.md) | One record for a call that succeeds at once, and a path with no stages for an `HttpAction`. |
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [Overlapping cache misses](overlapping-cache-misses.md) | Reading ahead for the next few messages helps a little, and misses were not most of what a shard loop costs. |
