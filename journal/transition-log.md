@@ -51,7 +51,8 @@ A busy shard loop now spaces its rounds, as the clients' loop did. The spacing i
 | 0.8 | all | 350; 57 | 267; 1,540* |
 | 1.5 | all | 319; 45 | 250; 760* |
 
-We took 1 ms, and left the connections as they were. Without spacing, a loop spends whatever it saves on smaller batches, which is why the cost at a fixed rate says so little of the highest rate.
+We took 1 ms, and left the connections as they were. That hurt clients who wait for each answer: 64 of them sent 17,900 and 20,100 events a second, against 25,700 and 45,300 with no spacing, and 24,800 and 23,500
+with the busy share squared. So a shard loop's spacing now starts when it is half busy, and grows to 1.5 ms. Without spacing, a loop spends whatever it saves on smaller batches, which is why the cost at a fixed rate says so little of the highest rate.
 The JVM's full inlining gave 410 against 415 µs. On busy machines its slower warm-up twice tipped the cluster into overload, so the limits stay.
 
 The scheduler asks an idle background queue once a round, where it asked after every slice. That gain was not measured by itself.

@@ -102,10 +102,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   /**
    * Lets work gather between rounds as it gets busy. Call it before {@link #start}.
    *
+   * @param leastBusy the share of its time up to which it never waits
    * @param longest the spacing of a loop that is always busy
    */
-  public void paceRounds(Duration longest) {
-    pacer = new RoundPacer(longest.toNanos());
+  public void paceRounds(double leastBusy, Duration longest) {
+    pacer = new RoundPacer(leastBusy, longest.toNanos());
   }
 
   public int index() {

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class RoundPacer {
 
-  static final RoundPacer NONE = new RoundPacer(0);
+  static final RoundPacer NONE = new RoundPacer(0, 0);
 
   /** The system can't sleep for less than about this. */
   private static final long LEAST_SLEEP_NANOS = 100_000;
@@ -19,13 +19,15 @@ final class RoundPacer {
   private static final long SAMPLE_NANOS = 20_000_000;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final double leastBusy;
   private final long longestNanos;
   private long spacingNanos;
   private long beganAt;
   private long sampledAt;
   private long sampledCpu;
 
-  RoundPacer(long longestNanos) {
+  RoundPacer(double leastBusy, long longestNanos) {
+    this.leastBusy = leastBusy;
     this.longestNanos = longestNanos;
   }
 
@@ -38,7 +40,7 @@ final class RoundPacer {
     if (now - sampledAt >= SAMPLE_NANOS) {
       long cpu = threads.getCurrentThreadCpuTime();
       double busy = Math.clamp((cpu - sampledCpu) / (double) (now - sampledAt), 0, 1);
-      spacingNanos = (long) (busy * longestNanos);
+      spacingNanos = (long) (Math.max(0, busy - leastBusy) / (1 - leastBusy) * longestNanos);
       sampledAt = now;
       sampledCpu = cpu;
     }
