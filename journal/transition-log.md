@@ -52,10 +52,23 @@ A busy shard loop now spaces its rounds, as the clients' loop did. The spacing i
 | 1.5 | all | 319; 45 | 250; 760* |
 
 We took 1 ms, and left the connections as they were. That hurt clients who wait for each answer: 64 of them sent 17,900 and 20,100 events a second, against 25,700 and 45,300 with no spacing, and 24,800 and 23,500
-with the busy share squared. So a shard loop's spacing now starts when it is half busy, and grows to 1.5 ms. Without spacing, a loop spends whatever it saves on smaller batches, which is why the cost at a fixed rate says so little of the highest rate.
+with the busy share squared. So a shard loop's spacing now starts when it is half busy, and grows to 1.5 ms. That mends only part of it: 26,400, 18,100 and 26,200, against 24,300, 42,300 and 38,700 with none.
+Without spacing, a loop spends whatever it saves on smaller batches, which is why the cost at a fixed rate says so little of the highest rate.
 The JVM's full inlining gave 410 against 415 µs. On busy machines its slower warm-up twice tipped the cluster into overload, so the limits stay.
 
 The scheduler asks an idle background queue once a round, where it asked after every slice. That gain was not measured by itself.
+
+## The gain
+
+Searches for the highest rate with a p99 of at most 100 ms, in turns on one quiet machine:
+
+| | checkouts a second | CPU-µs at that rate |
+| --- | --- | --- |
+| The row engine (7cdb3928) | 23,688; 30,720; 23,688 | 447; 346; 429 |
+| 79ff81bb | 38,149; 41,602; 39,838 | 232; 213; 224 |
+
+The median is 1.68 times as high, and 59% of the target. It includes the work on [HTTP](common-http.md) and on [the stores](cheap-rows-and-stores.md).
+Each search also overloads the cluster. Its longest gap in service was 1.0 to 2.1 s, against 0.2 to 0.7 s for the row engine, which was offered less. We have not traced that.
 
 ## What is left
 
