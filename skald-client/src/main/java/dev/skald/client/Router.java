@@ -10,7 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -18,32 +19,39 @@ import tools.jackson.databind.JsonNode;
 final class Router {
   private static final long REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A large map is often changing, so each of this many shards fetched skips one refresh. */
+  private static final int SHARDS_A_REFRESH = 100;
+
   private final ClientOptions options;
-  private final IntFunction<CompletableFuture<Answer>> askForRoutes;
+  private final BiFunction<Integer, HttpCall, CompletableFuture<Answer>> send;
   private final FailureDetector detector;
   private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
 
   /** Each node under the URL that the user gave, and under the one that it calls itself. */
   private final Map<String, Integer> nodeByUrl = new ConcurrentHashMap<>();
 
-  private final AtomicLong nextRefresh = new AtomicLong(System.nanoTime());
+  private final LongSupplier nanos;
+  private final AtomicLong nextRefresh;
 
   /** It starts anywhere, so that clients that start together ask different nodes. */
   private final AtomicInteger nextToAsk =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
 
-  private volatile Routes routes = new Routes(new int[0], new String[0]);
+  private volatile Routes routes = new Routes("", new int[0], new String[0]);
 
   /** Each shard's first hash, in order, and its leader's URL. */
-  private record Routes(int[] starts, String[] leaders) {}
+  private record Routes(String version, int[] starts, String[] leaders) {}
 
   Router(
       ClientOptions options,
       FailureDetector detector,
-      IntFunction<CompletableFuture<Answer>> askForRoutes) {
+      BiFunction<Integer, HttpCall, CompletableFuture<Answer>> send,
+      LongSupplier nanos) {
+    this.nanos = nanos;
+    nextRefresh = new AtomicLong(nanos.getAsLong());
     this.options = options;
     this.detector = detector;
-    this.askForRoutes = askForRoutes;
+    this.send = send;
     for (int node = 0; node < size(); node++) {
       nodeByUrl.put(options.nodes().get(node).toString(), node);
     }
@@ -73,10 +81,10 @@ final class Router {
     return others[(hash + failures) % others.length];
   }
 
-  /** At most once a second, asks one node in turn for the leaders. */
+  /** At most once a second, asks one node in turn whether the leaders have changed. */
   void refreshIfDue() {
     long due = nextRefresh.get();
-    long now = System.nanoTime();
+    long now = nanos.getAsLong();
     if (size() > 1
         && options.routeToLeaders()
         && now - due >= 0
@@ -99,8 +107,7 @@ final class Router {
 
   private void ask(int node) {
     if (beingAsked.add(node)) {
-      askForRoutes
-          .apply(node)
+      send.apply(node, HttpCall.of("GET", "v1", "routes").query("known", routes.version))
           .thenAccept(answer -> learn(node, answer))
           .whenComplete((unused, failure) -> beingAsked.remove(node));
     }
@@ -109,9 +116,13 @@ final class Router {
   private void learn(int node, Answer answer) {
     if (answer.succeeded()) {
       nodeByUrl.putIfAbsent(answer.body().path("self").asString("?"), node);
+    }
+    if (answer.succeeded() && answer.body().has("shards")) {
       List<JsonNode> shards = answer.body().path("shards").valueStream().toList();
+      nextRefresh.addAndGet(REFRESH_NANOS * (shards.size() / SHARDS_A_REFRESH));
       routes =
           new Routes(
+              answer.body().path("version").asString(""),
               shards.stream().mapToInt(shard -> shard.path("start").asInt()).toArray(),
               shards.stream()
                   .map(shard -> shard.path("leader").asString(""))

@@ -57,8 +57,7 @@ public final class Transport implements AutoCloseable {
         new FailureDetector(
             options.nodes().size(),
             node -> exchange(node, HttpCall.of("GET", "health"), new CompletableFuture<>()));
-    router =
-        new Router(options, detector, node -> attempt(node, HttpCall.of("GET", "v1", "routes")));
+    router = new Router(options, detector, this::attempt, System::nanoTime);
     streams = new SagaStreams(this, options);
     long tick = FailureDetector.TICK_MILLIS;
     ticker.scheduleWithFixedDelay(detector::tick, tick, tick, TimeUnit.MILLISECONDS);

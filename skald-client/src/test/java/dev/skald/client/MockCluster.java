@@ -142,7 +142,7 @@ final class MockCluster implements AutoCloseable {
         reply = unhealthy.contains(node) ? Reply.problem(503) : new Reply(200, Map.of());
       } else if (path.equals("/v1/stream")) {
         reply = handshake;
-      } else if (path.equals("/v1/routes")) {
+      } else if (path.startsWith("/v1/routes")) {
         reply = new Reply(200, Map.of("self", "http://n" + node, "shards", leaders.get()));
       } else {
         seen.add(request);

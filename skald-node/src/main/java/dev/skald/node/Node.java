@@ -181,7 +181,7 @@ final class Node {
     reactors.forEach(r -> loops.get(r.index()).start(host.worker(r.index())));
     starts.forEach(Future::syncUninterruptibly);
     uri = listen(transport);
-    cleanUp.push(keepHouse(peerTls.expires())::shutdownNow);
+    cleanUp.push(keepHouse(peerTls.expires(), views.cluster)::shutdownNow);
     addMeters(transport.counters(), peerTls.expires());
     metrics.gauge("skald.erased.before.seconds", () -> storage.erasedBefore() / 1000);
     metrics.gauge("skald.erase.within.seconds", config.eraseWithin()::toSeconds);
@@ -293,7 +293,7 @@ final class Node {
   }
 
   /** Its thread is the one that keeps the process alive until the node is closed. */
-  private ScheduledExecutorService keepHouse(Instant certificateEnd) {
+  private ScheduledExecutorService keepHouse(Instant certificateEnd, ClusterView view) {
     ScheduledExecutorService chores =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("skald-chores").daemon(false).factory());
@@ -301,6 +301,7 @@ final class Node {
     chores.scheduleWithFixedDelay(chore(founding::check), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(backups::tick), 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(view::postVitals), 1, 1, TimeUnit.SECONDS);
     Runnable trimmer = chore(new NativeHeapTrimmer(config.memory().total()));
     chores.scheduleWithFixedDelay(
         trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);

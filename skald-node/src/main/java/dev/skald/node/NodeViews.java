@@ -3,8 +3,6 @@ package dev.skald.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.skald.api.ObjectType;
-import dev.skald.api.Saga;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
@@ -25,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,13 +33,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What a node tells operators of itself and of its cluster. It is put together off the loops. */
 final class NodeViews implements Views {
-  /** A question between nodes. */
-  private static final String VIEW = "view";
+  /** Odd, with mixed bits. Should two sets of routes have one digest, that costs only a hop. */
+  private static final long DIGEST_FACTOR = 0x9E3779B97F4A7C15L;
 
   private final Node node;
   private final int self;
   private final ClusterMap clusterMap;
   private final LostNodes lostNodes;
+  final ClusterView cluster;
   private volatile byte @Nullable [] openApi;
 
   NodeViews(Node node) {
@@ -49,6 +48,7 @@ final class NodeViews implements Views {
     self = node.config.node();
     clusterMap = node.host.clusterMap();
     lostNodes = new LostNodes(node, this::name);
+    cluster = new ClusterView(node, this);
   }
 
   CompletableFuture<byte[]> answer(String question) {
@@ -61,7 +61,11 @@ final class NodeViews implements Views {
     if (LostNodes.owns(question)) {
       return lostNodes.answer(question);
     }
-    return question.equals(VIEW) ? node().thenApply(Answer::body) : completedFuture(Bytes.EMPTY);
+    return switch (question) {
+      case ClusterView.VIEW -> node().thenApply(Answer::body);
+      case ClusterView.SUMMARY -> cluster.summarise();
+      default -> completedFuture(Bytes.EMPTY);
+    };
   }
 
   @Override
@@ -145,32 +149,13 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public CompletableFuture<Answer> cluster() {
-    return askAll(
-        VIEW,
-        answers -> {
-          ObjectNode view =
-              object().put("cluster", node.config.cluster()).put("app", node.app.name());
-          view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());
-          view.putPOJO("sagas", node.app.sagas().stream().map(Saga::name).distinct().toList());
-          ArrayNode shards = view.putArray("shards");
-          for (ShardSpec shard : clusterMap.topology().shards()) {
-            shards
-                .addObject()
-                .put("shard", shard.id())
-                .putPOJO("nodes", shard.nodes().stream().map(this::name).toList());
-          }
-          ArrayNode nodes = view.putArray("nodes");
-          for (int i : answers.keySet()) {
-            ObjectNode absent =
-                heading(i, false)
-                    .put("healthy", false)
-                    .put("steady", false)
-                    .putPOJO("shards", List.of());
-            nodes.add(answers.getOrDefault(i, Optional.empty()).map(Json::tree).orElse(absent));
-          }
-          return Answer.json(view);
-        });
+  public CompletableFuture<Answer> cluster(Set<String> nodes) {
+    return cluster.of(nodes);
+  }
+
+  @Override
+  public CompletableFuture<Answer> clusterPage(int page) {
+    return cluster.page(page);
   }
 
   @Override
@@ -184,10 +169,20 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public Answer routes() {
-    ObjectNode view = object().put("self", url(self));
+  public Answer routes(String known) {
+    List<ShardSpec> all = clusterMap.topology().shards();
+    long digest = 0;
+    for (ShardSpec shard : all) {
+      digest = (digest + shard.id()) * DIGEST_FACTOR;
+      digest = (digest + node.host.leaderOf(shard.id())) * DIGEST_FACTOR;
+    }
+    String version = Long.toHexString(digest);
+    ObjectNode view = object().put("self", url(self)).put("version", version);
+    if (version.equals(known)) {
+      return Answer.json(view);
+    }
     ArrayNode shards = view.putArray("shards");
-    for (ShardSpec shard : clusterMap.topology().shards()) {
+    for (ShardSpec shard : all) {
       shards
           .addObject()
           .put("start", shard.id())
@@ -240,22 +235,7 @@ final class NodeViews implements Views {
     return node.host.status().orTimeout(5, TimeUnit.SECONDS).thenApplyAsync(view, OffLoop.THREADS);
   }
 
-  private CompletableFuture<Answer> askAll(
-      String question, Function<Map<Integer, Optional<byte[]>>, Answer> view) {
-    Map<Integer, CompletableFuture<Optional<byte[]>>> asked = new TreeMap<>();
-    clusterMap.nodes().stream()
-        .filter(each -> each.state() != NodeSpec.State.REMOVED)
-        .forEach(each -> asked.put(each.id(), node.peerQueries.ask(each.id(), question)));
-    return CompletableFuture.supplyAsync(
-        () -> {
-          Map<Integer, Optional<byte[]>> answers = new TreeMap<>();
-          asked.forEach((number, answer) -> answers.put(number, answer.join()));
-          return view.apply(answers);
-        },
-        OffLoop.THREADS);
-  }
-
-  private ObjectNode heading(int number, boolean reachable) {
+  ObjectNode heading(int number, boolean reachable) {
     return object()
         .put("name", name(number))
         .put("node", number)

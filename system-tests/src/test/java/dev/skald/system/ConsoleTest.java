@@ -364,14 +364,14 @@ class ConsoleTest {
 
   private void awaitRefreshes() {
     for (int i = 0; i < 3; i++) {
-      page.waitForResponse("**/v1/admin/cluster", () -> {});
+      page.waitForResponse("**/v1/admin/cluster*", () -> {});
     }
   }
 
   @Test
   void aRecoveryShowsWithItsDeadlineAndTheCommandsThatEndIt() {
     page.route(
-        "**/v1/admin/cluster",
+        "**/v1/admin/cluster*",
         route -> {
           JsonNode view = Json.tree(route.fetch().body());
           for (JsonNode gauges : view.findValues("gauges")) {
@@ -662,7 +662,7 @@ class ConsoleTest {
     page.keyboard().press("Enter");
     part("nav a", "Shards").click();
     page.waitForResponse("**/v1/admin/nodes", () -> {});
-    page.waitForResponse("**/v1/admin/cluster", () -> {});
+    page.waitForResponse("**/v1/admin/cluster*", () -> {});
     assertThat(page.getByText("n3 leader").first()).isVisible();
     assertThat(page.locator("main button")).hasCount(0);
   }
@@ -687,7 +687,7 @@ class ConsoleTest {
 
       // As if every node that has the second shard were unreachable.
       page.route(
-          "**/v1/admin/cluster",
+          "**/v1/admin/cluster*",
           route -> {
             JsonNode view = Json.tree(route.fetch().body());
             view.path("nodes")
@@ -702,6 +702,43 @@ class ConsoleTest {
       assertThat(part(".tile", "Stalled").locator("strong")).hasText("0+");
       assertThat(part(".card", "Stalled work")).containsText("1 of the shards did not answer");
       page.unrouteAll();
+    }
+  }
+
+  @Test
+  void aClusterOfSeveralPagesIsSummedUpByItsDirectory(@TempDir Path other) throws IOException {
+    Cli.succeed(
+        "init",
+        "--dir",
+        other,
+        "--port",
+        RealCluster.freePorts(),
+        "--memory=768MiB",
+        "--loops=1",
+        "--shards=3");
+    Path file = other.resolve("cluster.json");
+    JsonNode description = Json.tree(Files.readAllBytes(file));
+    for (JsonNode node : description.path("nodes")) {
+      ((ArrayNode) node.path("command")).insert(1, "-Dskald.view.page=1");
+    }
+    Files.writeString(file, description.toString());
+    try (RealCluster paged = new RealCluster(other)) {
+      Cli.succeed("up", "--dir", other);
+      page.navigate(description.at("/nodes/0/http").asString() + "/console");
+      page.getByLabel("Admin token").fill(description.path("adminToken").asString());
+      page.keyboard().press("Enter");
+      Locator nodes = part(".card", "Cores busy");
+
+      assertThat(part(".tile", "Healthy nodes").locator("strong")).hasText("3 of 3");
+      assertThat(nodes.locator("td strong")).hasText(new String[] {"n1"});
+      nodes.getByText("Later nodes").press("Enter");
+      assertThat(nodes.locator("td strong")).hasText(new String[] {"n2"});
+
+      paged.kill("n3");
+      assertThat(nodes).containsText("unreachable");
+      assertThat(part(".tile", "Healthy nodes").locator("strong")).hasText("2 of 3");
+      assertThat(Cli.run("status", "--dir", other).out()).containsPattern("n3 .* unreachable");
+      page.navigate("about:blank");
     }
   }
 

@@ -90,7 +90,8 @@ class OperationsTest {
       assertThat(temp.resolve("n2 at 127.0.0.1")).doesNotExist();
 
       ProcessHandle last = cluster.process("n3");
-      Cli.succeed("restart", "--dir", temp);
+      Cli.succeed("restart", "--dir", temp, "--resume");
+      assertThat(Cli.run("restart", "--dir", temp, "--resume").err()).contains("no unfinished");
       assertThat(cluster.process("n3")).isNotEqualTo(last);
       assertThat(cluster.runSaga("checkout/one", CART)).isEqualTo("completed");
 

@@ -119,6 +119,10 @@ record ClusterFile(
     Secrets.write(in(Path.of(dir)), json + "\n");
   }
 
+  Node node(String name) {
+    return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
+  }
+
   /** The first node whose configuration can be read, or else the first. */
   Node model() {
     return nodes.stream()

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Asks a running cluster's directory, through any of its nodes. */
 final class DirectoryClient implements AutoCloseable {
@@ -110,9 +111,19 @@ final class DirectoryClient implements AutoCloseable {
     return Json.mapper().treeToValue(send(call), BuildsView.class);
   }
 
-  /** What each node says of itself. */
-  List<JsonNode> views() throws IOException {
-    return List.copyOf(send(HttpCall.of("GET", "v1", "admin", "cluster")).path("nodes").values());
+  /** What these nodes say of themselves, or every node if none is named. */
+  JsonNode views(List<String> nodes) throws IOException {
+    return send(
+        HttpCall.of("GET", "v1", "admin", "cluster").query("nodes", String.join(",", nodes)));
+  }
+
+  /** Asks for the orders first, so that a move which ends meanwhile is not missed. */
+  Survey survey() throws IOException {
+    JsonNode directory =
+        cluster.nodes().size() == 1
+            ? MissingNode.getInstance()
+            : send(HttpCall.of("GET", "v1", "admin", "nodes"));
+    return Survey.of(views(List.of()), directory);
   }
 
   private Overview ask(HttpCall call) throws IOException {
@@ -127,7 +138,7 @@ final class DirectoryClient implements AutoCloseable {
   /** Makes sure, once, that it is the folder's own cluster which answers. */
   private void recognise() throws IOException {
     if (!recognised) {
-      cluster.requireOwn(join(transport.send(HttpCall.of("GET", "v1", "admin", "cluster"))));
+      cluster.requireOwn(join(transport.send(HttpCall.of("GET", "v1", "admin", "node"))));
       recognised = true;
     }
   }

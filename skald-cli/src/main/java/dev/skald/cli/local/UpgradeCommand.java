@@ -1,6 +1,5 @@
 package dev.skald.cli.local;
 
-import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.deploy.Manifest;
 import dev.skald.core.deploy.UpgradeCheck;
 import dev.skald.node.config.ConfigException;
@@ -15,19 +14,23 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code skald upgrade}. */
 @Command(
     name = "upgrade",
-    description = "Install new code, and restart the nodes that up started, one at a time.")
-public final class UpgradeCommand extends FolderCommand {
+    description = {
+      "Install new code, check it, and restart the nodes on it, in waves.",
+      "On separate machines, give a command that puts the new code on one node and restarts it."
+    })
+public final class UpgradeCommand extends RollingCommand {
   /** Outside calls and steps that are under way end within this time, if all is well. */
   private static final long FIRM_TIMEOUT_MILLIS = 15_000;
 
@@ -42,27 +45,39 @@ public final class UpgradeCommand extends FolderCommand {
       description = "Deploy a build that lacks code or migrations which stored work needs.")
   private boolean force;
 
-  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
-  @Mixin private PlainHttp plainHttp = new PlainHttp();
-
   @Override
-  void run() throws IOException, InterruptedException {
-    try (LocalCluster local = LocalCluster.lock(dir)) {
-      ClusterFile before = local.file();
-      Probe.requireNoCopy(before);
-      local.requireNotRemoved(before.nodes());
-      Libraries libraries = new Libraries(classpath);
-      libraries.requireClass(JavaCommand.mainClassOf(before.nodes().getFirst().command()));
-      String installed = libraries.installIn(Path.of(before.dir()));
-      try {
-        switchTo(local, installed);
-      } catch (IOException | RuntimeException failure) {
-        removeUnlessNamed(Path.of(before.dir()), installed);
-        throw failure;
-      }
-      NodeSetup.introduce(before.nodes().stream().map(node -> Path.of(node.config())).toList());
-      say("Installed. From now on the nodes' class path is " + installed);
+  void run(LocalCluster local) throws IOException, InterruptedException {
+    ClusterFile before = local.file();
+    Probe.requireNoCopy(before);
+    local.requireNotRemoved(before.nodes());
+    String installed = resume ? unfinished(before) : install(before);
+    try {
+      switchTo(local, installed);
+    } catch (IOException | RuntimeException failure) {
+      removeUnlessNamed(Path.of(before.dir()), installed);
+      throw failure;
     }
+    NodeSetup.introduce(before.nodes().stream().map(node -> Path.of(node.config())).toList());
+    say("Installed. From now on the nodes' class path is " + installed);
+  }
+
+  private String install(ClusterFile cluster) throws IOException {
+    Libraries libraries = new Libraries(classpath);
+    libraries.requireClass(JavaCommand.mainClassOf(cluster.nodes().getFirst().command()));
+    return libraries.installIn(Path.of(cluster.dir()));
+  }
+
+  /** The class path that the last upgrade installed. */
+  private String unfinished(ClusterFile cluster) throws IOException {
+    if (classpath != null) {
+      throw new ConfigException(
+          "--resume goes on with the code that is already installed, so leave out --classpath");
+    }
+    String newest = JavaCommand.classpathOf(cluster.byBuild().getLast().command());
+    if (RollProgress.resume(dir, "upgrade").build() != Libraries.numberOf(newest)) {
+      throw new ConfigException("No node has the code of that upgrade, so leave out --resume");
+    }
+    return newest;
   }
 
   private void switchTo(LocalCluster local, String installed)
@@ -70,7 +85,12 @@ public final class UpgradeCommand extends FolderCommand {
     ClusterFile before = local.file();
     ClusterFile after = new AotCache(this::say).addTo(before.withClasspath(installed));
     if (isRunning(local)) {
-      deploy(local, after);
+      deploy(
+          local,
+          after,
+          resume
+              ? RollProgress.resume(dir, "upgrade")
+              : RollProgress.fresh(dir, "upgrade", Libraries.numberOf(installed)));
     } else if (before.separateHosts() && !force) {
       throw new IOException(
           "No node can be reached from here, so the new code was not checked. If the cluster is"
@@ -103,7 +123,7 @@ public final class UpgradeCommand extends FolderCommand {
     return false;
   }
 
-  private void deploy(LocalCluster local, ClusterFile after)
+  private void deploy(LocalCluster local, ClusterFile after, RollProgress progress)
       throws IOException, InterruptedException {
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
@@ -111,15 +131,19 @@ public final class UpgradeCommand extends FolderCommand {
       check(preflight, after);
       boolean everywhere;
       try {
-        everywhere = replaceAll(local, after);
+        everywhere = replaceAll(local, after, progress);
       } catch (IOException failure) {
         preflight.withdrawAfter(failure);
         throw failure;
       }
       if (everywhere) {
-        preflight.awaitAgreement(timeoutOption.timeout());
+        preflight.awaitAgreement(timeout());
       } else {
-        say("The cluster is ready for the new code. Restart the nodes that up did not start.");
+        say(
+            "The cluster is ready for the new code. "
+                + (words.isEmpty()
+                    ? "Restart the nodes that up did not start."
+                    : "Put it on the nodes that were left out."));
       }
     }
   }
@@ -128,7 +152,7 @@ public final class UpgradeCommand extends FolderCommand {
       throws IOException, InterruptedException {
     Manifest build;
     try {
-      build = Preflight.manifestOf(after.model(), Path.of(after.dir()), timeoutOption.timeout());
+      build = Preflight.manifestOf(after.model(), Path.of(after.dir()), timeout());
     } catch (IOException doesNotStart) {
       if (!force) {
         throw doesNotStart;
@@ -143,7 +167,7 @@ public final class UpgradeCommand extends FolderCommand {
       } else {
         say("Checking that the new code can finish all stored work.");
 
-        long millis = timeoutOption.timeout().toMillis();
+        long millis = timeout().toMillis();
         check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }
     } catch (UpgradeCheck.Refused refused) {
@@ -157,39 +181,47 @@ public final class UpgradeCommand extends FolderCommand {
 
   /** Says whether that was every node. */
   @SuppressWarnings("try") // A trial only has to be held.
-  private boolean replaceAll(LocalCluster local, ClusterFile after)
+  private boolean replaceAll(LocalCluster local, ClusterFile after, RollProgress progress)
       throws IOException, InterruptedException {
     ClusterFile before = local.file();
-    ClusterFile soFar = before;
-    for (int i = 0; i < after.nodes().size(); i++) {
-      if (local.startedByUp(before.nodes().get(i))) {
-        // One node is away only while all others serve, so that every shard keeps its quorum.
-        new Steadiness(before, plainHttp, timeoutOption.timeout()).await();
-        // Once one node has kept the new code, it is what a backup must save.
-        try (Trial unused = soFar.equals(before) ? Trial.begin(before) : null) {
-          boolean last = soFar.withNode(after.nodes().get(i)).nodes().equals(after.nodes());
-          replace(local, soFar, before.nodes().get(i), after.nodes().get(i), last);
-        }
-        soFar = soFar.withNode(after.nodes().get(i));
+    List<ClusterFile.Node> nodes = new ArrayList<>();
+    for (ClusterFile.Node node : before.nodes()) {
+      if (!words.isEmpty() || local.startedByUp(node) || progress.isBegun(node.name())) {
+        nodes.add(node);
       }
     }
-    return soFar.nodes().equals(after.nodes());
+    AtomicBoolean tried = new AtomicBoolean(resume);
+    return roll(
+        before,
+        nodes,
+        progress,
+        name -> {
+          // Once one node has kept the new code, it is what a backup must save.
+          try (Trial unused = tried.getAndSet(true) ? null : Trial.begin(before)) {
+            // The file names new code before any of it runs. A backup saves that code, and if this
+            // command is killed, the node must not restart on the old code over what the new wrote.
+            record(after.node(name));
+            if (words.isEmpty()) {
+              replace(local, before.node(name), after);
+            } else {
+              runWordsFor(after.node(name));
+            }
+          }
+        });
   }
 
-  private void replace(
-      LocalCluster local,
-      ClusterFile soFar,
-      ClusterFile.Node old,
-      ClusterFile.Node next,
-      boolean last)
+  /** Changes one node in the cluster's file. */
+  private synchronized void record(ClusterFile.Node node) throws IOException {
+    ClusterFile.read(dir).withNode(node).write();
+  }
+
+  private void replace(LocalCluster local, ClusterFile.Node old, ClusterFile after)
       throws IOException, InterruptedException {
-    // The file names new code before any of it runs. A backup saves that code, and if this command
-    // is killed, the node must not restart on the old code over what the new has written.
-    soFar.withNode(next).write();
+    ClusterFile.Node next = after.node(old.name());
     local.stop(List.of(old));
     FileTime stopped = lastWrite(old);
     try {
-      local.start(List.of(next), timeoutOption.timeout());
+      local.start(List.of(next), timeout());
     } catch (IOException e) {
       if (local.startedByUp(next) && Probe.listens(next)) {
         say(
@@ -200,6 +232,7 @@ public final class UpgradeCommand extends FolderCommand {
         throw e;
       }
       local.stop(List.of(next));
+      boolean last = ClusterFile.read(dir).nodes().equals(after.nodes());
       if (!lastWrite(next).equals(stopped) && !readsAllOf(next, old, last)) {
         say(
             next.name()
@@ -208,8 +241,8 @@ public final class UpgradeCommand extends FolderCommand {
         throw e;
       }
       say(old.name() + " is not ready on the new code, so it goes back to the old.");
-      soFar.write();
-      local.start(List.of(old), timeoutOption.timeout());
+      record(old);
+      local.start(List.of(old), timeout());
       throw e;
     }
     say(next.name() + " runs the new code.");
@@ -244,12 +277,12 @@ public final class UpgradeCommand extends FolderCommand {
   }
 
   /** Whether {@code reader}'s build is known to read whatever {@code writer}'s stores. */
-  private boolean readsAllOf(ClusterFile.Node writer, ClusterFile.Node reader, boolean last)
-      throws InterruptedException {
+  private synchronized boolean readsAllOf(
+      ClusterFile.Node writer, ClusterFile.Node reader, boolean last) throws InterruptedException {
     try {
       Path home = dir.toRealPath();
-      Manifest written = Preflight.manifestOf(writer, home, timeoutOption.timeout());
-      return Preflight.manifestOf(reader, home, timeoutOption.timeout()).readsAllOf(written, last);
+      Manifest written = Preflight.manifestOf(writer, home, timeout());
+      return Preflight.manifestOf(reader, home, timeout()).readsAllOf(written, last);
     } catch (IOException doesNotStart) {
       return false;
     }

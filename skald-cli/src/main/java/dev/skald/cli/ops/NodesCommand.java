@@ -35,12 +35,13 @@ class NodesCommand extends ClusterCommand {
             "OF ALL DATA",
             node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())));
     int orders = answer.path("orders").size();
-    String progress = orders > 0 ? orders + " changing" : "waiting for reports or to try again";
+    String progress = orders > 0 ? orders + " changing" : "not settled";
     screen.line(
         answer.path("shards").asInt()
             + " shards, "
             + (answer.path("settled").asBoolean() ? "settled" : progress)
             + ".");
+    Rebalancing.show(Rebalancing.of(answer), screen);
     int crowded = answer.path("crowdedShards").asInt();
     if (crowded > 0) {
       screen.line(crowded + " have two replicas on one machine or in one zone.");

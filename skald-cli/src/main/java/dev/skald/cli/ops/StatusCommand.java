@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -18,17 +20,38 @@ import tools.jackson.databind.node.ObjectNode;
     name = "status",
     description = "Show the nodes and shards. Exits with 1 unless all are healthy and steady.")
 final class StatusCommand extends ClusterCommand {
+  /** The status is most needed when the directory is down, so it waits only so long for that. */
+  private static final long DIRECTORY_SECONDS = 2;
+
   @Option(names = "--shards", description = "List every replica, and not only those in trouble.")
   private boolean everyReplica;
 
+  @Option(names = "--all", description = "Ask every node, however many there are.")
+  private boolean everyNode;
+
   @Override
   JsonNode ask(Transport cluster) {
-    return cluster.send(HttpCall.of("GET", "v1", "admin", "cluster")).join();
+    HttpCall all = HttpCall.of("GET", "v1", "admin", "cluster");
+    JsonNode view = cluster.send(everyNode || everyReplica ? all : all.query("page", "0")).join();
+    if (view.has("pages") && !view.has("summary")) {
+      view = cluster.send(all).join(); // Without the directory, only the nodes themselves can tell.
+    }
+    if (view.has("pages") || view.path("nodes").size() > 1) {
+      cluster
+          .send(HttpCall.of("GET", "v1", "admin", "nodes"))
+          .handle((directory, failure) -> Optional.ofNullable(directory))
+          .completeOnTimeout(Optional.empty(), DIRECTORY_SECONDS, TimeUnit.SECONDS)
+          .join()
+          .map(Rebalancing::of)
+          .ifPresent(((ObjectNode) view).putObject("rebalancing")::setAll);
+    }
+    return view;
   }
 
   @Override
   int exitCode(JsonNode cluster) {
-    return cluster.path("nodes").valueStream().allMatch(StatusCommand::steady) ? OK : FAILED;
+    boolean steady = cluster.path("nodes").valueStream().allMatch(StatusCommand::steady);
+    return steady && cluster.at("/summary/unwell").isEmpty() ? OK : FAILED;
   }
 
   @Override
@@ -43,19 +66,19 @@ final class StatusCommand extends ClusterCommand {
                 .put("leads", leads(node, shard)));
       }
     }
+    JsonNode summary = cluster.path("summary");
+    Totals totals = summary.isObject() ? totalsOf(summary) : totalsOf(nodes, replicas);
     screen.line(
         "%s: %d of %d nodes healthy, %d of %d shards led"
             .formatted(
                 Text.of(cluster.path("app")),
-                nodes.stream().filter(StatusCommand::healthy).count(),
-                nodes.size(),
-                shardsAmong(replicas.stream().filter(replica -> replica.path("leads").asBoolean())),
-                shardsAmong(replicas.stream())));
-    showRetention(nodes, screen);
-    replicas.stream()
-        .map(replica -> Recovery.of(replica.path("gauges")))
-        .reduce(Recovery.NONE, Recovery::and)
-        .show(screen);
+                totals.healthy,
+                totals.nodes,
+                totals.led,
+                totals.shards));
+    showRetention(totals, screen);
+    totals.recovery.show(screen);
+    Rebalancing.show(cluster.path("rebalancing"), screen);
     screen.line("");
     screen.table(
         nodes,
@@ -68,8 +91,72 @@ final class StatusCommand extends ClusterCommand {
         ifReachable("REPLICAS", node -> node.path("shards").size()),
         ifReachable("UP", node -> Text.duration(node.at("/stats/uptimeMillis").asLong())),
         ifReachable("HEAP", node -> (node.at("/stats/heapBytes").asLong() >> 20) + " MiB"));
+    showOthers(nodes, summary, screen);
     showHistories(nodes, screen);
     showReplicas(replicas, screen);
+  }
+
+  private record Totals(
+      long nodes,
+      long healthy,
+      long shards,
+      long led,
+      boolean allHeard,
+      LongSummaryStatistics retention,
+      Recovery recovery) {}
+
+  private static Totals totalsOf(JsonNode summary) {
+    long shards = summary.path("shards").asLong();
+    return new Totals(
+        summary.path("nodes").asLong(),
+        summary.path("healthy").asLong(),
+        shards,
+        shards - summary.path("leaderless").size(),
+        !summary.path("unwell").findValuesAsString("state").contains("silent"),
+        summary
+            .path("retentionMillis")
+            .valueStream()
+            .mapToLong(JsonNode::asLong)
+            .summaryStatistics(),
+        Recovery.of(summary.at("/activity/gauges")));
+  }
+
+  private static Totals totalsOf(List<JsonNode> nodes, List<JsonNode> replicas) {
+    LongSummaryStatistics retention =
+        nodes.stream()
+            .filter(node -> node.has("retentionMillis"))
+            .mapToLong(node -> node.path("retentionMillis").asLong())
+            .summaryStatistics();
+    return new Totals(
+        nodes.size(),
+        nodes.stream().filter(StatusCommand::healthy).count(),
+        shardsAmong(replicas.stream()),
+        shardsAmong(replicas.stream().filter(replica -> replica.path("leads").asBoolean())),
+        retention.getCount() == nodes.size(),
+        retention,
+        replicas.stream()
+            .map(replica -> Recovery.of(replica.path("gauges")))
+            .reduce(Recovery.NONE, Recovery::and));
+  }
+
+  /** The nodes of a large cluster that were not asked. */
+  private static void showOthers(List<JsonNode> asked, JsonNode summary, Screen screen) {
+    if (summary.isObject()) {
+      List<JsonNode> names = asked.stream().map(node -> node.path("name")).toList();
+      List<String> unwell =
+          summary
+              .path("unwell")
+              .valueStream()
+              .filter(node -> !names.contains(node.path("name")))
+              .map(node -> Text.of(node.path("name")) + " (" + Text.of(node.path("state")) + ")")
+              .toList();
+      if (!unwell.isEmpty()) {
+        screen.line("Also unwell: " + String.join(", ", unwell));
+      }
+      screen.line(
+          "%d more node(s) report that they are healthy. To ask each: skald status --all"
+              .formatted(summary.path("nodes").asInt() - asked.size() - unwell.size()));
+    }
   }
 
   /** Only while they differ, which lasts only if they are unrelated. */
@@ -83,18 +170,14 @@ final class StatusCommand extends ClusterCommand {
   }
 
   /** A node may forget whatever is older than its own setting, so the shortest is in force. */
-  private static void showRetention(List<JsonNode> nodes, Screen screen) {
-    LongSummaryStatistics settings =
-        nodes.stream()
-            .filter(node -> node.has("retentionMillis"))
-            .mapToLong(node -> node.path("retentionMillis").asLong())
-            .summaryStatistics();
+  private static void showRetention(Totals totals, Screen screen) {
+    LongSummaryStatistics settings = totals.retention;
     if (settings.getCount() == 0) {
       return;
     }
     screen.line(
         "Retention in force: "
-            + (settings.getCount() < nodes.size() ? "at most " : "")
+            + (totals.allHeard ? "" : "at most ")
             + Text.duration(settings.getMin())
             + (settings.getMin() == settings.getMax()
                 ? ""

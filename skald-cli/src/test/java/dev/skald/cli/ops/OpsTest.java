@@ -129,9 +129,49 @@ class OpsTest {
         200,
         "{'nodes':[{'node':0,'retentionMillis':86400000,%s},{'node':1,'retentionMillis':604800000,%s}]}"
             .formatted(node, node));
+    answer(200, "{}");
 
     assertThat(run("status").out())
         .contains("RECOVERING", "skald release-calls", "in force: 24h. A raise to 7d holds once");
+  }
+
+  @Test
+  void aStuckDrainShowsWithItsReason() {
+    String directory =
+        """
+        {'shards':4,'settled':false,'crowdedShards':0,'rebuildsHeld':false,'movesLeft':3,'splitsLeft':1,
+         'nodes':[{'name':'n2','state':'draining','alive':true,'leads':0,'leadsNothing':false,'share':0.5,
+                   'passedOver':false,'replicas':3,'waitsFor':'no node can take a copy'}]}""";
+    answer(200, directory);
+    answer(200, "{'nodes':[{},{}]}");
+    answer(200, directory);
+
+    for (String command : List.of("nodes", "status")) {
+      assertThat(run(command).out())
+          .contains("3 move(s) and 1 split(s) are left")
+          .contains("n2 is draining, with 3 replica(s) left", "no node can take a copy");
+    }
+  }
+
+  @Test
+  void theStatusOfALargeClusterAsksEveryNodeOnlyIfTheDirectoryHasNoSummary() {
+    answer(
+        200,
+        """
+        {'pages':25,'nodes':[],'summary':{'nodes':600,'healthy':599,'shards':1800,'leaderless':[5],
+         'unwell':[{'name':'n77','state':'silent'}],'retentionMillis':[86400000]}}""");
+    answer(200, "{}");
+    Run summarised = run("status");
+    assertThat(summarised.out())
+        .contains("599 of 600 nodes healthy, 1799 of 1800", "at most 24h", "n77 (silent)");
+    assertThat(summarised.exit()).isEqualTo(1);
+    assertThat(requests).doesNotContain("GET /v1/admin/cluster");
+
+    answers.clear();
+    answer(200, "{'pages':25,'nodes':[]}");
+    answer(200, "{'nodes':[]}");
+    run("status");
+    assertThat(requests).contains("GET /v1/admin/cluster");
   }
 
   @Test

@@ -25,7 +25,8 @@ public record Environment(
     SlowCode slowCode,
     Observer observer,
     long run,
-    LingeringWork lingering) {
+    LingeringWork lingering,
+    VitalsBoard vitals) {
 
   /** For a node that has just started. */
   public Environment(
@@ -50,7 +51,8 @@ public record Environment(
         slowCode,
         observer,
         run,
-        new LingeringWork());
+        new LingeringWork(),
+        new VitalsBoard());
   }
 
   /** For a leader that runs outside any cluster. */

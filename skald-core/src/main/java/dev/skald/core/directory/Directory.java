@@ -93,6 +93,7 @@ public final class Directory {
     Heartbeat heartbeat = Heartbeat.read(frame);
     long now = context.loop.millis();
     census.take(sender, heartbeat);
+    context.env.vitals().receive(sender, heartbeat.vitals(), now);
     builds.noteRetention(sender, heartbeat.retentionMillis());
     NodeSpec node = metadata.node(sender);
     // A node that has had no answer may be out of reach, and could take no copy.

@@ -2,6 +2,7 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.frame.Frames;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param stamp the least that the directory's clock can read, once it has sent a reading
  * @param groups one for each of {@code led} if there is a stamp, and otherwise none
  * @param retentionMillis the node's own, which is sent only with a stamp, or 0
+ * @param vitals for the directory's {@code VitalsBoard}, or empty
  */
 record Heartbeat(
     long version,
@@ -28,7 +30,8 @@ record Heartbeat(
     BuildReport build,
     @Nullable Stamp stamp,
     List<GroupReport> groups,
-    long retentionMillis) {
+    long retentionMillis,
+    byte[] vitals) {
   static Heartbeat read(Input in) {
     return new Heartbeat(
         in.varlong(),
@@ -39,7 +42,8 @@ record Heartbeat(
         BuildReport.read(in),
         in.remaining() > 0 ? Stamp.read(in) : null,
         in.remaining() > 0 ? in.list(GroupReport::read) : List.of(),
-        in.remaining() > 0 ? in.varlong() : 0);
+        in.remaining() > 0 ? in.varlong() : 0,
+        in.remaining() > 0 ? in.bytes() : Bytes.EMPTY);
   }
 
   byte[] toFrame() {
@@ -55,6 +59,9 @@ record Heartbeat(
       stamp.writeTo(out).varint(groups.size());
       groups.forEach(group -> group.writeTo(out));
       out.varint(retentionMillis);
+      if (vitals.length > 0) {
+        out.bytes(vitals);
+      }
     }
     return out.toBytes();
   }

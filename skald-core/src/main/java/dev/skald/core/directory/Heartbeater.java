@@ -169,7 +169,8 @@ public final class Heartbeater {
             build,
             stamp == null ? null : stamp.plus(now - stampArrivedAt),
             leaderships.values().stream().map(led -> GroupReport.of(led.standing(), now)).toList(),
-            env.settings().retention().toMillis());
+            env.settings().retention().toMillis(),
+            env.vitals().own(now));
     loop.send(node, heartbeat.toFrame());
   }
 

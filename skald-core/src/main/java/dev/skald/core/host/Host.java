@@ -7,6 +7,7 @@ import dev.skald.core.context.Environment;
 import dev.skald.core.context.FatalWork;
 import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.SlowCode;
+import dev.skald.core.context.VitalsBoard;
 import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Leadership;
 import dev.skald.core.directory.Order;
@@ -161,6 +162,10 @@ public final class Host {
   /** The node believed to lead a shard. */
   public int leaderOf(int shard) {
     return env.leaders().of(shard);
+  }
+
+  public VitalsBoard vitals() {
+    return env.vitals();
   }
 
   /** A connection to {@code node} broke or was refused. */

@@ -39,6 +39,7 @@ import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -120,7 +121,7 @@ public final class Api implements Router {
     add(GET, "v1/changes/*", LIST, finding::changes);
     add(GET, "v1/token", TOKEN, in -> now(describe(in.caller)));
     add(GET, "v1/openapi.json", TOKEN, in -> later(views::openApi));
-    add(GET, "v1/routes", TOKEN, in -> now(views.routes()));
+    add(GET, "v1/routes", TOKEN, in -> now(views.routes(in.parameter("known"))));
 
     add(GET, "health", ANYONE, in -> now(health()));
     add(GET, "health/alive", ANYONE, in -> now(liveness()));
@@ -132,7 +133,7 @@ public final class Api implements Router {
 
     add(GET, "metrics", METRICS, in -> later(views::metrics));
     add(GET, "v1/admin/node", INSPECT, in -> later(views::node));
-    add(GET, "v1/admin/cluster", INSPECT, in -> later(views::cluster));
+    add(GET, "v1/admin/cluster", INSPECT, this::cluster);
     add(POST, "v1/admin/found", ADMIN, in -> found(""));
     add(POST, "v1/admin/found/*", ADMIN, in -> found(in.segment(3)));
     add(GET, "v1/admin/nodes", INSPECT, in -> directory("list", ""));
@@ -343,6 +344,19 @@ public final class Api implements Router {
 
   private Action directory(String verb, String subject) {
     return askWithBody(body -> new Request.Cluster(verb, subject, body));
+  }
+
+  private Action cluster(Incoming in) throws Rejection {
+    String nodes = in.parameter("nodes");
+    if (in.parameter("page").isEmpty()) {
+      Set<String> names = nodes.isEmpty() ? Set.of() : Set.copyOf(List.of(nodes.split(",", -1)));
+      return later(() -> views.cluster(names));
+    }
+    long page = Incoming.wholeNumber(in.parameter("page"));
+    if (page < 0 || !nodes.isEmpty()) {
+      throw new Rejection(400, "page must be a whole number, and can't be given with nodes");
+    }
+    return later(() -> views.clusterPage((int) page));
   }
 
   private Action found(String volumes) {

@@ -3,6 +3,7 @@ package dev.skald.node.api;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.model.Address;
 import dev.skald.node.http.Answer;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The answers that come from the node rather than from a shard. Any loop may ask for them. */
@@ -21,9 +22,13 @@ public interface Views {
 
   CompletableFuture<Answer> node();
 
-  CompletableFuture<Answer> cluster();
+  /** Asks the nodes with these names, or all if there are none. */
+  CompletableFuture<Answer> cluster(Set<String> nodes);
 
-  Answer routes();
+  CompletableFuture<Answer> clusterPage(int page);
+
+  /** Leaves out the shards if their version is the {@code known} one. */
+  Answer routes(String known);
 
   CutReader cuts();
 

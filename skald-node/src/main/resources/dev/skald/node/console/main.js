@@ -24,10 +24,17 @@ const PAGES = new Map(Object.entries({
       : empty("This address needs a type and a key. Open one at the top right."),
 }));
 
-const state = { cluster: null, stalled: null, directory: null, history: new History() };
+const state = { cluster: null, page: 0, stalled: null, directory: null, history: new History() };
 
 /** The address whose page is being loaded, so that a slow page never piles up requests. */
 let loading = null;
+
+/** Pages that ask every shard. */
+const SWEEPS = /^#\/(running|stalled)/;
+let refreshes = 0;
+
+/** What concerns the whole cluster is refreshed once for each page of nodes that it has. */
+const slowdown = () => state.cluster?.pages ?? 1;
 
 async function draw() {
   const address = location.hash;
@@ -53,7 +60,7 @@ async function draw() {
 async function refreshCluster() {
   try {
     if (!state.cluster) await loadScopes();
-    state.cluster = await request("GET", ["admin", "cluster"]);
+    state.cluster = await request("GET", ["admin", "cluster"], { page: String(state.page) });
   } catch (problem) {
     if (problem.status === 401 || problem.status === 403) {
       return signOut("That is not an admin token of this cluster, nor one with the scope inspect.");
@@ -72,7 +79,7 @@ async function refreshCluster() {
   show(byId("stalled-count"), stalled.total > 0 && stalled.text);
   byId("offline").hidden = true;
   showApp(true);
-  draw();
+  if (refreshes++ % slowdown() === 0 || !SWEEPS.test(location.hash)) draw();
 }
 
 async function refreshStalled() {
@@ -99,14 +106,14 @@ function signOut(reason) {
 async function repeat(task, millis) {
   for (;;) {
     if (!document.hidden) await task().catch(reportError);
-    await new Promise((wake) => setTimeout(wake, millis));
+    await new Promise((wake) => setTimeout(wake, millis()));
   }
 }
 
 function start() {
-  repeat(refreshCluster, 1000);
-  repeat(refreshStalled, 2000);
-  repeat(refreshDirectory, 2000);
+  repeat(refreshCluster, () => 1000);
+  repeat(refreshStalled, () => 2000 * slowdown());
+  repeat(refreshDirectory, () => 1000 + 1000 * slowdown());
 }
 
 byId("sign-in").onsubmit = (event) => {

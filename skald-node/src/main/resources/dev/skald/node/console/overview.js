@@ -4,7 +4,7 @@ import { chart } from "./chart.js";
 import { card, el, legend, link, meter, muted, table } from "./dom.js";
 import { compact, count, duration, instant } from "./format.js";
 import { sum } from "./rates.js";
-import { nodesCard, shardsOf } from "./shards.js";
+import { nodesCard, rebalancingNotices, totalsOf } from "./shards.js";
 import { pausedNotices, stalledCauses, stalledTable } from "./work.js";
 
 const tile = (label, value, note, tone = "") =>
@@ -13,18 +13,19 @@ const tile = (label, value, note, tone = "") =>
 export function overviewPage(state) {
   const { cluster, history, stalled } = state;
   const counted = stalledCauses(cluster);
-  const shards = shardsOf(cluster);
-  const led = shards.filter((shard) => shard.leader).map((shard) => shard.leader.shard);
-  const healthy = cluster.nodes.filter((node) => node.healthy).length;
-  const health = led.length < shards.length ? "bad" : cluster.nodes.some((node) => !node.steady) ? "warn" : "good";
+  const { nodes, healthy, steady, shards, leaderless, led } = totalsOf(cluster);
+  const health = leaderless.length ? "bad" : steady ? "good" : "warn";
   const now = history.samples.at(-1);
   const graph = (title, format, ...series) =>
     card(title, series.map(([, tone, name]) => legend(tone, name)), chart(title, history.samples, series, format));
   return [
+    cluster.pages > 1 && !cluster.summary &&
+      el("p.banner.bad", "The directory has no summary of the cluster now, so these figures cover only the nodes below."),
     recoveryNotice(led),
     pausedNotices(cluster),
+    rebalancingNotices(state),
     el("div.tiles",
-      tile("Healthy nodes", `${healthy} of ${cluster.nodes.length}`, `${led.length} of ${shards.length} shards led`, health),
+      tile("Healthy nodes", `${healthy} of ${nodes}`, `${shards - leaderless.length} of ${shards} shards led`, health),
       tile("Sagas ended/s", count(now.completed + now.compensated), `${count(now.compensated)} of them undone`),
       tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
       tile("Latency, p99", duration(now.p99), `median ${duration(now.p50)}`),

@@ -21,10 +21,11 @@ export class History {
     }));
     this.#before = new Map(live.map((node) => [node.name, node]));
 
-    const changes = [...this.nodes.values()];
+    const { pages, summary } = cluster;
+    const changes = pages ? (summary ? [summary.rates] : []) : [...this.nodes.values()];
     const time = performance.now();
     this.samples = this.samples.filter((sample) => time - sample.time < WINDOW_MILLIS);
-    this.samples.push(changes.length ? total(time, changes, live[0].latency.boundsMillis) : { time });
+    this.samples.push(changes.length ? total(time, changes, (summary ?? live[0].latency).boundsMillis) : { time });
   }
 
   /** Leaves a gap in the charts. */

@@ -22,6 +22,51 @@ export function shardsOf(cluster) {
     }));
 }
 
+/** The whole cluster: from the directory's summary if there is one, and else from the nodes' views. */
+export function totalsOf(cluster) {
+  const { summary, nodes } = cluster;
+  if (summary) return { ...summary, steady: summary.unwell.length === 0, led: [summary.activity] };
+  const shards = shardsOf(cluster);
+  return {
+    nodes: nodes.length,
+    healthy: nodes.filter((node) => node.healthy).length,
+    steady: nodes.every((node) => node.steady),
+    shards: shards.length,
+    leaderless: shards.filter(({ leader }) => !leader).map(({ id }) => id),
+    led: shards.flatMap(({ leader }) => leader?.shard ?? []),
+  };
+}
+
+/** What is left of a rebalancing, and what each drain waits for. */
+export function rebalancingNotices({ directory }) {
+  if (!directory) return false;
+  const { movesLeft, splitsLeft, orders, nodes } = directory;
+  const notices = [
+    movesLeft + splitsLeft > 0 && el("p.banner.second", el("strong", "Rebalancing. "),
+      `About ${count(movesLeft)} move(s) and ${count(splitsLeft)} split(s) are left, with ${count(orders.length)} under way.`),
+    ...nodes.map(({ name, state, waitsFor }) =>
+      waitsFor && el("p.banner.warn", el("strong", `${name} is ${state}, but waits: `), waitsFor)),
+  ].filter(Boolean);
+  return notices.length > 0 && el("div.stack", notices);
+}
+
+/** The nodes of a large cluster that are not in the table, and the way to them. */
+function otherNodes(state) {
+  const { page, pages, summary, nodes } = state.cluster;
+  if (!pages) return false;
+  const unwell = (summary?.unwell ?? []).filter(({ name }) => !nodes.some((node) => node.name === name));
+  const turn = (label, to) =>
+    to >= 0 && to < pages && button(label, `page ${to}`, async () => {
+      state.page = to;
+      return "";
+    });
+  return [
+    unwell.length > 0 && el("p.banner.warn", `Also unwell: ${unwell.map((node) => `${node.name} (${node.state})`).join(", ")}`),
+    el("div.row.more", turn("Earlier nodes", page - 1), muted(`Page ${page + 1} of ${pages}, and nodes that are unwell`),
+      el("span.end"), turn("Later nodes", page + 1)),
+  ];
+}
+
 function condition(node, shard) {
   if (shard.trouble) return ["bad", shard.trouble];
   if (shard.leader < 0) return ["warn", "no leader"];
@@ -56,7 +101,8 @@ function drainButton(listed) {
   return listed.state === "draining" && order("Activate", "activate", `Let ${listed.name} hold replicas again?`);
 }
 
-export function nodesCard({ cluster, history, directory }, withActions = false) {
+export function nodesCard(state, withActions = false) {
+  const { cluster, history, directory } = state;
   const listed = (node) => directory?.nodes.find(({ id }) => id === node.node);
   const replicas = (node) =>
     el("div.replicas", node.shards.map((shard) => {
@@ -75,7 +121,7 @@ export function nodesCard({ cluster, history, directory }, withActions = false) 
     ["Heap", (node) => node.stats && meter(node.stats.heapBytes / node.stats.maxHeapBytes)],
     ["Up", (node) => duration(node.stats?.uptimeMillis), "number"],
     ...(withActions ? [["", (node) => el("div.row", el("span.end"), drainButton(listed(node)))]] : []),
-  ], cluster.nodes));
+  ], cluster.nodes), otherNodes(state));
 }
 
 export function shardsPage(state) {
@@ -83,18 +129,19 @@ export function shardsPage(state) {
   const replicas = ({ names, copies }) =>
     el("div.row", names.map((name) => {
       const copy = copies.find(({ node }) => node.name === name);
-      const absence = cluster.nodes.find((node) => node.name === name)?.reachable
-        ? ["warn", "starting"]
-        : ["bad", "unreachable"];
+      const asked = cluster.nodes.find((node) => node.name === name);
+      if (!asked && cluster.pages) return badge("plain", name);
+      const absence = asked?.reachable ? ["warn", "starting"] : ["bad", "unreachable"];
       const [tone, text] = copy ? condition(copy.node, copy.shard) : absence;
       return badge(tone === "accent" ? "plain" : tone, `${name} ${text}`);
     }));
   const fromLeader = (valueOf) => (row) => count(row.leader && valueOf(row.leader.shard));
   const lag = ({ copies }) => {
     const applied = copies.map(({ shard }) => shard.applied);
-    return count(Math.max(...applied) - Math.min(...applied));
+    return count(applied.length ? Math.max(...applied) - Math.min(...applied) : undefined);
   };
   return [
+    rebalancingNotices(state),
     nodesCard(state, true),
     card("Shards", muted("A shard is named after the first hash of its range"), table([
       ["Shard", (row) => el("code", String(row.id))],

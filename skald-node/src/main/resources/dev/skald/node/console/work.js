@@ -5,7 +5,7 @@ import { badge, button, card, el, empty, inline, link, muted, nameOf, table } fr
 import { age, count } from "./format.js";
 import { sum } from "./rates.js";
 import { resolveButton } from "./resolve.js";
-import { shardsOf } from "./shards.js";
+import { totalsOf } from "./shards.js";
 
 const PAGE = 100;
 const TONES = { running: "second", compensating: "warn", completed: "good", compensated: "plain" };
@@ -16,8 +16,8 @@ export const loadStalled = (cursor, limit = PAGE) => list(["admin", "stalled"], 
 
 /** The leaders' counts of stalled work, added up by cause, with the commonest first. */
 export function stalledCauses(cluster) {
-  const shards = shardsOf(cluster);
-  const counted = shards.flatMap(({ leader }) => leader?.shard.work.stalled ?? []);
+  const { led, leaderless } = totalsOf(cluster);
+  const counted = led.flatMap((shard) => shard.work.stalled);
   const causes = [...Map.groupBy(counted, ({ type, kind, service, reason }) => JSON.stringify([type, kind, service, reason]))]
     .map(([, same]) => ({
       ...same[0],
@@ -27,7 +27,7 @@ export function stalledCauses(cluster) {
     .sort((a, b) => b.count - a.count);
   const total = sum(causes, (cause) => cause.count);
   // The work of a shard with no leader can't be counted.
-  return { causes, total, text: `${count(total)}${shards.every(({ leader }) => leader) ? "" : "+"}` };
+  return { causes, total, text: `${count(total)}${leaderless.length || (cluster.pages && !cluster.summary) ? "+" : ""}` };
 }
 
 function describeRetry(owner, { retried, notSent = [], moreNotSent = 0 }) {
@@ -85,7 +85,7 @@ export const pager = (base, cursor, next, first, more) =>
 
 /** A paused handler may leave no stalled work behind, since its sagas are simply undone. */
 export function pausedNotices(cluster) {
-  const restrained = shardsOf(cluster).flatMap(({ leader }) => Object.entries(leader?.shard.restrained ?? {}));
+  const restrained = totalsOf(cluster).led.flatMap((shard) => Object.entries(shard.restrained));
   const paused = new Set(restrained.filter(([, how]) => how === "paused").map(([code]) => code));
   return paused.size > 0 && el("div.stack", [...paused].sort().map((code) =>
     el("p.banner.warn", el("strong", `${code} is paused. `), "Nothing that needs it can run until ",
@@ -95,7 +95,7 @@ export function pausedNotices(cluster) {
 export function stalledTable(cluster, stalled, cursor, limit = PAGE) {
   if (!stalled) return empty("Asking the shards…");
   // A list that is full has not asked the later shards.
-  const leaderless = shardsOf(cluster).filter(({ leader }) => !leader).map(({ id }) => id);
+  const { leaderless } = totalsOf(cluster);
   const unavailable = new Set([...stalled.unavailable, ...leaderless]);
   // The buttons that come and go are on the left, where they move no other.
   const actions = (row) =>
