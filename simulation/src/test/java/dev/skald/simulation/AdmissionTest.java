@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.Saga;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -15,6 +16,7 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +89,66 @@ class AdmissionTest {
     }
     shop.run(6);
     return codes;
+  }
+
+  @Test
+  void mostOfAFloodIsRefusedBeforeItReachesALeader() {
+    Shop shop = new Shop(3, 8, 300, 1);
+    Shop.Stream flood = shop.checkouts().rate(4 * 3 * NODE_RATE / 8);
+    shop.run(2);
+    long before = refusedByLeaders(shop);
+    Period period = shop.run(2);
+    flood.rate(0);
+    shop.run(1);
+
+    long refused = flood.sentIn(period).stream().filter(Shop.Visit::refused).count();
+    assertThat(refusedByLeaders(shop) - before).isPositive().isLessThan(refused * 2 / 3);
+  }
+
+  /** A full loop may answer later than {@code Cluster.leaders} waits. */
+  private static long refusedByLeaders(Shop shop) {
+    var asked = shop.cluster.nodes().stream().map(node -> node.host().status()).toList();
+    assertThat(shop.time.runUntil(() -> asked.stream().allMatch(Future::isDone), 1000)).isTrue();
+    return asked.stream()
+        .flatMap(status -> status.join().stream())
+        .mapToLong(shard -> shard.counters().getOrDefault("refusedAsBusy", 0L))
+        .sum();
+  }
+
+  @ParameterizedTest(name = "{0} flooding")
+  @CsvSource({"1", "5"})
+  void floodingCustomersGetNoOtherCustomerRefused(int flooders) {
+    Shop shop = new Shop(3, 8, 300, 1);
+    assertOnlyTheFloodIsRefused(
+        shop, shop.checkouts(shop::anyKey, () -> "greedy" + shop.random.nextInt(flooders), 0));
+  }
+
+  @Test
+  void aFloodingTokenGetsNoOtherTokenRefused() {
+    Shop shop = new Shop(3, 8, 300, 1);
+    assertOnlyTheFloodIsRefused(
+        shop,
+        shop.stream(
+            id -> {
+              byte[] cart = Shop.checkout(id, shop.anyKey(), shop.anyKey(), false).body();
+              return new Request.Start(new Address("checkout", id), cart, 30_000, "", "greedy");
+            }));
+  }
+
+  private static void assertOnlyTheFloodIsRefused(Shop shop, Shop.Stream flood) {
+    double capacity = 3 * NODE_RATE / 8;
+    Shop.Stream others = shop.checkouts().rate(capacity / 4);
+    shop.run(3);
+    flood.rate(3 * capacity);
+    Period period = shop.run(3);
+    flood.rate(0);
+    shop.run(1);
+
+    assertThat(flood.refusedShare(period)).isGreaterThan(0.4);
+    assertThat(flood.finishedPerSecond(period)).isGreaterThan(capacity / 4);
+    assertThat(others.sentIn(period).stream().filter(Shop.Visit::refused).map(v -> v.answer))
+        .as("%s", others)
+        .isEmpty();
   }
 
   @Test

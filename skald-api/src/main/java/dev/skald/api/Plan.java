@@ -3,6 +3,7 @@ package dev.skald.api;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -56,6 +57,7 @@ public final class Plan<I> {
   private Duration deadline = Duration.ofSeconds(30);
   private boolean independentUndos;
   private boolean exposed = true;
+  private String fairBy = "";
   private boolean joinLastStage;
   private int stages;
   private int firstFinalStage = Saga.NEVER;
@@ -77,6 +79,15 @@ public final class Plan<I> {
    */
   public Plan<I> undoIndependently() {
     independentUndos = true;
+    return this;
+  }
+
+  /**
+   * Names the field of the input that says whom a saga is for, such as its customer. When starts
+   * have to be refused, those whose field has the commonest value are refused first.
+   */
+  public Plan<I> fairBy(String field) {
+    fairBy = Objects.requireNonNull(field);
     return this;
   }
 
@@ -288,6 +299,7 @@ public final class Plan<I> {
         independentUndos,
         firstFinalStage,
         exposed,
-        published);
+        published,
+        fairBy);
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.Function;
  * @param firstFinalStage the stage after the point of no return, or {@link #NEVER}
  * @param exposed whether clients may start, signal and cancel it
  * @param published what clients are shown while it runs
+ * @param fairBy the field of the input by which starts share a crowded shard, or empty
  */
 public record Saga<I, O>(
     String name,
@@ -23,7 +24,8 @@ public record Saga<I, O>(
     boolean independentUndos,
     int firstFinalStage,
     boolean exposed,
-    List<Plan.Published> published) {
+    List<Plan.Published> published,
+    String fairBy) {
   /** The {@code firstFinalStage} of a plan that can be undone up to its last step. */
   public static final int NEVER = Integer.MAX_VALUE;
 

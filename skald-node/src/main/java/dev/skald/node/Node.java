@@ -3,7 +3,6 @@ package dev.skald.node;
 import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.host.Host;
-import dev.skald.core.host.Worker;
 import dev.skald.core.port.Observer;
 import dev.skald.core.rehearsal.Rehearsal;
 import dev.skald.node.api.Api;
@@ -266,8 +265,7 @@ final class Node {
   }
 
   private Core coreOn(Reactor loop) {
-    Worker worker = host.worker(loop.index());
-    return (requests, hurried, done) -> loop.guarded(() -> worker.submit(requests, hurried, done));
+    return new LoopCore(loop, host.worker(loop.index()));
   }
 
   private Core coreOffLoop() {

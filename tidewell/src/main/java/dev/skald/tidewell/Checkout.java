@@ -28,6 +28,7 @@ public record Checkout(
 
   private static Result<Void> plan(Plan<Checkout> plan) {
     plan.undoIndependently(); // A dead provider must not hold up the return of stock.
+    plan.fairBy("customer");
     plan.each("reserve", Checkout::lines, line -> new Stock.Reserve(line.quantity).to(line.sku));
     plan.step("debit", (cart, done) -> new Wallet.Debit(cart.walletAmount).to(cart.customer));
     Result<Optional<String>> charge =

@@ -261,7 +261,7 @@ public final class Outbox {
 
   /** Whether that object or its shard has more than it can take, so new work should be refused. */
   public boolean congested(Address to) {
-    if (!congestedObjects.isEmpty() && congestedObjects.containsKey(to)) {
+    if (overQuota(to)) {
       return true;
     }
     if (!anyHeld && backlogBytes <= MAX_BACKLOG_BYTES) {
@@ -270,6 +270,15 @@ public final class Outbox {
     Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
     return channel != null
         && (channel.backlog.bytes > MAX_BACKLOG_BYTES || channel.held(context.loop.millis()));
+  }
+
+  /** Whether that object has said that it has too many parked events. */
+  public boolean overQuota(Address to) {
+    return !congestedObjects.isEmpty() && congestedObjects.containsKey(to);
+  }
+
+  public int shardOf(Address object) {
+    return topology.get().shardOf(object.hash()).id();
   }
 
   /** Whether that object's shard seems to be down. */

@@ -178,6 +178,11 @@ public final class Worker {
     gateway().submit(requests, hurried, done);
   }
 
+  /** See {@link Gateway#refusesBatch}. */
+  public boolean refusesBatch(List<Request.Call> first) {
+    return gateway().refusesBatch(first);
+  }
+
   /** Made on first use, because only the loop's own thread may draw its random numbers. */
   private Gateway gateway() {
     if (gateway == null) {

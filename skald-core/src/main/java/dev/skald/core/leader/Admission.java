@@ -52,12 +52,12 @@ final class Admission {
         first.isControl()
             ? control.bytes() > maxBytes / 4
             : queue.hasWork() && starts.bytes() + calls.bytes() + heavyCalls.bytes() > maxBytes;
-    // Every saga needs its own shard's inbox, whatever else it needs.
-    if (full || (start && inbox.excessMillis() > 0)) {
-      queue.refuse(caller, requests);
-    } else {
-      queue.add(caller, requests, bytes);
-    }
+    queue.add(caller, requests, bytes, full);
+  }
+
+  /** Every saga needs its own shard's inbox, so starts wait while that is congested. */
+  boolean anyToStart() {
+    return starts.hasWork() && inbox.excessMillis() == 0;
   }
 
   private RequestQueue queueForCalls(List<Request> requests) {

@@ -86,6 +86,11 @@ final class Dispatcher {
     }
   }
 
+  /** Whether that saga is in memory, and so has no row to read. */
+  boolean isResident(Address saga) {
+    return sagas.isResident(saga);
+  }
+
   /** These requests are about to be run. */
   void prepare(List<Request> requests) {
     objects.readAhead(requests);

@@ -88,7 +88,7 @@ public final class Leader {
                 () -> objects.runSlowTurns(dispatcher::retry)),
             requests(WorkClass.NEW, admission.calls),
             requests(WorkClass.NEW, admission.heavyCalls),
-            requests(WorkClass.NEW, admission.starts),
+            task(WorkClass.NEW, admission::anyToStart, admission.starts::drain),
             task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
             task(WorkClass.BACKGROUND, census::isDue, census::countPage),

@@ -9,6 +9,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.routing.RequestFrames;
+import dev.skald.core.routing.Share;
+import dev.skald.core.routing.Shares;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
@@ -16,7 +18,6 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -28,13 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Clients' requests of one kind, waiting for their turn. While the queue is congested it takes only
- * what it can serve promptly, and refuses the rest on arrival. Such a refusal depends on no state,
- * so it costs no turn and waits for no commit.
+ * what it can serve promptly. A newcomer then takes the place of a request whose token or key has
+ * lately had more, or else is refused. Such a refusal depends on no state, so it costs no turn and
+ * waits for no commit.
  */
 final class RequestQueue {
 
-  private static final Response BUSY =
-      Response.problem(ResultCode.BUSY, "the shard has more work than it can take");
+  /** A gateway that has been asked to refuse requests tries again at least this often. */
+  private static final long LONGEST_HOLD_MILLIS = 100;
+
+  /** A newcomer may take the place of a request that has run, and so add this much to the wait. */
+  private static final long MOST_OVERBOOKED_MILLIS = 500;
+
   private static final Response SLOW =
       Response.problem(ResultCode.BUSY, "too many calls are waiting for a slow handler");
   private static final Response BEHIND =
@@ -50,12 +56,13 @@ final class RequestQueue {
     final List<Request> requests;
     final Response[] responses;
     final int bytes;
-    final boolean bulk;
 
     /** Whether it is made of calls that the gateway can't send again. */
     final boolean callsWithoutKeys;
 
     final long arrivedAt = context.loop.millis();
+
+    Shares.@Nullable Place<Group> place;
     Prefetch rows = Prefetch.NONE;
     int next;
     int answered;
@@ -74,7 +81,6 @@ final class RequestQueue {
       this.caller = caller;
       this.requests = requests;
       this.bytes = bytes;
-      bulk = callsSeveralObjects(requests);
       responses = new Response[requests.size()];
       callsWithoutKeys =
           requests.getFirst() instanceof Request.Call // This spares each start a stream.
@@ -91,6 +97,13 @@ final class RequestQueue {
       }
       if (++answered == responses.length) {
         context.afterCommit(this::send);
+      }
+    }
+
+    /** From now on, no newcomer can push it out. */
+    void leavePlace() {
+      if (place != null) {
+        place.holder = null;
       }
     }
 
@@ -136,8 +149,10 @@ final class RequestQueue {
   private long waitingBytes;
   private int waitingRequests;
 
-  /** How many of those belong to bulk groups. */
-  private int waitingInBulk;
+  /** What has been admitted, from the first refusal until the congestion ends. */
+  private final Shares<Group> shares = new Shares<>();
+
+  private boolean sharing;
 
   /**
    * A queue that never {@code sheds} takes all that it is given, however long that must wait. Its
@@ -152,32 +167,68 @@ final class RequestQueue {
     congestion = new Congestion(context.loop.millis(), warmUp);
   }
 
-  void add(RequestFrames.Caller caller, List<Request> requests, int bytes) {
+  /** If memory is {@code full}, the group can only take the place of one that is as large. */
+  void add(RequestFrames.Caller caller, List<Request> requests, int bytes, boolean full) {
     Group group = new Group(caller, requests, bytes + 128 * requests.size());
-    // Bulk work is refused first: any other is only for its own kind's share of the queue.
-    int queued = group.bulk ? waitingRequests : waitingRequests - waitingInBulk;
-    if (sheds && congestion.excessMillis(queued, delayMillis(group.arrivedAt)) > 0) {
-      refuse(caller, requests);
-    } else {
-      group.rows = context.prefetch(requests, this::listRows);
-      waiting.add(group);
-      waitingBytes += group.bytes;
-      count(group, requests.size());
+    long excess =
+        sheds ? congestion.excessMillis(waitingRequests, delayMillis(group.arrivedAt)) : 0;
+    if (excess == 0 && !full) {
+      enqueue(group);
+      if (sharing) {
+        givePlace(group);
+      }
+      return;
     }
+    if (!sharing) {
+      sharing = true;
+      waiting.stream().filter(each -> each.place == null).forEach(this::givePlace);
+    }
+    Share share = Share.of(requests, context.catalog);
+    Shares.Place<Group> place = shares.owedTo(share, requests.size());
+    Group displaced = place == null ? null : place.holder;
+    boolean fits =
+        displaced == null
+            ? !full && excess <= MOST_OVERBOOKED_MILLIS
+            : !full || displaced.bytes >= group.bytes;
+    if (place == null || !fits) {
+      turnAway(group, excess, shares.owesNothingTo(share.token()));
+      return;
+    }
+    shares.take(place, requests.size());
+    if (displaced != null) {
+      waiting.removeLastOccurrence(displaced);
+      withdraw(displaced);
+    }
+    enqueue(group);
   }
 
-  private void count(Group group, int requests) {
-    waitingRequests += requests;
-    waitingInBulk += group.bulk ? requests : 0;
+  private void enqueue(Group group) {
+    group.rows = context.prefetch(group.requests, this::listRows);
+    waiting.add(group);
+    waitingBytes += group.bytes;
+    waitingRequests += group.requests.size();
   }
 
-  private static boolean callsSeveralObjects(List<Request> requests) {
-    return requests.size() > 1
-        && requests.getFirst() instanceof Request.Call first
-        && requests.stream()
-            .anyMatch(
-                other ->
-                    other instanceof Request.Call call && !call.address().equals(first.address()));
+  private void givePlace(Group group) {
+    Share share = Share.of(group.requests, context.catalog);
+    group.place = shares.add(share, group.requests.size(), group.arrivedAt);
+    group.place.holder = group.next == 0 ? group : null;
+  }
+
+  /** Refuses a group that has been taken out of the queue before it began. */
+  private void withdraw(Group group) {
+    group.leavePlace();
+    waitingBytes -= group.bytes;
+    waitingRequests -= group.requests.size();
+    turnAway(group, 0, false);
+  }
+
+  /** Its gateway refuses the like of it, until the queue has drained to half of its target. */
+  private void turnAway(Group group, long excessMillis, boolean wholeToken) {
+    context.counters.add(Counters.Count.REFUSED_AS_BUSY, group.requests.size());
+    long millis = excessMillis == 0 ? 0 : excessMillis + Congestion.TARGET_MILLIS / 2;
+    group.caller.crowded(
+        context.loop, new RequestFrames.Hold(Math.min(millis, LONGEST_HOLD_MILLIS), wholeToken));
   }
 
   private void listRows(List<Request> requests, Consumer<Key> needed) {
@@ -186,7 +237,8 @@ final class RequestQueue {
         case Request.Call call -> ObjectEngine.listRows(call, needed);
         case Request.Read read -> needed.accept(Key.of(Table.OBJECT.key(read.address())));
         case Request.Start start -> context.names.listRow(start.address(), needed);
-        case Request.Inspect inspect -> needed.accept(Key.of(Table.SAGA.key(inspect.address())));
+        case Request.Inspect inspect when !dispatcher.isResident(inspect.address()) ->
+            needed.accept(Key.of(Table.SAGA.key(inspect.address())));
         case Request.Signal signal -> needed.accept(Key.of(Table.SAGA.key(signal.address())));
         default -> {}
       }
@@ -201,6 +253,8 @@ final class RequestQueue {
   /** Measures the delay, and refuses what has waited so long that its caller will soon give up. */
   void tick(long now) {
     congestion.observe(now, delayMillis(now));
+    sharing &= congestion.congested();
+    shares.forgetBefore(now - Congestion.LIMIT_MILLIS);
     for (Iterator<Group> each = waiting.iterator(); sheds && each.hasNext(); ) {
       Group group = each.next();
       if (now - group.arrivedAt <= Congestion.LIMIT_MILLIS) {
@@ -208,16 +262,9 @@ final class RequestQueue {
       }
       if (group.next == 0) {
         each.remove();
-        waitingBytes -= group.bytes;
-        count(group, -group.requests.size());
-        refuse(group.caller, group.requests);
+        withdraw(group);
       }
     }
-  }
-
-  void refuse(RequestFrames.Caller caller, List<Request> requests) {
-    context.counters.add(Counters.Count.REFUSED_AS_BUSY, requests.size());
-    caller.answer(context.loop, Collections.nCopies(requests.size(), BUSY));
   }
 
   boolean hasWork() {
@@ -249,6 +296,7 @@ final class RequestQueue {
       Group group = waiting.element();
       if (group.next == 0) {
         begun.add(group);
+        group.leavePlace();
       }
       if (group.next % Rows.READ_AHEAD == 0 && group.requests.size() > 1) {
         int end = Math.min(group.next + Rows.READ_AHEAD, group.requests.size());
@@ -256,7 +304,7 @@ final class RequestQueue {
       }
 
       take(group, group.next++);
-      count(group, -1);
+      waitingRequests--;
       congestion.served(1);
       if (group.next == group.requests.size()) {
         waiting.remove();
@@ -294,7 +342,8 @@ final class RequestQueue {
     Request request = group.requests.get(position);
     Address address = request instanceof Request.Addressed to ? to.address() : null;
     if (group.answerBytes > context.batch.maxAnswerBytes || group.isBlocked(address, position)) {
-      group.answer(position, group.answerBytes > context.batch.maxAnswerBytes ? BUSY : BEHIND);
+      group.answer(
+          position, group.answerBytes > context.batch.maxAnswerBytes ? Response.CROWDED : BEHIND);
       return;
     }
     group.inTurn = true;

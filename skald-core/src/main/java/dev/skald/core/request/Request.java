@@ -34,6 +34,11 @@ public sealed interface Request {
     return Bytes.EMPTY;
   }
 
+  /** The name of the client's token, or empty. */
+  default String caller() {
+    return "";
+  }
+
   /** Whether it can change anything. */
   default boolean writes() {
     return true;
@@ -165,7 +170,11 @@ public sealed interface Request {
   }
 
   /** Gives an object's {@code {"state"}}. */
-  record Read(Address address) implements Addressed {
+  record Read(Address address, String caller) implements Addressed {
+    public Read(Address address) {
+      this(address, "");
+    }
+
     @Override
     public boolean writes() {
       return false;
@@ -236,7 +245,11 @@ public sealed interface Request {
    * Gives a saga's {@code {"status", "result"?, "step"?, "reason"?, "stalled"?}}, once it has ended
    * or the wait is over.
    */
-  record Inspect(Address address, int waitMillis) implements Addressed {
+  record Inspect(Address address, int waitMillis, String caller) implements Addressed {
+    public Inspect(Address address, int waitMillis) {
+      this(address, waitMillis, "");
+    }
+
     @Override
     public boolean writes() {
       return false;
@@ -244,7 +257,7 @@ public sealed interface Request {
 
     @Override
     public Inspect afterWaiting(long millis) {
-      return new Inspect(address, (int) Math.max(0, waitMillis - millis));
+      return new Inspect(address, (int) Math.max(0, waitMillis - millis), caller);
     }
 
     @Override

@@ -56,9 +56,10 @@ public final class RequestCodec {
               .string(r.after())
               .string(r.trace())
               .string(r.caller());
-      case Request.Read r -> begin(Tag.READ, r, out);
+      case Request.Read r -> begin(Tag.READ, r, out).string(r.caller());
       case Request.Journal r -> begin(Tag.JOURNAL, r, out).string(r.cursor()).varint(r.limit());
-      case Request.Inspect r -> begin(Tag.INSPECT, r, out).varint(r.waitMillis());
+      case Request.Inspect r ->
+          begin(Tag.INSPECT, r, out).varint(r.waitMillis()).string(r.caller());
       case Request.Signal r ->
           begin(Tag.SIGNAL, r, out)
               .string(r.name())
@@ -112,9 +113,9 @@ public final class RequestCodec {
               in.string(),
               in.string(),
               in.string());
-      case READ -> new Request.Read(Address.read(in));
+      case READ -> new Request.Read(Address.read(in), in.string());
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
-      case INSPECT -> new Request.Inspect(Address.read(in), in.varint());
+      case INSPECT -> new Request.Inspect(Address.read(in), in.varint(), in.string());
       case SIGNAL ->
           new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string(), in.bool());
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());

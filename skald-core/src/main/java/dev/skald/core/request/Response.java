@@ -13,6 +13,10 @@ public record Response(ResultCode code, byte[] body, long typeHash) {
   /** Added to the status if a hash follows it. */
   private static final int HAS_TYPE_HASH = 1 << 10;
 
+  /** The refusal of a request whose queue has no room for it. */
+  public static final Response CROWDED =
+      problem(ResultCode.BUSY, "the shard has more work than it can take");
+
   public Response(ResultCode code, byte[] body) {
     this(code, body, 0);
   }

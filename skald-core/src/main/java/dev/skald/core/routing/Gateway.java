@@ -98,6 +98,7 @@ public final class Gateway {
   private final Map<Integer, Destination> destinations = new LinkedHashMap<>();
 
   private final HeldAnswers heldAnswers;
+  private final Holds holds;
   private long tickedAt;
 
   // When this loop's last pause ended, and how long it was.
@@ -119,6 +120,7 @@ public final class Gateway {
       Catalog catalog,
       Settings settings) {
     heldAnswers = new HeldAnswers(catalog, settings);
+    holds = new Holds(catalog);
     this.loop = loop;
     retentionMillis = settings.retention().toMillis();
     tickedAt = resumedAt = staleUntil = loop.millis();
@@ -141,6 +143,10 @@ public final class Gateway {
     long now = loop.millis();
     if (requests.size() == 1 && faultIn(requests.getFirst()) == null) {
       ShardSpec shard = clusterMap.topology().shardOf(requests.getFirst().hash());
+      if (holds.refuses(shard.id(), requests.getFirst(), now)) {
+        done.accept(List.of(Response.CROWDED));
+        return;
+      }
       RequestGroup group = new RequestGroup(shard, requests, now, done);
       group.hurried = hurried;
       admit(group, now);
@@ -167,6 +173,23 @@ public final class Gateway {
         admit(group, now);
       }
     }
+  }
+
+  /**
+   * Whether a batch that begins with these calls is not worth reading, since leaders have asked for
+   * three quarters of them to be refused.
+   */
+  public boolean refusesBatch(List<Request.Call> first) {
+    if (holds.isEmpty()) {
+      return false;
+    }
+    long now = loop.millis();
+    Topology topology = clusterMap.topology();
+    long held =
+        first.stream()
+            .filter(call -> holds.refusesInBatch(topology.shardOf(call.hash()).id(), call, now))
+            .count();
+    return 4 * held >= 3L * first.size();
   }
 
   /** A group that finds no room for its answers is refused before it has run. */
@@ -302,6 +325,12 @@ public final class Gateway {
           hold(group);
         }
       }
+      case CROWDED -> {
+        holds.add(group, RequestFrames.Hold.read(frame));
+        take(id);
+        leaders.answered(group.shard(), group.target);
+        finish(group, Collections.nCopies(group.requests.size(), Response.CROWDED));
+      }
       case UNKNOWN -> lostIfUnanswered(id);
       case MISSING -> throw new MalformedException("that is an answer to an inquiry");
     }
@@ -326,7 +355,8 @@ public final class Gateway {
         takeAll(group -> group.shard() == shard && group.target == node && group.repeatable)
             .forEach(this::lost);
       }
-      case ANSWERED, UNKNOWN -> throw new MalformedException("that is no answer to an inquiry");
+      case ANSWERED, CROWDED, UNKNOWN ->
+          throw new MalformedException("that is no answer to an inquiry");
     }
   }
 
@@ -399,6 +429,7 @@ public final class Gateway {
       sweep(now);
     }
     heldAnswers.reservations.tick(now);
+    holds.forgetEnded(now);
     for (Destination destination : destinations.values()) {
       if (!destination.held.isEmpty() && !destination.inquiring) {
         inquire(destination);

@@ -6,6 +6,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.RequestCodec;
 import dev.skald.core.request.Response;
+import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.List;
@@ -22,7 +23,9 @@ public final class RequestFrames {
     /** The leadership ended, and any of it may have been done. */
     UNKNOWN,
     /** For an inquiry. The ids follow of those groups that the leader does not hold. */
-    MISSING
+    MISSING,
+    /** Nothing was done, because its queue is crowded. A {@link Hold} follows. */
+    CROWDED
   }
 
   /** In place of the end of a range, it marks a request frame as an inquiry. */
@@ -56,6 +59,10 @@ public final class RequestFrames {
       from.send(node, start(Fate.NOT_LEADER).varint(leader + 1L).string(trouble).toBytes());
     }
 
+    public void crowded(Loop from, Hold hold) {
+      from.send(node, start(Fate.CROWDED).varint(hold.millis).bool(hold.wholeToken).toBytes());
+    }
+
     public void unknown(Loop from) {
       from.send(node, start(Fate.UNKNOWN).toBytes());
     }
@@ -77,6 +84,18 @@ public final class RequestFrames {
    * @param hurried those that should be answered now, and wait no longer for their sagas
    */
   public record Inquiry(List<Long> open, List<Long> hurried) {}
+
+  /**
+   * Asks a gateway to refuse requests that have the same {@link Share} as a refused group.
+   *
+   * @param millis how long after that group's arrival the queue will have room
+   * @param wholeToken whether it is for every key of the group's token
+   */
+  public record Hold(long millis, boolean wholeToken) {
+    static Hold read(Input frame) {
+      return new Hold(Math.min(frame.varint(), Congestion.LIMIT_MILLIS), frame.bool());
+    }
+  }
 
   private RequestFrames() {}
 

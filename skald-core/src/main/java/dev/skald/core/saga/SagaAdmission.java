@@ -3,15 +3,22 @@ package dev.skald.core.saga;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.routing.Share;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a client's start if any stage of its plan needs an object, a shard or a service that is
  * too far behind. Such a saga would only hold what its earlier steps took, and add to the backlog.
- * The plan is consulted only while something is behind.
+ * The plan is consulted only while something is behind, or has just been.
  */
 final class SagaAdmission {
   /** Where one step of a plan has lately gone, for when its input alone does not say. */
@@ -20,36 +27,63 @@ final class SagaAdmission {
     boolean repeated;
   }
 
+  private final TurnContext context;
   private final Planner planner;
   private final Outbox outbox;
   private final CallIntake calls;
   private final IdentityHashMap<SagaModel, Habit[]> habits = new IdentityHashMap<>();
+  private final Bottlenecks bottlenecks = new Bottlenecks();
 
-  SagaAdmission(Planner planner, Outbox outbox, CallIntake calls) {
+  SagaAdmission(TurnContext context, Planner planner, Outbox outbox, CallIntake calls) {
+    this.context = context;
     this.planner = planner;
     this.outbox = outbox;
     this.calls = calls;
   }
 
-  void check(SagaRow saga, SagaModel model, Object input) throws Failure {
+  void check(Request.Start start, SagaRow saga, SagaModel model, Object input) throws Failure {
     if (outbox.full()) {
       throw new Failure(ResultCode.BUSY, "the shard has too many messages still to deliver");
     }
     long deadline = model.terms().deadlineMillis();
-    if (!outbox.anyBehind() && calls.allAdmit(saga.address.hash(), deadline)) {
+    if (bottlenecks.isEmpty()
+        && !outbox.anyBehind()
+        && calls.allAdmit(saga.address.hash(), deadline)) {
       return;
     }
+    Share share = Share.of(List.of(start), context.catalog);
+    long now = context.loop.millis();
+    Set<Object> spared = new HashSet<>();
+    Set<Object> withRoom = new HashSet<>();
     for (Branch need : planner.forecast(saga, model, input, step -> usual(model, step))) {
-      String type = need.target.type();
-      if (need.kind == Branch.Kind.CALL && !calls.admits(type, saga.address.hash(), deadline)) {
-        throw new Failure(
-            ResultCode.BUSY,
-            "calls to " + type + " are too far behind for it to meet its deadline");
+      Address to = need.target;
+      boolean call = need.kind == Branch.Kind.CALL;
+      if (need.isWait()) {
+        continue;
+      } else if (!call && (outbox.silent(to) || outbox.overQuota(to))) {
+        throw tooFarBehind(need);
       }
-      if (need.kind == Branch.Kind.OBJECT
-          && (outbox.congested(need.target) || outbox.silent(need.target))) {
-        throw new Failure(ResultCode.BUSY, "it needs " + need.target + ", which is too far behind");
+      Object name = call ? to.type() : outbox.shardOf(to);
+      if (call ? calls.admits(to.type(), saga.address.hash(), deadline) : !outbox.congested(to)) {
+        withRoom.add(name);
+      } else if (spared.add(name) && !bottlenecks.spares(name, share, now)) {
+        throw tooFarBehind(need);
       }
+    }
+    withRoom.forEach(name -> bottlenecks.used(name, share, now));
+  }
+
+  private static Failure tooFarBehind(Branch need) {
+    return new Failure(
+        ResultCode.BUSY,
+        need.kind == Branch.Kind.CALL
+            ? "calls to " + need.target.type() + " are too far behind for it to meet its deadline"
+            : "it needs " + need.target + ", which is too far behind");
+  }
+
+  void tick() {
+    if (!bottlenecks.isEmpty()) {
+      bottlenecks.tick(context.loop.millis());
     }
   }
 

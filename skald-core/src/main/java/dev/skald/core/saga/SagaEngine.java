@@ -72,7 +72,7 @@ public final class SagaEngine {
     waiters = new Waiters(context, this::describe);
     store = new SagaStore(context, journal, redactor, waiters::takeFrom);
     planner = new Planner(context, store);
-    admission = new SagaAdmission(planner, outbox, calls);
+    admission = new SagaAdmission(context, planner, outbox, calls);
     machine =
         new SagaMachine(context, store, planner, admission, outbox, calls, waiters::answerAll);
     repeats = new SagaRepeats(store, journal);
@@ -100,7 +100,7 @@ public final class SagaEngine {
       UserCode.Parsed<Object> input = body.read(model.input());
       saga = draft(address, model.terms(), body, context.restores.epoch());
       saga.trace = request.trace();
-      admission.check(saga, model, input.value());
+      admission.check(request, saga, model, input.value());
       context.names.use(id);
       machine.start(
           saga,
@@ -484,6 +484,7 @@ public final class SagaEngine {
 
   public void tick() {
     store.tick();
+    admission.tick();
     waiters.tick(store);
   }
 

@@ -15,6 +15,9 @@ public final class Congestion {
   /** A delay that is too long even if it is falling. */
   public static final long LIMIT_MILLIS = 1000;
 
+  /** A queue that holds more than it can serve in this time is congested without more ado. */
+  private static final long FLOODED_MILLIS = 500;
+
   /** The delay is sampled this often, and the rate of service is an average over as long. */
   private static final long SAMPLE_MILLIS = 200;
 
@@ -31,6 +34,11 @@ public final class Congestion {
   private long served;
   private double servedPerMilli;
 
+  // When the delay was last within the target, the rate then, and what has been served since.
+  private long calmAt;
+  private double calmPerMilli;
+  private long servedSinceCalm;
+
   /** How much more the queue must serve before a rising delay shows that it can't keep up. */
   private long warmUpLeft;
 
@@ -44,12 +52,13 @@ public final class Congestion {
    */
   public Congestion(long now, long warmUp) {
     warmUpLeft = warmUp;
-    sampledAt = observedAt = now;
+    sampledAt = observedAt = calmAt = now;
   }
 
   /** The queue has served that much, in any unit that {@link #excessMillis} is also given. */
   public void served(long amount) {
     served += amount;
+    servedSinceCalm += amount;
     warmUpLeft = Math.max(0, warmUpLeft - amount);
   }
 
@@ -63,6 +72,9 @@ public final class Congestion {
       observedAt = now;
     }
     if (delayMillis <= TARGET_MILLIS) {
+      calmAt = now;
+      calmPerMilli = servedPerMilli;
+      servedSinceCalm = 0;
       rises = 0;
       sampledAt = now;
       sampledDelay = delayMillis;
@@ -95,6 +107,7 @@ public final class Congestion {
    * holds, and {@code delayMillis} is how long the oldest of that has waited.
    */
   public long excessMillis(long queued, long delayMillis) {
+    congested |= delayMillis > 2 * TARGET_MILLIS && flooded(queued);
     if (!holdsUp(delayMillis)) {
       return 0;
     }
@@ -105,5 +118,13 @@ public final class Congestion {
     }
     troubledAt = observedAt;
     return (long) Math.ceil(wait - TARGET_MILLIS);
+  }
+
+  /** The rate is the better of two, since a stall lowers one and a pause before it the other. */
+  private boolean flooded(long queued) {
+    long stood = observedAt - calmAt;
+    return warmUpLeft == 0
+        && stood >= TARGET_MILLIS
+        && queued > FLOODED_MILLIS * Math.max(calmPerMilli, (double) servedSinceCalm / stood);
   }
 }

@@ -37,6 +37,15 @@ class CongestionTest {
     assertThat(longestWait).isLessThan(2 * Congestion.TARGET_MILLIS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 50})
+  void theOnsetOfAFloodMakesNothingWaitForLong(int offered) {
+    run(1000, 5, 10);
+    run(3000, offered, 10);
+
+    assertThat(longestWait).isLessThan(600);
+  }
+
   @Test
   void refusalsEndWithTheOverloadAndALaterBurstIsTakenWhole() {
     run(3000, 20, 10);

@@ -4,6 +4,8 @@ import dev.skald.api.Plan;
 import dev.skald.api.Saga;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
+import dev.skald.core.json.Json;
+import dev.skald.core.json.RecordField;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
 /** One version of a saga's plan. */
 public final class SagaModel {
@@ -40,6 +44,7 @@ public final class SagaModel {
   SagaModel(Saga<?, ?> declared, Codecs codecs) {
     saga = (Saga<Object, Object>) declared;
     input = codecs.codec(saga.inputType());
+    checkFairBy(saga);
     Output shape = new Output(128).i32(saga.firstFinalStage());
     for (Plan.Entry<Object> step : saga.steps()) {
       shape.string(step.name()).string(step.kind().name()).varint(step.stage());
@@ -52,6 +57,19 @@ public final class SagaModel {
             saga.deadline().toMillis(),
             saga.independentUndos());
     part = Parts.plan(saga.name(), terms.version(), terms.shape());
+  }
+
+  private static void checkFairBy(Saga<?, ?> saga) {
+    boolean known =
+        saga.fairBy().isEmpty()
+            || !saga.inputType().isRecord()
+            || RecordField.of(Json.type(saga.inputType())).stream()
+                .anyMatch(field -> field.name().equals(saga.fairBy()));
+    if (!known) {
+      throw new IllegalArgumentException(
+          "Saga %s is fair by \"%s\", but its input has no such field"
+              .formatted(saga.name(), saga.fairBy()));
+    }
   }
 
   public Saga<Object, Object> saga() {
@@ -69,6 +87,38 @@ public final class SagaModel {
 
   public Codec<Object> input() {
     return input;
+  }
+
+  /**
+   * The value of the field that {@link Plan#fairBy} names, or null if there is none. It reads the
+   * input only as far as that field, and runs none of the application's code.
+   */
+  public @Nullable String fairnessKey(byte[] json) {
+    if (saga.fairBy().isEmpty()) {
+      return null;
+    }
+    try (JsonParser parser = Json.parser(json)) {
+      parser.nextToken();
+      for (String field; (field = parser.nextName()) != null; parser.skipChildren()) {
+        parser.nextToken();
+        if (field.equals(saga.fairBy())) {
+          return textOf(parser);
+        }
+      }
+      return null;
+    } catch (JacksonException | IllegalArgumentException malformed) {
+      return null; // Its turn will tell the client what is wrong.
+    }
+  }
+
+  /** Joins the tokens of the value that the parser has reached. */
+  private static String textOf(JsonParser parser) {
+    StringBuilder text = new StringBuilder(parser.getString());
+    while (parser.streamReadContext().getNestingDepth() > 1) {
+      parser.nextToken();
+      text.append(' ').append(parser.getString());
+    }
+    return text.toString();
   }
 
   public Plan.Entry<Object> step(int index) {

@@ -1,5 +1,6 @@
 package dev.skald.core.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,11 +9,16 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Named;
 import dev.skald.api.ObjectType;
+import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.json.Json;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogTest {
   record Counter(long count) {
@@ -55,6 +61,38 @@ class CatalogTest {
   void aStepCanNotBeOpenedToClients() {
     assertThatThrownBy(() -> new Catalog(APP.object("leaky", new Leaky(0))))
         .hasMessageContaining("can't be @Exposed");
+  }
+
+  record Visit(List<String> notes, String who) {}
+
+  private static SagaModel visitsFairBy(String field) {
+    Saga<Visit, Long> saga =
+        Saga.of(
+            "visit",
+            Visit.class,
+            plan -> plan.fairBy(field).awaitSignal("go", Long.class, Duration.ofDays(1)));
+    return new Catalog(App.named("test").saga(saga)).saga("visit");
+  }
+
+  @Test
+  void aPlanIsFairOnlyByAFieldThatItsInputHas() {
+    assertThatThrownBy(() -> visitsFairBy("whom")).hasMessageContaining("no such field");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"notes":[{"who":"no"}],"who":"ada"} | ada
+          {"who":7}                            | 7
+          {"who":{"id":[1]},"notes":[]}        | { id [ 1 ] }
+          {"who":{"id":                        |
+          ["who","ada"]                        |
+          nonsense                             |
+          """)
+  void theFairnessKeyIsReadFromAnyBody(String body, String key) {
+    assertThat(visitsFairBy("who").fairnessKey(body.getBytes(UTF_8))).isEqualTo(key);
   }
 
   @Test

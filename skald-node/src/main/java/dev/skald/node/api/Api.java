@@ -101,7 +101,12 @@ public final class Api implements Router {
     add(POST, "v1/objects/*/*/*", CALL, Kind.CALL, this::call);
     add(GET, "v1/stream", TOKEN, this::stream);
     add(POST, "v1/batch", BATCH, Kind.BATCH, this::batch);
-    add(GET, "v1/objects/*/*", READ, Kind.READ, in -> ask(new Request.Read(in.address(2))));
+    add(
+        GET,
+        "v1/objects/*/*",
+        READ,
+        Kind.READ,
+        in -> ask(new Request.Read(in.address(2), in.caller.name())));
     add(GET, "v1/sagas/*/*", STATUS, Kind.READ, this::inspect);
     add(GET, "v1/objects/*/*/journal", READ, this::journal);
     add(GET, "v1/sagas/*/*/journal", READ, this::journal);
@@ -319,7 +324,7 @@ public final class Api implements Router {
   }
 
   private Action inspect(Incoming in) throws Rejection {
-    Request request = new Request.Inspect(in.address(2), in.waitMillis());
+    Request request = new Request.Inspect(in.address(2), in.waitMillis(), in.caller.name());
     return await(in, body -> request);
   }
 
@@ -378,7 +383,8 @@ public final class Api implements Router {
     }
     String trace = in.trace();
     return (body, done) -> {
-      Batch.Screened batch = Batch.screen(Batch.read(body, trace, in.caller.name()), in.caller);
+      Batch.Screened batch =
+          Batch.screen(Batch.read(body, trace, in.caller.name(), core::refusesBatch), in.caller);
       if (batch.allowed().isEmpty()) {
         done.accept(batch.answer(List.of()));
       } else {

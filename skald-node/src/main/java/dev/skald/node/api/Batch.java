@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -45,6 +46,13 @@ final class Batch {
           TraceContext.PARENT,
           TraceContext.STATE,
           "body");
+
+  /** So many calls are read before the rest may be refused unread. */
+  private static final int SAMPLE = 16;
+
+  private static final Answer CROWDED =
+      Answer.problem(429, "The shards that this batch needs have more work than they can take");
+
   private static final int REQUIRED_FIELDS = 3;
   private static final int BODY_FIELD = 7;
 
@@ -61,7 +69,9 @@ final class Batch {
     this.parser = parser;
   }
 
-  static List<Request.Call> read(byte[] given, String trace, String caller) throws Rejection {
+  static List<Request.Call> read(
+      byte[] given, String trace, String caller, Predicate<List<Request.Call>> crowded)
+      throws Rejection {
     boolean marked = given.length >= 3 && Arrays.equals(given, 0, 3, BYTE_ORDER_MARK, 0, 3);
     byte[] json = marked ? Arrays.copyOfRange(given, 3, given.length) : given;
     // A factory remembers the names that it has parsed, so a shared one would fill the heap.
@@ -71,7 +81,7 @@ final class Batch {
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
             .build();
     try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), json)) {
-      return new Batch(json, parser).calls(trace, caller);
+      return new Batch(json, parser).calls(trace, caller, crowded);
     } catch (JacksonException e) {
       String reason = String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
       throw new Rejection(400, "The batch is not valid JSON in UTF-8: " + reason);
@@ -140,13 +150,17 @@ final class Batch {
     return refused ? answer.retryAfterASecond() : answer;
   }
 
-  private List<Request.Call> calls(String trace, String caller) throws Rejection {
+  private List<Request.Call> calls(
+      String trace, String caller, Predicate<List<Request.Call>> crowded) throws Rejection {
     if (parser.nextToken() != JsonToken.START_ARRAY) {
       throw new Rejection(400, "A batch is a JSON array of calls");
     }
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (calls.size() == MAX_CALLS) {
         throw new Rejection(413, "A batch may have " + MAX_CALLS + " calls");
+      }
+      if (calls.size() == SAMPLE && crowded.test(calls)) {
+        throw new Rejection(CROWDED);
       }
       calls.add(call(trace, caller));
     }

@@ -18,6 +18,11 @@ public interface Core {
     submit(requests, () -> false, done);
   }
 
+  /** Whether to refuse a batch that begins with these calls, and not read the rest. */
+  default boolean refusesBatch(List<Request.Call> first) {
+    return false;
+  }
+
   /** Makes one answer of several. If that fails, it fails only this request. */
   default void gather(
       List<Request> requests, Function<List<Response>, Answer> join, Consumer<Answer> done) {

@@ -86,7 +86,7 @@ final class SagaStream implements WebSocket.Listener {
       Request request =
           item.starts
               ? new Request.Start(item.saga, item.body, item.waitMillis, item.trace, caller.name())
-              : new Request.Inspect(item.saga, item.waitMillis);
+              : new Request.Inspect(item.saga, item.waitMillis, caller.name());
       core.submit(
           List.of(request),
           hurried,

@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -71,9 +73,19 @@ abstract class ApiFixture {
                         ? true
                         : CompletableFuture.completedFuture(Answer.json(method.getName())));
     Core fake =
-        (requests, hurried, done) -> {
-          seen.addAll(requests);
-          gate.thenRunAsync(() -> done.accept(requests.stream().map(core).toList()), loops.first());
+        new Core() {
+          @Override
+          public void submit(
+              List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done) {
+            seen.addAll(requests);
+            gate.thenRunAsync(
+                () -> done.accept(requests.stream().map(core).toList()), loops.first());
+          }
+
+          @Override
+          public boolean refusesBatch(List<Request.Call> first) {
+            return first.getFirst().address().key().equals("crowded");
+          }
         };
     var meters = new RequestMeters(new SimpleMeterRegistry());
     server =

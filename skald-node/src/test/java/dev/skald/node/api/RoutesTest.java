@@ -162,6 +162,16 @@ class RoutesTest extends ApiFixture {
         .containsExactly("a", "", "i");
   }
 
+  @Test
+  void aBatchForCrowdedShardsIsRefusedWithMostOfItUnread() throws IOException {
+    String call = "{\"type\":\"t\",\"key\":\"crowded\",\"handler\":\"h\"},";
+
+    Wire.Reply reply = ask("POST /v1/batch", CLIENT, "[" + call.repeat(20) + "not JSON");
+
+    assertThat(reply.status()).isEqualTo(429);
+    assertThat(seen).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
