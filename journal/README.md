@@ -55,6 +55,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Leaving a member out](leaving-a-member-out.md) | Logging that a member is out lets the other two restart without it. |
 | [Moving a replica](moving-replicas.md) | Ending one group and starting another keeps the restart guard sure of whom to ask. |
 | [Splitting a shard](splitting.md) | Both halves can start from hard links to the same files, so nothing is copied. |
+| [Placing keys by prefix](prefixes.md) | An address that carries its own placement needs no application to find its shard. |
 | [The directory](directory.md) | As a table in the first shard, it needs no replication of its own. |
 | [Founding in containers](founding-by-command.md) | A new cluster needs a one-off command, because empty volumes may also mean lost data. |
 | [Histories](histories.md) | Terms and epochs mean nothing across two pasts, so each disk and frame must name its own. |

@@ -14,7 +14,8 @@ public record App(
     List<Service<?>> services,
     List<RecordMigration<?>> migrations,
     List<Conversion<?, ?>> conversions,
-    List<Webhook<?>> webhooks) {
+    List<Webhook<?>> webhooks,
+    List<String> placedByPrefix) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
@@ -23,13 +24,15 @@ public record App(
     migrations = List.copyOf(migrations);
     conversions = List.copyOf(conversions);
     webhooks = List.copyOf(webhooks);
+    placedByPrefix = List.copyOf(placedByPrefix);
     if (webhooks.stream().map(Webhook::name).distinct().count() < webhooks.size()) {
       throw new IllegalArgumentException("Two webhooks have the same name");
     }
   }
 
   public static App named(String name) {
-    return new App(name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+    return new App(
+        name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -38,17 +41,40 @@ public record App(
   }
 
   public App object(ObjectType<?> type) {
-    return new App(name, with(objects, type), sagas, services, migrations, conversions, webhooks);
+    return new App(
+        name,
+        with(objects, type),
+        sagas,
+        services,
+        migrations,
+        conversions,
+        webhooks,
+        placedByPrefix);
   }
 
   /** Adds a saga. Of several versions, clients start the highest that every node has. */
   public App saga(Saga<?, ?> saga) {
-    return new App(name, objects, with(sagas, saga), services, migrations, conversions, webhooks);
+    return new App(
+        name,
+        objects,
+        with(sagas, saga),
+        services,
+        migrations,
+        conversions,
+        webhooks,
+        placedByPrefix);
   }
 
   public App service(Service<?> service) {
     return new App(
-        name, objects, sagas, with(services, service), migrations, conversions, webhooks);
+        name,
+        objects,
+        sagas,
+        with(services, service),
+        migrations,
+        conversions,
+        webhooks,
+        placedByPrefix);
   }
 
   /**
@@ -66,7 +92,8 @@ public record App(
         services,
         with(migrations, new RecordMigration<>(type, from, change)),
         conversions,
-        webhooks);
+        webhooks,
+        placedByPrefix);
   }
 
   /**
@@ -87,7 +114,8 @@ public record App(
         services,
         migrations,
         with(conversions, new Conversion<>(type, stored, to, from)),
-        webhooks);
+        webhooks,
+        placedByPrefix);
   }
 
   /**
@@ -102,7 +130,32 @@ public record App(
       Class<E> bodyType,
       Function<? super E, Delivery> mapping) {
     Webhook<E> added = new Webhook<>(route, verifier, bodyType, mapping);
-    return new App(name, objects, sagas, services, migrations, conversions, with(webhooks, added));
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        migrations,
+        conversions,
+        with(webhooks, added),
+        placedByPrefix);
+  }
+
+  /**
+   * Places the keys of an object type, or the ids of a saga, by what comes before their first
+   * colon. So {@code c7:1042} lives beside whatever has the key {@code c7}. Once a cluster has run
+   * a type, its placement can't change.
+   */
+  public App placeByPrefix(String type) {
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        migrations,
+        conversions,
+        webhooks,
+        with(placedByPrefix, type));
   }
 
   private static <T> List<T> with(List<T> list, T last) {

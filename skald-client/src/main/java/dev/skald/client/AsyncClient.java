@@ -79,7 +79,7 @@ public final class AsyncClient {
   /** The read doesn't wait for unanswered calls. */
   public <S> CompletableFuture<S> state(Class<S> type, String key) {
     return requests
-        .send(HttpCall.object("GET", catalog.objectOf(type).name(), key))
+        .send(readObject(type, key))
         .thenApply(
             answer ->
                 types.<S>read(field(answer, "state"), answer.path("typeHash").asString(""), type));
@@ -87,13 +87,12 @@ public final class AsyncClient {
 
   public CompletableFuture<JournalPage> journal(
       Class<?> type, String key, String cursor, int limit) {
-    return page(
-        HttpCall.object("GET", catalog.objectOf(type).name(), key, "journal"), cursor, limit);
+    return page(readObject(type, key, "journal"), cursor, limit);
   }
 
   public CompletableFuture<JournalPage> journal(
       Saga<?, ?> saga, String id, String cursor, int limit) {
-    return page(HttpCall.saga("GET", saga.name(), id, "journal"), cursor, limit);
+    return page(toSaga("GET", saga, id, "journal"), cursor, limit);
   }
 
   public <I> CompletableFuture<SagaStatus> start(Saga<I, ?> saga, String id, I input) {
@@ -102,16 +101,25 @@ public final class AsyncClient {
 
   public <I> CompletableFuture<SagaStatus> run(Saga<I, ?> saga, String id, I input, Duration wait) {
     SagaRun run =
-        new SagaRun(transport, requests, budget, types, saga.name(), id, body(input), wait);
+        new SagaRun(
+            transport,
+            requests,
+            budget,
+            types,
+            catalog.address(saga.name(), id),
+            body(input),
+            wait);
     return doubts.write(List.of("start", saga.name(), id), run::begin);
   }
 
   public CompletableFuture<SagaStatus> await(Saga<?, ?> saga, String id, Duration wait) {
-    return new SagaRun(transport, requests, budget, types, saga.name(), id, null, wait).begin();
+    return new SagaRun(
+            transport, requests, budget, types, catalog.address(saga.name(), id), null, wait)
+        .begin();
   }
 
   public CompletableFuture<Optional<SagaStatus>> inspect(Saga<?, ?> saga, String id) {
-    return status(HttpCall.saga("GET", saga.name(), id))
+    return status(toSaga("GET", saga, id))
         .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->
@@ -122,11 +130,11 @@ public final class AsyncClient {
 
   public CompletableFuture<SagaStatus> signal(
       Saga<?, ?> saga, String id, String name, Object value) {
-    return intervene(HttpCall.saga("POST", saga.name(), id, "signals", name).withBody(body(value)));
+    return intervene(toSaga("POST", saga, id, "signals", name).withBody(body(value)));
   }
 
   public CompletableFuture<SagaStatus> cancel(Saga<?, ?> saga, String id) {
-    return intervene(HttpCall.saga("POST", saga.name(), id, "cancel"));
+    return intervene(toSaga("POST", saga, id, "cancel"));
   }
 
   void close() {
@@ -143,6 +151,15 @@ public final class AsyncClient {
     return doubts.write(identity, () -> submit(message, key, idempotencyKey, false));
   }
 
+  private HttpCall readObject(Class<?> stateType, String key, String... rest) {
+    String type = catalog.objectOf(stateType).name();
+    return HttpCall.object("GET", type, key, rest).near(catalog.address(type, key));
+  }
+
+  private HttpCall toSaga(String method, Saga<?, ?> saga, String id, String... rest) {
+    return HttpCall.saga(method, saga.name(), id, rest).near(catalog.address(saga.name(), id));
+  }
+
   private CompletableFuture<SagaStatus> intervene(HttpCall call) {
     return doubts.write(call.path(), () -> status(call));
   }
@@ -156,7 +173,7 @@ public final class AsyncClient {
           handler.type().getName() + " must be marked @Exposed for a client to send it");
     }
     Address.checkKey("An object's key", key);
-    Address address = new Address(handler.owner(), key);
+    Address address = catalog.address(handler.owner(), key);
     JavaType type = handler.resultType();
     return batcher
         .submit(

@@ -75,8 +75,11 @@ public record HttpCall(
 
   /** Has the request go first to the node that leads that object. */
   public HttpCall near(String type, String key) {
-    int near = new Address(type, key).hash();
-    return new HttpCall(method, path, body, idempotencyKey, hold, near, trace);
+    return near(new Address(type, key));
+  }
+
+  HttpCall near(Address address) {
+    return new HttpCall(method, path, body, idempotencyKey, hold, address.hash(), trace);
   }
 
   HttpCall within(TraceContext caller) {

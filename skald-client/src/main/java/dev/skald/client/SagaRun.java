@@ -43,23 +43,22 @@ final class SagaRun implements SagaStream.Receiver {
       Requests requests,
       Budget budget,
       AnswerTypes types,
-      String type,
-      String id,
+      Address saga,
       byte @Nullable [] input,
       Duration wait) {
     if (wait.isNegative() || wait.toDays() > 36_500) {
       throw new IllegalArgumentException("A wait must be from 0 to 100 years, not " + wait);
     }
-    Address.checkKey("A saga's id", id);
+    Address.checkKey("A saga's id", saga.key());
     this.transport = transport;
     this.requests = requests;
     this.budget = budget;
     this.types = types;
-    this.type = type;
-    this.id = id;
+    type = saga.type();
+    id = saga.key();
     this.input = input;
     starts = input != null;
-    hash = new Address(type, id).hash();
+    hash = saga.hash();
     bytes = input == null ? 0 : input.length;
     waitUntil = System.nanoTime() + wait.toNanos();
   }

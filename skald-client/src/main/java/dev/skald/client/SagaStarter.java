@@ -2,6 +2,7 @@ package dev.skald.client;
 
 import dev.skald.api.App;
 import dev.skald.core.json.AnswerTypes;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,8 @@ public final class SagaStarter {
 
   /** As {@link AsyncClient#start}, with the input as JSON. */
   public CompletableFuture<SagaStatus> start(String type, String id, byte[] input) {
-    return new SagaRun(transport, requests, budget, noTypes, type, id, input, Duration.ZERO)
+    return new SagaRun(
+            transport, requests, budget, noTypes, new Address(type, id), input, Duration.ZERO)
         .begin();
   }
 }

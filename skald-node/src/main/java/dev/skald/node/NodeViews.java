@@ -194,7 +194,10 @@ final class NodeViews implements Views {
 
   @Override
   public Answer locate(Address address) {
-    ShardSpec shard = clusterMap.topology().shardOf(address.hash());
+    ShardSpec shard =
+        clusterMap
+            .topology()
+            .shardOf(node.host.catalog().address(address.type(), address.key()).hash());
     return Answer.json(
         object()
             .put("shard", shard.id())

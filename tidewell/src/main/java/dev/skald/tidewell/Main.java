@@ -23,6 +23,9 @@ public final class Main {
             Integer.parseInt(config.app().getOrDefault("providerMaxInFlight", "0")),
             Duration.ofSeconds(
                 Long.parseLong(config.app().getOrDefault("checkoutDeadlineSeconds", "30"))));
+    if (Boolean.parseBoolean(config.app().get("placeByPrefix"))) {
+      app = Tidewell.nearCustomers(app);
+    }
     return Boolean.parseBoolean(config.app().get("nuisance")) ? Nuisance.addTo(app) : app;
   }
 }

@@ -20,6 +20,15 @@ public final class Tidewell {
     return app(provider, maxPerSecond, maxInFlight, Checkout.SAGA.deadline());
   }
 
+  /**
+   * Puts a checkout whose id is {@code CUSTOMER:ANYTHING}, and its order, on the shard of that
+   * customer's wallet, which saves two commits in six. It is off by default, because clients must
+   * choose such ids, and it can be turned on only in a new cluster. See journal/prefixes.md.
+   */
+  public static App nearCustomers(App tidewell) {
+    return tidewell.placeByPrefix("checkout").placeByPrefix("order");
+  }
+
   static App app(URI provider, int maxPerSecond, int maxInFlight, Duration checkoutDeadline) {
     return App.named("tidewell")
         .object("stock", new Stock(0, 0))

@@ -1,6 +1,7 @@
 package dev.skald.core.cluster;
 
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.deploy.Placements;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class ClusterMap {
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
   private volatile History history = History.FIRST;
+  private volatile Placements placements = Agreement.INITIAL.placements();
   private volatile Agreement agreement = Agreement.INITIAL;
 
   /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
@@ -89,9 +91,23 @@ public final class ClusterMap {
     return agreement;
   }
 
-  /** Keeps it if it is later. Throws IllegalStateException if this node is too old for it. */
-  public void learn(Agreement offered) {
+  /** Says how this node's build places keys, before any agreement is learned. */
+  public void placeAs(Placements build) {
+    placements = build;
+  }
+
+  /** Throws IllegalStateException if this node's build can't keep to it. */
+  public void requireSupported(Agreement offered) {
     offered.requireSupported();
+    List<String> moved = offered.placements().changedBy(placements);
+    if (!moved.isEmpty()) {
+      throw new IllegalStateException("This build can't run here. " + String.join(" ", moved));
+    }
+  }
+
+  /** Keeps it if it is later, and {@linkplain #requireSupported supported}. */
+  public void learn(Agreement offered) {
+    requireSupported(offered);
     synchronized (this) {
       if (offered.revision() <= agreement.revision()) {
         return;

@@ -10,6 +10,7 @@ import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.KeptKeys;
 import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Placements;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.ClientJson;
@@ -93,16 +94,9 @@ public final class Builds {
     // Nodes may hold agreements that this shard has lost, and take only later revisions.
     long least = (long) context.lineage.era() << Integer.SIZE;
     if (agreement.revision() < least) {
-      agree(
-          new Agreement(
-              least,
-              agreement.format(),
-              agreement.everywhere(),
-              agreement.staying(),
-              agreement.retentionMillis(),
-              agreement.keys(),
-              agreement.outdated()));
+      revise(least, agreement.placements());
     }
+    place(history.byWholeKey());
     record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
     if (context.shard.nodes().size() == 1) {
       update(Set.of(context.env.node())); // Alone, it need not wait for any report.
@@ -121,7 +115,15 @@ public final class Builds {
       if (kind == AGREEMENT) {
         Agreement old = Agreement.read(new Input(rows.require(key, Row.Raw::read).bytes()));
         Agreement open =
-            new Agreement(old.revision() + 1, old.format(), null, null, 0, old.keys(), Set.of());
+            new Agreement(
+                old.revision() + 1,
+                old.format(),
+                null,
+                null,
+                0,
+                old.keys(),
+                Set.of(),
+                old.placements());
         rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
       } else if (kind == NODE || kind == BUILD || kind == NEXT || kind == RETENTION) {
         rows.delete(key);
@@ -137,6 +139,34 @@ public final class Builds {
     }
     Row.Raw old = rows.get(key(OLD_HISTORY, 0), Row.Raw::read);
     return old == null ? Schema.empty() : OldSchema.read(old.bytes());
+  }
+
+  /** Those of every type that the cluster has run. Only the directory's shard has any. */
+  public static Placements placementsIn(Rows rows) {
+    Row.Raw stored = rows.get(key(AGREEMENT, 0), Row.Raw::read);
+    Agreement agreed =
+        stored == null ? Agreement.INITIAL : Agreement.read(new Input(stored.bytes()));
+    return agreed.placements().with(historyIn(rows).byWholeKey());
+  }
+
+  private void place(Placements more) {
+    Placements all = agreement.placements().with(more);
+    if (!all.equals(agreement.placements())) {
+      revise(agreement.revision() + 1, all);
+    }
+  }
+
+  private void revise(long revision, Placements placements) {
+    agree(
+        new Agreement(
+            revision,
+            agreement.format(),
+            agreement.everywhere(),
+            agreement.staying(),
+            agreement.retentionMillis(),
+            agreement.keys(),
+            agreement.outdated(),
+            placements));
   }
 
   BuildReport.Reply receive(int node, BuildReport report) {
@@ -197,6 +227,7 @@ public final class Builds {
     put(NODE, node, new Output(8).i64(digest).toBytes());
     if (manifests.put(digest, manifest) == null) {
       put(BUILD, digest, manifest.toJson());
+      place(Placements.of(manifest.parts()));
       setHistory(history.union(manifest.schema()));
     }
     if (before != null && !digestByNode.containsValue(before)) {
@@ -243,12 +274,27 @@ public final class Builds {
     long retention = retentions.getMax();
     KeptKeys keys = agreement.keys().under(retentions.getMin(), context.now());
     Set<Integer> outdated = outdated(nodes);
+    Placements placed = agreement.placements();
     if (!agreement.equals(
         new Agreement(
-            agreement.revision(), format, everywhere, staying, retention, keys, outdated))) {
+            agreement.revision(),
+            format,
+            everywhere,
+            staying,
+            retention,
+            keys,
+            outdated,
+            placed))) {
       agree(
           new Agreement(
-              agreement.revision() + 1, format, everywhere, staying, retention, keys, outdated));
+              agreement.revision() + 1,
+              format,
+              everywhere,
+              staying,
+              retention,
+              keys,
+              outdated,
+              placed));
     }
   }
 
@@ -316,6 +362,10 @@ public final class Builds {
       throw new Failure(
           ResultCode.CONFLICT,
           "Its release of Skald can't read format " + agreement.format() + ", which is in use.");
+    }
+    List<String> moved = agreement.placements().changedBy(Placements.of(word.build().parts()));
+    if (!moved.isEmpty()) { // Force can't help, since its nodes would not start.
+      throw new Failure(ResultCode.CONFLICT, String.join(" ", moved));
     }
     List<String> obstacles = history.unreadableBy(word.build().schema());
     if (!obstacles.isEmpty() && !word.force()) {

@@ -8,6 +8,7 @@ import dev.skald.core.context.FatalWork;
 import dev.skald.core.context.RejoinPacer;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.VitalsBoard;
+import dev.skald.core.deploy.Placements;
 import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Leadership;
 import dev.skald.core.directory.Order;
@@ -81,6 +82,7 @@ public final class Host {
             new SlowCode(new FatalWork(storage.runningWork())),
             observer,
             loops.getFirst().random().nextLong() | 1);
+    clusterMap.placeAs(Placements.of(env.catalog().manifest().parts()));
     SavedMap map =
         new SavedMap(
             clusterMap,
@@ -116,6 +118,10 @@ public final class Host {
   /** What this node knows of the cluster's nodes and shards. */
   public ClusterMap clusterMap() {
     return env.clusterMap();
+  }
+
+  public Catalog catalog() {
+    return env.catalog();
   }
 
   public CutReader cuts() {

@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Placements;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.leader.Needs;
@@ -33,6 +34,7 @@ public final class RestoreCheck {
     Rows rows = new Rows(state);
     Schema history = Builds.historyIn(rows);
     unreadable.addAll(history.unreadableBy(build.schema()));
+    unreadable.addAll(Builds.placementsIn(rows).changedBy(Placements.of(build.parts())));
     changedCommands.addAll(history.commandsUnreadableBy(build.schema()));
     var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
     Needs.forEach(rows, needed::add);

@@ -90,7 +90,7 @@ final class SavedMap {
       Input in = new Input(map, 1, length);
       clusterMap.learn(MapUpdate.read(in));
       Agreement agreement = in.remaining() > 0 ? Agreement.read(in) : Agreement.INITIAL;
-      agreement.requireSupported();
+      clusterMap.requireSupported(agreement);
       // A node on its own has no peer's build to allow for, least of all its own last one.
       if (clusterMap.nodes().size() > 1) {
         clusterMap.learn(agreement);

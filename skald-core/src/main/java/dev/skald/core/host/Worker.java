@@ -12,6 +12,7 @@ import dev.skald.core.health.NodeHealth;
 import dev.skald.core.model.Address;
 import dev.skald.core.port.Loop;
 import dev.skald.core.relay.FrameRouter;
+import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -175,7 +176,7 @@ public final class Worker {
   /** The same, but waits for sagas end within a second once {@code hurried} is true. */
   public void submit(
       List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done) {
-    gateway().submit(requests, hurried, done);
+    gateway().submit(Placing.place(requests, env.catalog()), hurried, done);
   }
 
   /** See {@link Gateway#refusesBatch}. */

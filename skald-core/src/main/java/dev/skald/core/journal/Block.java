@@ -35,6 +35,9 @@ final class Block implements Row.Growing {
   /** The previous entry has another retention than this block's. */
   private static final int OTHER_RETENTION = 0x80;
 
+  /** Follows the name of an owner's type if that is placed by prefix. No name has it. */
+  private static final String BY_PREFIX = ":";
+
   private static final int NAMES = 64;
 
   final Key key;
@@ -100,7 +103,7 @@ final class Block implements Row.Growing {
             | (hasContent ? HAS_CONTENT : 0)
             | (otherRetention ? OTHER_RETENTION : 0));
     if (isObject) {
-      owner.writeKeyTo(writeName(owner.type()));
+      owner.writeKeyTo(writeName(owner.byPrefix() ? owner.type() + BY_PREFIX : owner.type()));
     } else {
       bytes.i32(owner.checksum());
     }
@@ -143,7 +146,7 @@ final class Block implements Row.Growing {
       return StoredEntry.of(OldEntry.read(in, Head::read), in.position());
     }
     int flags = in.u8();
-    Address object = (flags & OF_OBJECT) == 0 ? null : new Address(readName(in), in.string());
+    Address object = (flags & OF_OBJECT) == 0 ? null : readOwner(in);
     boolean hasContent = (flags & HAS_CONTENT) != 0;
     return new StoredEntry(
         object,
@@ -174,6 +177,13 @@ final class Block implements Row.Growing {
             otherRetention ? in.varint() : retentionSeconds,
             batch - in.varlong(),
             in.varint());
+  }
+
+  private Address readOwner(Input in) {
+    String name = readName(in);
+    return name.endsWith(BY_PREFIX)
+        ? Address.byPrefix(name.substring(0, name.length() - 1), in.string())
+        : new Address(name, in.string());
   }
 
   private String readSender(Input in) {

@@ -15,6 +15,7 @@ import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -98,6 +99,9 @@ final class Dispatcher {
 
   /** Runs one request of the group with that id, and answers it now or later. */
   void run(Request request, long group, Consumer<Response> answer) throws Failure {
+    if (!Placing.isPlaced(request, context.catalog)) {
+      throw new Failure(ResultCode.BUSY, "the node that took it does not have that type yet");
+    }
     switch (request) {
       case Request.Start start -> sagas.start(start.address(), start, group, answer);
       case Request.Call call -> answer.accept(objects.call(call.address(), call));

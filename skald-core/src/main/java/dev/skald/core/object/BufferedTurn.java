@@ -446,9 +446,9 @@ final class BufferedTurn implements Turn<Object> {
     return handler;
   }
 
-  private static Address address(String type, String what, String key) {
+  private Address address(String type, String what, String key) {
     Address.checkKey(what, key);
-    return new Address(type, key);
+    return catalog.address(type, key);
   }
 
   private byte[] encode(Codec<Object> codec, Object value) {

@@ -101,7 +101,8 @@ public final class ObjectReader {
 
   public Response schedules(Search.Schedules search, String cursor, int limit) throws Failure {
     model(search.type());
-    ObjectRow object = ObjectRow.load(context.rows, new Address(search.type(), search.key()));
+    ObjectRow object =
+        ObjectRow.load(context.rows, context.catalog.address(search.type(), search.key()));
     return Scan.ofPrefix(
         context, object.childKey(Table.SCHEDULE), cursor, limit, "schedules", this::describe);
   }

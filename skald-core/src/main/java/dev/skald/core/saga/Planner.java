@@ -300,7 +300,7 @@ final class Planner {
     FinalWork.OnObject<?> addressed = addressed(work);
     if (addressed != null) {
       String type = catalog.handlerOf(addressed.message()).owner();
-      return new Branch(step, stage, Branch.Kind.OBJECT, new Address(type, addressed.key()));
+      return new Branch(step, stage, Branch.Kind.OBJECT, catalog.address(type, addressed.key()));
     }
     String service = catalog.actionOf((Action<?, ?>) work).service();
     return new Branch(step, stage, Branch.Kind.CALL, new Address(service, ""));
@@ -365,7 +365,7 @@ final class Planner {
       checkKey("An object's key", addressed.key());
       Branch branch =
           new Branch(
-              step, stage, Branch.Kind.OBJECT, new Address(handler.owner(), addressed.key()));
+              step, stage, Branch.Kind.OBJECT, catalog.address(handler.owner(), addressed.key()));
       return new Piece(branch, handler.name(), encode(handler.codec(), addressed.message()), null);
     }
     ActionModel action = catalog.actionOf((Action<?, ?>) work);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMillis the longest retention of any node, or 0 if unknown
  * @param keys which idempotency keys are certainly still kept
  * @param outdated the nodes whose build can't change all that another running build stores
+ * @param placements those of every type that the cluster has run
  */
 public record Agreement(
     long revision,
@@ -27,11 +28,20 @@ public record Agreement(
     @Nullable Set<String> staying,
     long retentionMillis,
     KeptKeys keys,
-    Set<Integer> outdated) {
+    Set<Integer> outdated,
+    Placements placements) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
   public static final Agreement INITIAL =
-      new Agreement(0, Format.oldestWritten(), null, null, 0, new KeptKeys(0, 0), Set.of());
+      new Agreement(
+          0,
+          Format.oldestWritten(),
+          null,
+          null,
+          0,
+          new KeptKeys(0, 0),
+          Set.of(),
+          Placements.of(Set.of()));
 
   public static Agreement read(Input in) {
     long revision = in.varlong();
@@ -48,7 +58,8 @@ public record Agreement(
             null,
             retentionMillis,
             new KeptKeys(retentionMillis, 0),
-            Set.of())
+            Set.of(),
+            Placements.of(everywhere == null ? Set.of() : everywhere))
         : new Agreement(
             revision,
             format,
@@ -56,7 +67,8 @@ public record Agreement(
             staying,
             retentionMillis,
             new KeptKeys(in.varlong(), in.varlong()),
-            Set.copyOf(in.list(Input::varint)));
+            Set.copyOf(in.list(Input::varint)),
+            Placements.read(in));
   }
 
   public Output writeTo(Output out) {
@@ -64,7 +76,7 @@ public record Agreement(
     out.varint(retentionMillis).varint(keys.retentionMillis()).varint(keys.from());
     out.varint(outdated.size());
     outdated.stream().sorted().forEach(out::varint);
-    return out;
+    return placements.writeTo(out);
   }
 
   /** For how long a node whose own retention is that must remember keys and ended sagas. */

@@ -1,11 +1,17 @@
 package dev.skald.core.deploy;
 
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Names the pieces of an application that stored work can refer to. Operators see these names. */
 public final class Parts {
 
   private static final String ACTION = "action ";
+
+  private static final Pattern OF_TYPE =
+      Pattern.compile("(?:handler|plan \\d+ of|prefix of) ([\\w-]+)");
 
   private Parts() {}
 
@@ -25,6 +31,17 @@ public final class Parts {
   /** {@code shape} is the hash of the steps, so a plan changed in place is another part. */
   public static String plan(String sagaType, int version, int shape) {
     return "plan " + version + " of " + sagaType + " (" + HexFormat.of().toHexDigits(shape) + ")";
+  }
+
+  /** A build has this if it places that object type or saga by prefix. */
+  public static String prefix(String type) {
+    return "prefix of " + type;
+  }
+
+  /** The object type or the saga that a build with this part must have. */
+  static Optional<String> typeOf(String part) {
+    Matcher matcher = OF_TYPE.matcher(part);
+    return matcher.lookingAt() ? Optional.of(matcher.group(1)) : Optional.empty();
   }
 
   static boolean isAction(String part) {

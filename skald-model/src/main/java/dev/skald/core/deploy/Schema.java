@@ -74,6 +74,18 @@ public record Schema(
     return "the state of " + objectType;
   }
 
+  /** The object types that have a state here, as placed before there were prefixes. */
+  public Placements byWholeKey() {
+    SortedMap<String, Boolean> byPrefix = new TreeMap<>();
+    values.forEach(
+        (what, value) -> {
+          if (value.use == Use.STATE) {
+            byPrefix.put(what.substring(stateOf("").length()), false);
+          }
+        });
+    return new Placements(byPrefix);
+  }
+
   /** {@code part} is a handler or an action. */
   public static String resultOf(String part) {
     return RESULT + part;

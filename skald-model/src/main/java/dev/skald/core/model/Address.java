@@ -16,6 +16,15 @@ public final class Address {
   /** The most bytes of UTF-8 in a key, an id or a schedule's name. */
   public static final int MAX_KEY_BYTES = 512;
 
+  /** Follows the type's name if its keys are placed by prefix. No UTF-8 has this byte. */
+  private static final byte BY_PREFIX = (byte) 0xFF;
+
+  /**
+   * The bits of a hash that a prefix leaves to the whole key, so that a busy prefix does not fill
+   * one bucket of a hash table. A shard is at least eight times as wide.
+   */
+  private static final int OWN_BITS = (1 << 10) - 1;
+
   private final byte[] encoded;
   private final int hash;
 
@@ -33,7 +42,39 @@ public final class Address {
   private Address(byte[] encoded) {
     this.encoded = encoded;
     int keyAt = keyAt(encoded);
-    hash = (int) (Bytes.hash(encoded, keyAt, encoded.length - keyAt) >>> 34);
+    int whole = hashFrom(keyAt, encoded);
+    hash = encoded[keyAt - 1] == BY_PREFIX ? nearPrefix(key(), whole) : whole;
+  }
+
+  /**
+   * An address of a type that is placed by prefix. Its bytes say so, and so whoever reads them
+   * needs no application to find its shard. {@link Catalog#address} knows which types these are.
+   */
+  public static Address byPrefix(String type, String key) {
+    byte[] name = type.getBytes(UTF_8);
+    Output out = new Output(name.length + key.length() + 3);
+    Address address =
+        new Address(out.varint(name.length + 1).raw(name).u8(BY_PREFIX).string(key).finish());
+    address.type = type;
+    address.key = key;
+    return address;
+  }
+
+  public boolean byPrefix() {
+    return encoded[keyAt(encoded) - 1] == BY_PREFIX;
+  }
+
+  private static int nearPrefix(String key, int whole) {
+    int end = key.indexOf(':');
+    if (end < 0) {
+      return whole;
+    }
+    int ofPrefix = hashFrom(0, new Output(end + 1).string(key.substring(0, end)).finish());
+    return (ofPrefix & ~OWN_BITS) | (whole & OWN_BITS);
+  }
+
+  private static int hashFrom(int keyAt, byte[] bytes) {
+    return (int) (Bytes.hash(bytes, keyAt, bytes.length - keyAt) >>> 34);
   }
 
   private static int keyAt(byte[] encoded) {
@@ -93,7 +134,8 @@ public final class Address {
 
   public String type() {
     if (type == null) {
-      type = new Input(encoded).name();
+      Input in = new Input(encoded);
+      type = byPrefix() ? new String(in.raw(in.varint() - 1), UTF_8) : in.name();
     }
     return type;
   }
@@ -108,8 +150,9 @@ public final class Address {
   }
 
   /**
-   * From 0 up to {@link #HASHES}. It depends on the key alone, so objects and sagas with one key
-   * share a shard, and messages between them need no commit of their own.
+   * From 0 up to {@link #HASHES}. It depends on the key and its placement, not on the type, so
+   * objects and sagas with one key share a shard, and messages between them need no commit of their
+   * own.
    */
   public int hash() {
     return hash;

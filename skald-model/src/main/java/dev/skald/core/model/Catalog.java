@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,6 +39,7 @@ public final class Catalog {
   private final Map<String, ServiceModel> services = new LinkedHashMap<>();
   private final Map<Class<?>, ActionModel> actions = new HashMap<>();
   private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
+  private final Set<String> prefixed;
   private final Codecs codecs;
   private final AnswerTypes answerTypes;
   private final Manifest manifest;
@@ -66,6 +68,13 @@ public final class Catalog {
       Declarations.putOnce(services, service.name(), model, "service");
       model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
     }
+    prefixed = Set.copyOf(app.placedByPrefix());
+    for (String type : app.placedByPrefix()) {
+      if (!objects.containsKey(type) && !sagas.containsKey(type)) {
+        throw new IllegalArgumentException(
+            "There is no object type or saga " + type + " to place by prefix");
+      }
+    }
     objects.values().forEach(this::hashAnswers);
     manifest = describe();
     digest = manifest.digest();
@@ -89,6 +98,7 @@ public final class Catalog {
     }
     actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
     sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
+    prefixed.forEach(type -> parts.add(Parts.prefix(type)));
     Schema schema = Schema.empty();
     codecs.describeIn(schema, this::storedName);
     StoredTypes types = new StoredTypes(schema);
@@ -106,6 +116,19 @@ public final class Catalog {
     return handler != null
         ? Parts.handler(handler.owner(), name)
         : action != null ? Parts.action(action.service(), name) : name;
+  }
+
+  /** The address of an object or a saga. One made in any other way may lack its placement. */
+  public Address address(String type, String key) {
+    return byPrefix(type) ? Address.byPrefix(type, key) : new Address(type, key);
+  }
+
+  public boolean hasPrefixes() {
+    return !prefixed.isEmpty();
+  }
+
+  public boolean byPrefix(String type) {
+    return hasPrefixes() && prefixed.contains(type);
   }
 
   public AnswerTypes answerTypes() {

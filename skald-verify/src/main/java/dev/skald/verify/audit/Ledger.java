@@ -50,7 +50,8 @@ public final class Ledger {
     if (!digits.isEmpty()
         && digits.length() <= MAX_DIGITS
         && digits.chars().allMatch(Character::isDigit)) {
-      Book book = books.computeIfAbsent(reference.substring(0, split), unused -> new Book());
+      String client = reference.substring(reference.lastIndexOf(':', split) + 1, split);
+      Book book = books.computeIfAbsent(client, unused -> new Book());
       change.accept(book, Integer.parseInt(digits));
     }
   }

@@ -67,7 +67,7 @@ final class DriveCommand extends Checking {
     require(rate > 0 && rate <= 1e6, "--rate must be above 0, and at most 1000000");
     require(seconds > 0, "--seconds must be above 0");
     peak.check(checkoutsOnly);
-    Names names = new Names(run, client);
+    Names names = peak.names(run, client);
     Target target = remote.target();
     try (Engine engine = new Engine(target, names, seed, Trial.threads(), history)) {
       if (javaClient) {

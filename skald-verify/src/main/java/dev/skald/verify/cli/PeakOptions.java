@@ -1,6 +1,7 @@
 package dev.skald.verify.cli;
 
 import dev.skald.verify.history.Entry.Calls;
+import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Pause;
 import dev.skald.verify.load.Checkouts;
 import dev.skald.verify.load.Engine;
@@ -26,6 +27,12 @@ final class PeakOptions {
 
   @Option(names = "--even-items", description = "No item is more popular than another.")
   private boolean evenItems;
+
+  @Option(
+      names = "--prefixed-ids",
+      description =
+          "Starts each checkout's id with its wallet's key, for Tidewell's placeByPrefix.")
+  private boolean prefixedIds;
 
   @Option(names = "--wallet-only", description = "The share that needs no card (default: 0).")
   private double walletOnly;
@@ -69,10 +76,14 @@ final class PeakOptions {
       throw new IllegalArgumentException("--reminders and --due go together");
     }
     boolean resized = customers != Checkouts.CUSTOMERS || items != Checkouts.ITEMS;
-    boolean reshaped = evenItems || walletOnly > 0 || width > 0 || warmUpSeconds > 0;
+    boolean reshaped = evenItems || prefixedIds || walletOnly > 0 || width > 0 || warmUpSeconds > 0;
     if (!checkoutsOnly && (resized || reshaped || supplied || events > 0 || reminders > 0)) {
       throw new IllegalArgumentException("The mixed load's shape is fixed: add --checkouts-only");
     }
+  }
+
+  Names names(String run, String client) {
+    return new Names(run, client, prefixedIds ? customers : 0);
   }
 
   /** Stocks the shop and sets the reminders, and then starts the load. */

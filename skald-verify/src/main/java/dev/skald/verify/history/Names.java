@@ -1,12 +1,20 @@
 package dev.skald.verify.history;
 
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The keys that a client uses. The clients of one run share its items and wallets, so that they
  * contend. Everything else carries the client's name too.
+ *
+ * @param prefixWallets if above 0, each checkout's id starts with the key of its wallet, which is
+ *     one of so many
  */
-public record Names(String run, String client) {
+public record Names(String run, String client, int prefixWallets) {
+  public Names(String run, String client) {
+    this(run, client, 0);
+  }
+
   public Names {
     for (String name : List.of(run, client)) {
       if (!name.matches("[A-Za-z0-9]{1,24}")) {
@@ -38,7 +46,16 @@ public record Names(String run, String client) {
   }
 
   public String checkout(int number) {
-    return prefix() + number;
+    return prefixWallets == 0 ? prefix() + number : wallet(payer(number)) + ":" + prefix() + number;
+  }
+
+  /**
+   * The wallet in a checkout's id. It follows from the number, so that an audit needs no table of
+   * ids. Squaring gives the skew of the standard benchmark's customers.
+   */
+  public int payer(int checkout) {
+    double draw = new SplittableRandom(((long) client.hashCode() << 32) + checkout).nextDouble();
+    return (int) (draw * draw * prefixWallets);
   }
 
   public String sagaPath(int number) {

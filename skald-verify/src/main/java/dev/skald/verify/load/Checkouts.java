@@ -120,7 +120,7 @@ public final class Checkouts implements Job {
   /** One checkout of this mix, under a number from {@link Engine#takeCheckoutNumbers}. */
   public Job numbered(int number) {
     return (lane, intended, done) ->
-        new CheckoutRun(lane, this, number, cart(lane), intended, done).start();
+        new CheckoutRun(lane, this, number, cart(lane, number), intended, done).start();
   }
 
   @Override
@@ -128,7 +128,7 @@ public final class Checkouts implements Job {
     numbered(lane.engine.takeCheckoutNumbers(1)).start(lane, intended, done);
   }
 
-  private Cart cart(Lane lane) {
+  private Cart cart(Lane lane, int number) {
     RandomGenerator random = lane.random;
     int[] skus = new int[lines.next(random)];
     int[] units = new int[skus.length];
@@ -137,7 +137,7 @@ public final class Checkouts implements Job {
       units[i] = quantities.next(random);
     }
     return new Cart(
-        customers.next(random),
+        lane.names.prefixWallets() > 0 ? lane.names.payer(number) : customers.next(random),
         skus,
         units,
         random.nextInt(1, 1000),

@@ -1,0 +1,64 @@
+package dev.skald.core.request;
+
+import dev.skald.core.model.Address;
+import dev.skald.core.model.Catalog;
+import java.util.List;
+
+/**
+ * Clients name only a type and a key. The node that takes a request marks its address if the type
+ * is placed by prefix, and the leader checks that mark.
+ */
+public final class Placing {
+  private Placing() {}
+
+  public static List<Request> place(List<Request> requests, Catalog catalog) {
+    return catalog.hasPrefixes()
+        ? requests.stream().map(request -> place(request, catalog)).toList()
+        : requests;
+  }
+
+  /** False if the node that took it lacks its type, and so may have sent it to the wrong shard. */
+  public static boolean isPlaced(Request request, Catalog catalog) {
+    return !catalog.hasPrefixes()
+        || switch (request) {
+          case Request.Addressed r ->
+              r.address().byPrefix() == catalog.byPrefix(r.address().type());
+          case Request.Find r -> r.hash() == place(r, catalog).hash();
+          default -> true;
+        };
+  }
+
+  private static Request place(Request request, Catalog catalog) {
+    return switch (request) {
+      case Request.Addressed r when catalog.byPrefix(r.address().type()) ->
+          readdress(r, Address.byPrefix(r.address().type(), r.address().key()));
+      case Request.Find r when r.search() instanceof Search.Schedules of ->
+          new Request.Find(catalog.address(of.type(), of.key()).hash(), of, r.cursor(), r.limit());
+      default -> request;
+    };
+  }
+
+  private static Request readdress(Request.Addressed request, Address to) {
+    return switch (request) {
+      case Request.Call r ->
+          new Request.Call(
+              to, r.handler(), r.body(), r.idempotencyKey(), r.after(), r.trace(), r.caller());
+      case Request.Read unused -> new Request.Read(to);
+      case Request.Journal r -> new Request.Journal(to, r.cursor(), r.limit());
+      case Request.StalledCalls r -> new Request.StalledCalls(to, r.cursor(), r.limit());
+      case Request.Choices r -> new Request.Choices(to, r.callKey());
+      case Request.Start r ->
+          new Request.Start(to, r.body(), r.waitMillis(), r.trace(), r.caller());
+      case Request.Inspect r -> new Request.Inspect(to, r.waitMillis());
+      case Request.Signal r ->
+          new Request.Signal(to, r.name(), r.body(), r.caller(), r.mayBeEarly());
+      case Request.Cancel r -> new Request.Cancel(to, r.caller(), r.operator());
+      case Request.Purge r -> new Request.Purge(to, r.caller());
+      case Request.CancelAt r -> new Request.CancelAt(to, r.caller(), r.step());
+      case Request.Retry r -> new Request.Retry(to, r.idempotencyKey());
+      case Request.Lift unused -> new Request.Lift(to);
+      case Request.Dismiss r -> new Request.Dismiss(to, r.id());
+      case Request.Resolve r -> new Request.Resolve(to, r.callKey(), r.body(), r.idempotencyKey());
+    };
+  }
+}
