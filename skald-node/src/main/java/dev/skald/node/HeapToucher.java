@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class HeapToucher {
   private static final int PAGE = 4096;
   private static final long STEP = 32L << 20;
+  private static final int REST_FACTOR = 7;
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final Pattern ANONYMOUS =
@@ -53,12 +55,7 @@ public final class HeapToucher {
   private static void touch() {
     try {
       if (heapNeverShrinks()) {
-        Range heap = findHeap();
-        // The collector puts new objects at the top, so that end is needed first.
-        for (long end = heap.end; end > heap.start; end -= STEP) {
-          long start = Math.max(heap.start, end - STEP);
-          touch(new Pointer(start).getByteBuffer(0, end - start));
-        }
+        touch(findHeap());
       }
     } catch (IOException | IllegalArgumentException | LinkageError e) {
       LoggerFactory.getLogger(HeapToucher.class)
@@ -69,8 +66,26 @@ public final class HeapToucher {
     }
   }
 
+  /**
+   * The collector puts new objects at the top, so that end is needed at once. Old ones fill the
+   * rest slowly, from the bottom. Where faults are costly, as in a virtual machine, touching those
+   * at full speed would take a core for the very seconds in which the node is short of them.
+   */
+  private static void touch(Range heap) {
+    long young = Math.max(heap.start, heap.end - Long.parseLong(option("NewSize")));
+    for (long end = heap.end; end > young; end -= STEP) {
+      touch(Math.max(young, end - STEP), end);
+    }
+    for (long start = heap.start; start < young; start += STEP) {
+      long began = System.nanoTime();
+      touch(start, Math.min(young, start + STEP));
+      LockSupport.parkNanos(REST_FACTOR * (System.nanoTime() - began));
+    }
+  }
+
   /** Adding zero atomically changes nothing, whoever else writes there. The JVM does it so too. */
-  private static void touch(ByteBuffer memory) {
+  private static void touch(long start, long end) {
+    ByteBuffer memory = new Pointer(start).getByteBuffer(0, end - start);
     for (int offset = 0; offset < memory.capacity(); offset += PAGE) {
       int unused = (int) INTS.getAndAdd(memory, offset, 0);
     }
@@ -78,11 +93,13 @@ public final class HeapToucher {
 
   /** To touch a page that the collector has given back would crash the process. */
   private static boolean heapNeverShrinks() {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    return jvm.getVMOption("UseG1GC").getValue().equals("true")
-        && jvm.getVMOption("MinHeapSize")
-            .getValue()
-            .equals(jvm.getVMOption("MaxHeapSize").getValue());
+    return option("UseG1GC").equals("true") && option("MinHeapSize").equals(option("MaxHeapSize"));
+  }
+
+  private static String option(String name) {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .getVMOption(name)
+        .getValue();
   }
 
   /** The JVM does not say where its heap is. It is one mapping, less a few archived objects. */

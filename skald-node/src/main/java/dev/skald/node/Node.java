@@ -3,6 +3,7 @@ package dev.skald.node;
 import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.host.Host;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Observer;
 import dev.skald.core.rehearsal.Rehearsal;
 import dev.skald.node.api.Api;
@@ -103,7 +104,8 @@ final class Node {
             TokenFile.ofClients(http.clientTokens()),
             TokenFile.ofAdmins(http.adminTokens()),
             () -> clusterMap.isRemoved(config.node()));
-    // These three mostly load classes and native code, so they go side by side.
+    // These mostly load classes and native code, so they go beside the recovery of the log.
+    CompletableFuture<Catalog> catalog = meanwhile(() -> new Catalog(app));
     CompletableFuture<Metrics> meters = meanwhile(Metrics::new);
     cleanUp.push(() -> meters.join().close());
     Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
@@ -148,7 +150,7 @@ final class Node {
             .toList();
     host =
         new Host(
-            app,
+            resultOf(catalog),
             clusterMap,
             config.node(),
             config.knownNodes(),

@@ -1,6 +1,5 @@
 package dev.skald.core.host;
 
-import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
 import dev.skald.core.context.Environment;
@@ -54,12 +53,12 @@ public final class Host {
   private final List<FrameRouter> routers = new ArrayList<>();
 
   /**
-   * Throws IllegalArgumentException if the application is not well formed.
+   * Makes the workers, which do nothing until they are started.
    *
    * @param knownNodes how many nodes the configuration says that the cluster has had
    */
   public Host(
-      App app,
+      Catalog catalog,
       ClusterMap clusterMap,
       int node,
       int knownNodes,
@@ -74,7 +73,7 @@ public final class Host {
         new Environment(
             node,
             clusterMap,
-            new Catalog(app),
+            catalog,
             settings,
             growth,
             new Leaders(clusterMap),

@@ -2,6 +2,7 @@ package dev.skald.core.log;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** The folder that holds the log. Calls may block, and come from several threads. */
@@ -11,8 +12,15 @@ public interface Disk {
     /** Writes all that remains of a buffer from {@link Disk#allocate}. */
     void write(long offset, ByteBuffer bytes) throws IOException;
 
+    /** Reads into the start of an array, and says how much: less only at the end of the file. */
+    int read(long offset, byte[] into, int length) throws IOException;
+
     /** Gives the bytes, or fewer at the end of the file. */
-    byte[] read(long offset, int length) throws IOException;
+    default byte[] read(long offset, int length) throws IOException {
+      byte[] bytes = new byte[length];
+      int count = read(offset, bytes, length);
+      return count == length ? bytes : Arrays.copyOf(bytes, count);
+    }
 
     /** Makes earlier writes durable. After a failure they may be lost, whatever later calls say. */
     void sync() throws IOException;

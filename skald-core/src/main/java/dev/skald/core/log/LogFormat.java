@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -126,38 +127,51 @@ final class LogFormat {
 
   /** The records of the frame at {@code at}, or null unless all of it is sound. */
   static @Nullable List<Write> frame(byte[] bytes, int at, long salt, int offset) {
+    List<Write> writes = new ArrayList<>();
+    return checkFrame(bytes, at, salt, offset, start -> writes.add(decode(bytes, start)))
+        ? writes
+        : null;
+  }
+
+  /** Says whether all of the frame is sound, and gives where each sound record starts. */
+  static boolean checkFrame(byte[] bytes, int at, long salt, int offset, IntConsumer records) {
     int length = frameLength(bytes, at, salt, offset);
     if (length < 0 || length > bytes.length - at) {
-      return null;
+      return false;
     }
-    List<Write> writes = new ArrayList<>();
     for (int done = FRAME_HEADER; done < length; ) {
-      Write write = record(bytes, at + done, at + length, salt, offset + done);
-      if (write == null) {
-        return null;
+      int size = recordSize(bytes, at + done, at + length, salt, offset + done);
+      if (size < 0) {
+        return false;
       }
-      writes.add(write);
-      done += write.size();
+      records.accept(at + done);
+      done += size;
     }
-    return writes;
+    return true;
   }
 
   /** The record at {@code at}, or null unless it is sound and ends by {@code end}. */
   static @Nullable Write record(byte[] bytes, int at, int end, long salt, int offset) {
+    return recordSize(bytes, at, end, salt, offset) < 0 ? null : decode(bytes, at);
+  }
+
+  private static int recordSize(byte[] bytes, int at, int end, long salt, int offset) {
     if (end - at < RECORD_HEADER) {
-      return null;
+      return -1;
     }
     int length = Bytes.getInt(bytes, at + 4);
     int kind = bytes[at + 8] & 0xFF;
     if (length < 0 || length > end - at - RECORD_HEADER || kind >= KINDS.length) {
-      return null;
+      return -1;
     }
     ByteBuffer covered = ByteBuffer.wrap(bytes, at + 4, RECORD_HEADER - 4 + length);
-    if (Bytes.getInt(bytes, at) != checksum(salt, offset, covered)) {
-      return null;
-    }
+    return Bytes.getInt(bytes, at) == checksum(salt, offset, covered) ? RECORD_HEADER + length : -1;
+  }
+
+  private static Write decode(byte[] bytes, int at) {
+    int length = Bytes.getInt(bytes, at + 4);
     return new Write(
-        KINDS[kind],
+        KINDS[bytes[at + 8]],
         Bytes.getInt(bytes, at + 9),
         Bytes.getInt(bytes, at + 13),
         Bytes.getInt(bytes, at + 17),

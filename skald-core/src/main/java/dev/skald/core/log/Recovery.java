@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{12}\\.log");
   private static final String SET_ASIDE = ".damaged";
+  private static final int READ_AHEAD = 256 << 10;
 
   /** A segment that has been written to. */
   private record Used(Segment segment, SegmentCatalog.Opening opening) {}
@@ -24,6 +25,7 @@ final class Recovery {
   private final List<Disk.File> opened = new ArrayList<>();
   private final List<Used> used = new ArrayList<>();
   private final List<String> unused = new ArrayList<>();
+  private final byte[] buffer = new byte[READ_AHEAD];
   private @Nullable String damage;
 
   Recovery(Disk disk, boolean onlyCopy) {
@@ -66,7 +68,7 @@ final class Recovery {
       return;
     }
     Segment segment = new Segment(file, header, disk.blockSize());
-    SegmentScanner scanner = new SegmentScanner(segment, disk.blockSize());
+    SegmentScanner scanner = new SegmentScanner(segment, disk.blockSize(), buffer);
     List<Write> first = scanner.next();
     if (first != null) {
       used.add(new Used(segment, SegmentCatalog.Opening.of(first.getFirst())));
@@ -104,9 +106,9 @@ final class Recovery {
         return cut(i, Segment.name(expected), 0);
       }
       if (expected >= neededFrom) {
-        SegmentScanner scanner = new SegmentScanner(earlier, disk.blockSize());
+        SegmentScanner scanner = new SegmentScanner(earlier, disk.blockSize(), buffer);
         while (scanner.offset() < later.opening().previousEnd()) {
-          if (scanner.next() == null) {
+          if (!scanner.skip()) {
             return cut(i, earlier.name(), scanner.offset());
           }
         }
@@ -129,7 +131,7 @@ final class Recovery {
   private void replay(SegmentCatalog catalog) throws IOException {
     used.forEach(each -> catalog.restore(each.segment(), each.opening()));
     Segment newest = used.getLast().segment();
-    SegmentScanner scanner = new SegmentScanner(newest, disk.blockSize());
+    SegmentScanner scanner = new SegmentScanner(newest, disk.blockSize(), buffer);
     int lastStart = 0;
     int lastEnd = scanner.offset();
     for (List<Write> frame = scanner.next(); frame != null; frame = scanner.next()) {

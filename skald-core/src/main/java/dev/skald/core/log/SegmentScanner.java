@@ -1,24 +1,27 @@
 package dev.skald.core.log;
 
-import dev.skald.core.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Goes through a segment's frames from the first. */
+/**
+ * Goes through segments' frames. It reuses one buffer, because a process that has just started
+ * takes a page fault for all that it allocates.
+ */
 final class SegmentScanner {
-  private static final int MOST_READ_AHEAD = 2 << 20;
-
   private final Segment segment;
   private final int block;
-  private byte[] window = Bytes.EMPTY;
+  private byte[] window;
   private int windowStart;
+  private int filled;
   private int offset;
 
-  SegmentScanner(Segment segment, int block) {
+  /** {@code buffer} sets how far it reads ahead. No other scanner may use that meanwhile. */
+  SegmentScanner(Segment segment, int block, byte[] buffer) {
     this.segment = segment;
     this.block = block;
-    this.offset = block;
+    offset = block;
+    window = buffer;
   }
 
   /** Where the frames given so far end. */
@@ -28,16 +31,24 @@ final class SegmentScanner {
 
   /** Gives the next frame's records, or null if no sound frame comes next. */
   @Nullable List<Write> next() throws IOException {
-    int length = lengthAt(offset);
-    if (length < 0) {
-      return null;
-    }
-    int at = load(offset, length);
-    List<Write> writes = LogFormat.frame(window, at, segment.salt, offset);
+    int length = loadFrame();
+    List<Write> writes =
+        length < 0 ? null : LogFormat.frame(window, offset - windowStart, segment.salt, offset);
     if (writes != null) {
       offset += LogFormat.roundUp(length, block);
     }
     return writes;
+  }
+
+  /** As {@link #next}, but only says whether the frame was sound. */
+  boolean skip() throws IOException {
+    int length = loadFrame();
+    if (length < 0
+        || !LogFormat.checkFrame(window, offset - windowStart, segment.salt, offset, at -> {})) {
+      return false;
+    }
+    offset += LogFormat.roundUp(length, block);
+    return true;
   }
 
   /**
@@ -45,7 +56,7 @@ final class SegmentScanner {
    * than a torn write, because a frame is written only once the one before it is durable.
    */
   boolean findsLaterFrame() throws IOException {
-    long size = Math.min(segment.file.size(), Integer.MAX_VALUE - MOST_READ_AHEAD);
+    long size = Math.min(segment.file.size(), Integer.MAX_VALUE - block);
     for (int later = offset + block; later < size; later += block) {
       if (lengthAt(later) >= 0) {
         return true;
@@ -54,18 +65,29 @@ final class SegmentScanner {
     return false;
   }
 
-  private int lengthAt(int from) throws IOException {
-    int at = load(from, LogFormat.FRAME_HEADER);
-    return LogFormat.frameLength(window, at, segment.salt, from);
+  /** Brings the next frame into the window, and gives its length, or -1 if there is none. */
+  private int loadFrame() throws IOException {
+    int length = lengthAt(offset);
+    return length >= 0 && load(offset, length) ? length : -1;
   }
 
-  /** Brings a range into the window, and returns where it starts there. */
-  private int load(int from, int length) throws IOException {
-    if (from < windowStart || (long) from + length > windowStart + window.length) {
-      int readAhead = Math.clamp(4L * window.length, block, MOST_READ_AHEAD);
-      window = segment.file.read(from, Math.max(length, readAhead));
-      windowStart = from;
+  private int lengthAt(int from) throws IOException {
+    return load(from, LogFormat.FRAME_HEADER)
+        ? LogFormat.frameLength(window, from - windowStart, segment.salt, from)
+        : -1;
+  }
+
+  /** Brings a range into the window, unless the file ends first. */
+  private boolean load(int from, int length) throws IOException {
+    if (from >= windowStart && (long) from + length <= (long) windowStart + filled) {
+      return true;
     }
-    return from - windowStart;
+    if (length > window.length) {
+      window = new byte[length];
+    }
+    windowStart = from;
+    filled =
+        segment.file.read(from, window, Math.clamp(4L * filled + block, length, window.length));
+    return length <= filled;
   }
 }

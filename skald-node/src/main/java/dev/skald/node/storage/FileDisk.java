@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -168,21 +167,20 @@ final class FileDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long offset, int length) throws IOException {
-      byte[] bytes = new byte[length];
+    public int read(long offset, byte[] into, int length) throws IOException {
       ByteBuffer buffer = readBuffer.get();
       for (int done = 0; done < length; ) {
         int skip = (int) ((offset + done) % BLOCK);
         int wanted = Math.min(CHUNK, Math.ceilDiv(skip + length - done, BLOCK) * BLOCK);
         int got = channel.read(buffer.clear().limit(wanted), offset + done - skip) - skip;
         if (got <= 0) {
-          return Arrays.copyOf(bytes, done);
+          return done;
         }
         int taken = Math.min(got, length - done);
-        buffer.get(skip, bytes, done, taken);
+        buffer.get(skip, into, done, taken);
         done += taken;
       }
-      return bytes;
+      return length;
     }
 
     @Override

@@ -44,7 +44,6 @@ public final class NodeStorage implements Storage, AutoCloseable {
       throws IOException {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
-    RocksLibrary.load(folder.scratch());
     List<Integer> shards = folder.shards();
     if (onlyCopy && !shards.isEmpty() && !WriteAheadLog.exists(new FileDisk(folder.log()))) {
       throw new DamagedException("it has stores, but its log is gone", null);
@@ -52,14 +51,19 @@ public final class NodeStorage implements Storage, AutoCloseable {
     threads = new StorageThreads(fatal);
     files = new WholeFiles(folder, threads);
     reserve = new Reserve(folder.reserve());
-    log =
-        new WriteAheadLog(
-            new FileDisk(folder.log(), reserve),
-            LogLimits.retaining(limits.retainedLogBytes()),
-            threads,
-            new SecureRandom(),
-            onlyCopy,
-            shards);
+    RocksLibrary.loadSoon(folder.scratch());
+    try {
+      log =
+          new WriteAheadLog(
+              new FileDisk(folder.log(), reserve),
+              LogLimits.retaining(limits.retainedLogBytes()),
+              threads,
+              new SecureRandom(),
+              onlyCopy,
+              shards);
+    } finally {
+      RocksLibrary.load(folder.scratch());
+    }
     settings = new RocksSettings(limits);
     scrubber = new Scrubber(stores.values(), settings, threads);
     scrubber.start();

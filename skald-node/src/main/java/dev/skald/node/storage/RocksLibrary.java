@@ -12,6 +12,19 @@ final class RocksLibrary {
 
   private RocksLibrary() {}
 
+  /** Starts on another thread what {@link #load} then waits for. */
+  static void loadSoon(Path scratch) {
+    Runnable attempt =
+        () -> {
+          try {
+            load(scratch);
+          } catch (IOException | RuntimeException | UnsatisfiedLinkError e) {
+            // The call that needs the library tries again, and reports its failure.
+          }
+        };
+    Thread.ofPlatform().name("skald-start").start(attempt);
+  }
+
   static synchronized void load(Path scratch) throws IOException {
     if (loaded) {
       return;

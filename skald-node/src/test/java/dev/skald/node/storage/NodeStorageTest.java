@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +72,24 @@ class NodeStorageTest {
     }
     assertThat(Folders.names(data.resolve("log"))).hasSizeLessThan(25);
     assertThat(data.resolve("scratch")).isEmptyDirectory();
+  }
+
+  @Test
+  void recoveryDoesNotCopyTheWholeLogToTheHeap() {
+    int entries = 200;
+    int bytes = 100_000;
+    try (NodeStorage storage = open(true)) {
+      Log log = storage.openLog(0, loop.loop);
+      for (long index = 2; index <= entries; index++) {
+        append(log, index, bytes);
+      }
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    try (NodeStorage storage = open(true)) {
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(entries * bytes / 2);
+      assertThat(storage.openLog(0, loop.loop).lastIndex()).isEqualTo(entries);
+    }
   }
 
   @Test

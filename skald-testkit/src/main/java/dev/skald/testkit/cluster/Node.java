@@ -10,6 +10,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.Host;
 import dev.skald.core.host.Worker;
 import dev.skald.core.log.LogLimits;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.port.Storage;
@@ -158,7 +159,7 @@ public final class Node {
     }
     host =
         new Host(
-            app,
+            new Catalog(app),
             cluster.newClusterMap(),
             index,
             cluster.knownNodes(),

@@ -158,13 +158,13 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long offset, int length) throws IOException {
+    public int read(long offset, byte[] into, int length) throws IOException {
       if (unreadable) {
         throw new IOException("Input/output error");
       }
-      return offset >= size
-          ? Bytes.EMPTY
-          : Arrays.copyOfRange(bytes, (int) offset, (int) Math.min(size, offset + length));
+      int count = Math.clamp(size - offset, 0, length);
+      System.arraycopy(bytes, (int) Math.min(offset, size), into, 0, count);
+      return count;
     }
 
     @Override
