@@ -47,6 +47,8 @@ already so for a node that reached only the directory.
 
 ## Planning
 
+This is the first planner. [Placement](placement.md) tells of the one that replaced it.
+
 The planner is a function from one survey to a few orders: rebuild, drain, part replicas that share a machine or zone, split,
 even out replicas, even out leaders. Load is the width of the hash range, because splits make shards unequal. Measured heat
 is not used. A node has about 12 replicas, so it has at most 24 peers in replication, with no further rule.

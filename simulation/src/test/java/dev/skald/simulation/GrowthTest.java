@@ -48,11 +48,11 @@ class GrowthTest {
   @Test
   void replicasEndInDifferentZones() {
     play(
-        6,
+        3,
         12,
         3,
         (stage, operator) -> {
-          assertThat(operator.look().orElseThrow().crowdedShards()).isPositive();
+          add(stage, operator, 3);
 
           Overview after = settled(operator);
 

@@ -225,7 +225,7 @@ class HealthTest {
         });
   }
 
-  /** Shards have three nodes in a row, and the first shard holds the directory. */
+  /** The first three nodes hold the directory, and share no shard with the next three. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aShardThatHasLostTwoNodesFailsNobodysHealth(int firstLost) {
@@ -238,7 +238,8 @@ class HealthTest {
           List<Node> live = stage.cluster.nodes().stream().filter(Node::up).toList();
           assertThat(stage.time.runUntil(() -> !live.stream().allMatch(Node::saysHealthy), 10_000))
               .isFalse();
-          assertThat(stage.cluster.node(firstLost + 2).host().health().safeToStop()).isFalse();
+          assertThat(stage.cluster.node((firstLost + 2) % 3).host().health().safeToStop())
+              .isFalse();
 
           Node restarted = stage.cluster.node(firstLost + 4);
           assertThat(restarted.host().health().safeToStop()).isTrue();

@@ -48,8 +48,9 @@ class RelayTest {
     Stage.play(
         layout(nodes),
         stage -> {
+          int follower = stage.cluster.topology().shards().get(10).nodes().getLast();
           List<Integer> others =
-              IntStream.range(0, nodes).filter(n -> n != 10 && n != 12).boxed().toList();
+              IntStream.range(0, nodes).filter(n -> n != 10 && n != follower).boxed().toList();
           stage.network.cut(List.of(10), others);
           stage.network.cut(others, List.of(10));
           stage.time.runFor(3000);

@@ -7,6 +7,7 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.host.Restore;
@@ -94,7 +95,11 @@ class UnstartedHalfTest {
         cluster.topology().shards().stream()
             .map(half -> new ShardCut(1, half.id(), half.end(), 0, 0, List.of()))
             .toList();
-    Restore restore = new Restore(cuts, 4, Topology.even(4, 1), 1);
+    List<NodeSpec> nodes =
+        IntStream.range(0, 4)
+            .mapToObj(i -> new NodeSpec(i, "n" + i, "", "", "", "", "", NodeSpec.State.ACTIVE, 0))
+            .toList();
+    Restore restore = new Restore(cuts, nodes, Topology.even(4, 1), 1);
 
     restore.adapt(restore.shards().getFirst(), disk.putStore(0, Exports.of(disk, 0)), () -> {});
     cluster.time().runFor(1000);

@@ -44,6 +44,9 @@ public final class AddNodeCommand extends FolderCommand {
   @Option(names = "--zone", paramLabel = "NAME", description = "Likewise. Default: none.")
   private @Nullable String zone;
 
+  @Option(names = "--rack", paramLabel = "NAME", description = "Likewise, within its zone.")
+  private @Nullable String rack;
+
   @Option(names = "--no-start", description = "Only write their folders, for you to start.")
   private boolean noStart;
 
@@ -87,6 +90,16 @@ public final class AddNodeCommand extends FolderCommand {
     }
   }
 
+  /** A node with no label would count as apart from all others, though it may be beside them. */
+  private static void label(
+      Map<String, String> details, String key, @Nullable String given, List<String> ofOthers) {
+    if (given != null) {
+      details.put(key, given);
+    } else if (!ofOthers.contains("")) {
+      throw new ConfigException("Every other node has a %s, so give --%s".formatted(key, key));
+    }
+  }
+
   private ClusterFile.Node add(ClusterFile cluster, DirectoryClient directory, NodeSetup setup)
       throws IOException {
     List<Overview.Node> listed = directory.list().nodes();
@@ -110,9 +123,8 @@ public final class AddNodeCommand extends FolderCommand {
     details.put("peer", new Endpoint(http.host(), port + 1).toString());
     details.put("http", setup.url(http).toString());
     details.put("machine", machine == null ? http.host() : machine);
-    if (zone != null) {
-      details.put("zone", zone);
-    }
+    label(details, "zone", zone, listed.stream().map(Overview.Node::zone).toList());
+    label(details, "rack", rack, listed.stream().map(Overview.Node::rack).toList());
     List<Overview.Node> all = directory.add(name, details).nodes();
     int id = all.stream().map(Overview.Node::name).toList().indexOf(name);
     ClusterSetup.Node made = setup.write(all.subList(0, id + 1));

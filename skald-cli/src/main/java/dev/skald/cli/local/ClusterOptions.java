@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,6 +56,16 @@ final class ClusterOptions {
       split = ",",
       description = "One machine for each node, instead of loopback. Clients then use HTTPS.")
   private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--zones",
+      paramLabel = "ZONE",
+      split = ",",
+      description = "Each node's zone, in order. A shorter list is repeated. Default: none.")
+  private @Nullable List<String> zones;
+
+  @Option(names = "--racks", paramLabel = "RACK", split = ",", description = "Likewise, its rack.")
+  private @Nullable List<String> racks;
 
   @Option(
       names = "--tls-by-proxy",
@@ -210,6 +221,10 @@ final class ClusterOptions {
     match("--nodes", nodes, config.founders());
     match("--port", port, config.nodes().getFirst().http().getPort() - 10);
     match("--shards", shards, config.shards());
+    if (config.node() < config.founders()) { // Later nodes' files leave these to the directory.
+      matchInTurn("--zones", zones, config.nodes().stream().map(NodeConfig.Member::zone).toList());
+      matchInTurn("--racks", racks, config.nodes().stream().map(NodeConfig.Member::rack).toList());
+    }
     match("--provider", provider, config.app().get("provider"));
     if (!JavaCommand.runsSpringBootJar(first.command())) { // Its jar names the real one.
       match("--main", application.mainClass, JavaCommand.mainClassOf(first.command()));
@@ -227,6 +242,14 @@ final class ClusterOptions {
 
   boolean separateHosts() {
     return !hosts.isEmpty();
+  }
+
+  private static void matchInTurn(String option, @Nullable List<String> given, List<String> all) {
+    if (given != null) {
+      List<String> dealt =
+          IntStream.range(0, all.size()).mapToObj(i -> given.get(i % given.size())).toList();
+      match(option, String.join(",", dealt), String.join(",", all));
+    }
   }
 
   private static void match(String option, @Nullable Object given, @Nullable Object actual) {
@@ -271,6 +294,12 @@ final class ClusterOptions {
             : ClusterSetup.onLoopback(nodeCount(), basePort());
     if (shards != null) {
       setup = setup.shards(shards);
+    }
+    if (zones != null) {
+      setup = setup.label("zone", zones);
+    }
+    if (racks != null) {
+      setup = setup.label("rack", racks);
     }
     if (containers) {
       setup = setup.inContainers();

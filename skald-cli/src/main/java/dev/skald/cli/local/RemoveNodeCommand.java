@@ -29,15 +29,17 @@ public final class RemoveNodeCommand extends FolderCommand {
     ClusterFile cluster = ClusterFile.read(dir);
     Probe.requireNoCopy(cluster);
     try (DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
-      int told = -1;
+      String told = "";
       Overview.Node node = find(directory.remove(name));
       while (!node.state().equals("removed")) {
         if (!node.state().equals("leaving")) {
           throw new IOException(name + " has been made " + node.state() + " again, so it stays");
         }
-        if (node.replicas() != told) {
-          told = node.replicas();
-          say(name + " holds " + told + " replica(s).");
+        String news =
+            "%s holds %s replica(s). %s".formatted(name, node.replicas(), node.waitsFor());
+        if (!news.equals(told)) {
+          told = news;
+          say(news.strip());
         }
         Thread.sleep(POLL);
         node = find(directory.list());

@@ -44,7 +44,7 @@ record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build) {
     Restore restore =
         new Restore(
             saved.stream().map(BackupStore.Shard::cut).toList(),
-            config.founders(),
+            config.clusterMap().nodes().subList(0, config.founders()),
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
     restore.allowFor(Set.copyOf(changes));

@@ -25,6 +25,7 @@ class NodesCommand extends ClusterCommand {
         new Column("ALIVE", node -> node.path("alive").asBoolean() ? "yes" : "no"),
         Column.field("MACHINE", "machine"),
         Column.field("ZONE", "zone"),
+        Column.field("RACK", "rack"),
         Column.field("REPLICAS", "replicas"),
         new Column(
             "LEADS",
@@ -33,7 +34,9 @@ class NodesCommand extends ClusterCommand {
                     + (node.path("leadsNothing").asBoolean() ? " (barred)" : "")),
         new Column(
             "OF ALL DATA",
-            node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())));
+            node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())),
+        new Column(
+            "LOAD", node -> String.format(Locale.ROOT, "%.2f", node.path("load").asDouble())));
     int orders = answer.path("orders").size();
     String progress = orders > 0 ? orders + " changing" : "not settled";
     screen.line(
@@ -44,7 +47,7 @@ class NodesCommand extends ClusterCommand {
     Rebalancing.show(Rebalancing.of(answer), screen);
     int crowded = answer.path("crowdedShards").asInt();
     if (crowded > 0) {
-      screen.line(crowded + " have two replicas on one machine or in one zone.");
+      screen.line(crowded + " have two replicas on one machine, in one rack or in one zone.");
     }
     for (JsonNode node : answer.path("nodes")) {
       if (node.path("passedOver").asBoolean()) {
@@ -54,7 +57,7 @@ class NodesCommand extends ClusterCommand {
       }
     }
     if (answer.path("rebuildsHeld").asBoolean()) {
-      screen.line("Too many nodes are silent to rebuild any unasked. See: skald remove-node");
+      screen.line("Too many nodes are silent to rebuild any unasked. See: skald rebuild");
     }
   }
 }

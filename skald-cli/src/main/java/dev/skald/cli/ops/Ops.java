@@ -11,6 +11,7 @@ public final class Ops {
           GuardCommand.class,
           NodesCommand.class,
           DrainCommand.class,
+          RebuildCommand.class,
           LeadNothingCommand.class,
           SplitCommand.class,
           CallCommand.class,

@@ -12,6 +12,7 @@ import dev.skald.core.wire.Output;
  * @param http the URL for clients
  * @param machine nodes that share one are lost together
  * @param zone likewise, or empty
+ * @param rack likewise within its zone, or empty
  * @param revision grows with every change, from 0
  * @param leadsNothing whether an operator has told it to hand over all that it leads
  */
@@ -22,6 +23,7 @@ public record NodeSpec(
     String http,
     String machine,
     String zone,
+    String rack,
     State state,
     int revision,
     boolean leadsNothing) {
@@ -36,13 +38,18 @@ public record NodeSpec(
     /** Drains, and is then removed. */
     LEAVING,
     /** Gone for good, and turned away. */
-    REMOVED
+    REMOVED,
+    /** Silent, and its replicas are rebuilt at an operator's word. It is active once it reports. */
+    ABSENT
   }
 
   private static final State[] STATES = State.values();
 
   /** Stored as the top bit of the state's byte. */
   private static final int LEADS_NOTHING = 0x80;
+
+  /** The next bit says that the rack follows that byte. */
+  private static final int HAS_RACK = 0x40;
 
   /** A node that may lead. */
   public NodeSpec(
@@ -52,9 +59,10 @@ public record NodeSpec(
       String http,
       String machine,
       String zone,
+      String rack,
       State state,
       int revision) {
-    this(id, name, peer, http, machine, zone, state, revision, false);
+    this(id, name, peer, http, machine, zone, rack, state, revision, false);
   }
 
   public static NodeSpec read(Input in) {
@@ -65,26 +73,38 @@ public record NodeSpec(
     String machine = in.string();
     String zone = in.string();
     int flags = in.u8();
-    int state = flags & ~LEADS_NOTHING;
+    int state = flags & ~(LEADS_NOTHING | HAS_RACK);
+    String rack = (flags & HAS_RACK) == 0 ? "" : in.string();
     if (state >= STATES.length) {
       throw new MalformedException("a node is in an unknown state");
     }
     return new NodeSpec(
-        id, name, peer, http, machine, zone, STATES[state], in.varint(), flags != state);
+        id,
+        name,
+        peer,
+        http,
+        machine,
+        zone,
+        rack,
+        STATES[state],
+        in.varint(),
+        (flags & LEADS_NOTHING) != 0);
   }
 
   public void writeTo(Output out) {
     out.varint(id).string(name).string(peer).string(http).string(machine).string(zone);
-    out.u8(state.ordinal() | (leadsNothing ? LEADS_NOTHING : 0)).varint(revision);
+    out.u8(state.ordinal() | (leadsNothing ? LEADS_NOTHING : 0) | (rack.isEmpty() ? 0 : HAS_RACK));
+    (rack.isEmpty() ? out : out.string(rack)).varint(revision);
   }
 
   /** The next revision, in another state. */
   public NodeSpec in(State next) {
-    return new NodeSpec(id, name, peer, http, machine, zone, next, revision + 1, leadsNothing);
+    return new NodeSpec(
+        id, name, peer, http, machine, zone, rack, next, revision + 1, leadsNothing);
   }
 
   /** The next revision, told to lead nothing or allowed to lead again. */
   public NodeSpec leadingNothing(boolean nothing) {
-    return new NodeSpec(id, name, peer, http, machine, zone, state, revision + 1, nothing);
+    return new NodeSpec(id, name, peer, http, machine, zone, rack, state, revision + 1, nothing);
   }
 }

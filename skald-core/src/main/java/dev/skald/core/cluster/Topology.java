@@ -3,7 +3,9 @@ package dev.skald.core.cluster;
 import dev.skald.core.model.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** A cluster's shards, which cover every hash. It never changes. Nodes are numbered from 0. */
@@ -21,14 +23,15 @@ public final class Topology {
 
   /**
    * Equal shards, led by the nodes in turn. Each of a node's shards has other peers, where there
-   * are enough, so that its load spreads when it dies.
+   * are enough, so that its load spreads when it dies. A configuration with no {@code placement}
+   * means this one, so it must never change.
    */
   public static Topology even(int nodes, int shardCount) {
     if (nodes < 1 || nodes == 2 || shardCount < 1) {
       throw new IllegalArgumentException(
           "A cluster has one node, or at least three, and at least one shard");
     }
-    List<ShardSpec> shards = new ArrayList<>();
+    List<List<Integer>> places = new ArrayList<>();
     for (int i = 0; i < shardCount; i++) {
       int slot = i / nodes;
       List<Integer> members = new ArrayList<>(List.of(i % nodes));
@@ -36,8 +39,19 @@ public final class Topology {
         int stride = 1 + (slot + copy) % (nodes - 1);
         members.add((i + stride) % nodes);
       }
-      shards.add(
-          new ShardSpec(boundary(i, shardCount), boundary(i + 1, shardCount), members, slot));
+      places.add(members);
+    }
+    return of(places);
+  }
+
+  /** Equal shards, one in each of these places. Those that a node leads take its loops in turn. */
+  public static Topology of(List<List<Integer>> places) {
+    List<ShardSpec> shards = new ArrayList<>();
+    Map<Integer, Integer> led = new HashMap<>();
+    int count = places.size();
+    for (int i = 0; i < count; i++) {
+      int slot = led.merge(places.get(i).getFirst(), 1, Integer::sum) - 1;
+      shards.add(new ShardSpec(boundary(i, count), boundary(i + 1, count), places.get(i), slot));
     }
     return new Topology(shards);
   }

@@ -39,7 +39,9 @@ public final class Counters {
   private Map<String, String> restraining = new LinkedHashMap<>();
   private Map<String, String> restrained = Map.of();
   private long workBefore;
+  private long refusedBefore;
   private long load;
+  private boolean refusing;
 
   public void add(Count count, long amount) {
     counts[count.ordinal()] += amount;
@@ -76,11 +78,19 @@ public final class Counters {
     return load;
   }
 
-  public void endSecond() {
+  /** Whether it refused any request as busy in that second. */
+  public boolean refusing() {
+    return refusing;
+  }
+
+  /** A busy loop's ticks are late, so the second has lasted {@code millis}. */
+  public void endSecond(long millis) {
     restrained = restraining;
     restraining = new LinkedHashMap<>();
     long work = counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
-    load = work - workBefore;
+    load = (work - workBefore) * 1000 / Math.max(1, millis);
+    refusing = counts[Count.REFUSED_AS_BUSY.ordinal()] > refusedBefore;
+    refusedBefore = counts[Count.REFUSED_AS_BUSY.ordinal()];
     workBefore = work;
     hot = new LinkedHashMap<>();
     sampled.entrySet().stream()

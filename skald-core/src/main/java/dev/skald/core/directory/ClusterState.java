@@ -4,7 +4,9 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +18,7 @@ import java.util.Set;
  * @param live the nodes heard from just now
  * @param dead those that neither it nor their peers have heard for so long that they are replaced
  * @param led the shards whose leaders have just reported
- * @param heats how many times its share of the work each hot shard does, by id
+ * @param weights how much work each shard is taken to do
  * @param cutOff by shard, a member that its leader has not heard for so long that it is replaced
  * @param givenUp the orders that have lately got nowhere, and are not repeated yet
  * @param passedOver the nodes that those were to give a copy, which get one only as a last resort
@@ -27,7 +29,7 @@ record ClusterState(
     Set<Integer> live,
     Set<Integer> dead,
     Set<Integer> led,
-    Map<Integer, Integer> heats,
+    Weights weights,
     Map<Integer, Integer> cutOff,
     Set<Order> givenUp,
     Set<Integer> passedOver) {
@@ -35,9 +37,31 @@ record ClusterState(
   /** More than this share of the nodes silent at once is an outage, not a failed machine. */
   private static final int MASS_LOSS_DIVISOR = 5;
 
+  // Each outweighs all three pairs of replicas sharing the next.
+  private static final int SAME_MACHINE = 16;
+  private static final int SAME_RACK = 4;
+  private static final int SAME_ZONE = 1;
+
+  /** The same, but for where the shards are. */
+  ClusterState with(Topology other) {
+    return new ClusterState(other, nodes, live, dead, led, weights, cutOff, givenUp, passedOver);
+  }
+
   /** Whether {@code node} may be given replicas. */
   boolean takes(int node) {
     return live.contains(node) && nodes.get(node).state() == State.ACTIVE;
+  }
+
+  /** Whether it may, and has not lately failed to take one. */
+  boolean proven(int node) {
+    return takes(node) && !passedOver.contains(node);
+  }
+
+  /** Whether {@code node} has lost its copy of this shard, or has lately failed to take one. */
+  boolean failed(ShardSpec shard, int node) {
+    return lost(shard, node)
+        || (passedOver.contains(node)
+            && givenUp.stream().anyMatch(o -> o.shard() == shard.id() && o.nodes().contains(node)));
   }
 
   /** Whether {@code node} may be made a shard's preferred leader. */
@@ -50,19 +74,46 @@ record ClusterState(
     return dead.contains(node) || Integer.valueOf(node).equals(cutOff.get(shard.id()));
   }
 
+  /** Whether it has, or its node is silent just now. */
+  boolean missing(ShardSpec shard, int node) {
+    return !live.contains(node) || lost(shard, node);
+  }
+
+  /** Some of the shard's nodes, in the order in which to replace them. */
+  List<Integer> missingFirst(ShardSpec shard, List<Integer> some) {
+    List<Integer> sorted = new ArrayList<>(some);
+    sorted.sort(Comparator.comparing(node -> !missing(shard, node)));
+    return sorted;
+  }
+
+  /** By node, the work that it is meant to lead, as a multiple of the mean. */
+  double[] leading(Weights by) {
+    long leaders =
+        nodes.stream()
+            .filter(n -> n.state() == State.ACTIVE && !n.leadsNothing() && !dead.contains(n.id()))
+            .count();
+    double[] leading = new double[nodes.size()];
+    topology.shards().forEach(shard -> leading[shard.nodes().getFirst()] += by.of(shard) * leaders);
+    return leading;
+  }
+
   /**
    * Whether so many nodes with replicas are silent that rebuilding them would do more harm than
    * waiting.
    */
   boolean massLoss() {
     List<NodeSpec> active = nodes.stream().filter(node -> node.state() == State.ACTIVE).toList();
-    Set<Integer> holders = new HashSet<>();
-    topology.shards().forEach(shard -> holders.addAll(shard.nodes()));
+    BitSet holders = holders();
     long silent =
-        active.stream()
-            .filter(node -> !live.contains(node.id()) && holders.contains(node.id()))
-            .count();
+        active.stream().filter(node -> !live.contains(node.id()) && holders.get(node.id())).count();
     return silent > Math.max(1, active.size() / MASS_LOSS_DIVISOR);
+  }
+
+  /** The nodes that hold any replica. */
+  BitSet holders() {
+    BitSet holders = new BitSet();
+    topology.shards().forEach(shard -> shard.nodes().forEach(holders::set));
+    return holders;
   }
 
   /** Whether the order is still to be done, and all that it needs is there. */
@@ -75,17 +126,24 @@ record ClusterState(
             .allMatch(node -> shard.nodes().contains(node) ? live.contains(node) : takes(node));
   }
 
-  /** How badly {@code node} would share its fate with the replicas other than {@code leaver}'s. */
-  int clashes(ShardSpec shard, int leaver, int node) {
-    NodeSpec one = nodes.get(node);
+  /** How badly replicas on these nodes would share their fate, or 0 if they would not. */
+  int clashes(List<Integer> holders) {
     int clashes = 0;
-    for (int peer : shard.nodes()) {
-      NodeSpec other = nodes.get(peer);
-      if (peer != leaver) {
-        clashes += one.machine().equals(other.machine()) ? 3 : 0;
-        clashes += !one.zone().isEmpty() && one.zone().equals(other.zone()) ? 1 : 0;
+    for (int i = 1; i < holders.size(); i++) {
+      for (int j = 0; j < i; j++) {
+        clashes += clash(holders.get(i), holders.get(j));
       }
     }
     return clashes;
+  }
+
+  /** Likewise for two. Racks in different zones may have one name. */
+  int clash(int node, int peer) {
+    NodeSpec one = nodes.get(node);
+    NodeSpec other = nodes.get(peer);
+    boolean together = one.zone().equals(other.zone());
+    return (one.machine().equals(other.machine()) ? SAME_MACHINE : 0)
+        + (together && !one.rack().isEmpty() && one.rack().equals(other.rack()) ? SAME_RACK : 0)
+        + (together && !one.zone().isEmpty() ? SAME_ZONE : 0);
   }
 }

@@ -13,6 +13,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.wire.Input;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,9 +68,9 @@ public final class Directory {
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
-  private final Heat heat = new Heat();
+  private final Loads loads;
+  private final Rebalancer rebalancer;
   private @Nullable Topology recorded;
-  private @Nullable ClusterState planned;
   private long plannedAt;
   private long calledAt;
 
@@ -81,6 +82,12 @@ public final class Directory {
         new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
     silences = new Silences(context, census);
     calledAt = plannedAt = context.loop.millis();
+    loads = new Loads(Weights.storedIn(context.rows), plannedAt);
+    rebalancer =
+        new Rebalancer(
+            context.env.growth().shardsPerNode(),
+            Intent.storedIn(context.rows),
+            context.loop::nanos);
     if (metadata.nodes().isEmpty() && context.shard.nodes().size() > 1) {
       context.env.clusterMap().nodes().forEach(founder -> metadata.put(founder.in(State.ACTIVE)));
     }
@@ -97,7 +104,9 @@ public final class Directory {
     builds.noteRetention(sender, heartbeat.retentionMillis());
     NodeSpec node = metadata.node(sender);
     // A node that has had no answer may be out of reach, and could take no copy.
-    if (node != null && node.state() == State.JOINING && heartbeat.version() > 0) {
+    if (node != null
+        && (node.state() == State.JOINING || node.state() == State.ABSENT)
+        && heartbeat.version() > 0) {
       LOG.info("{} has joined the cluster.", node.name());
       metadata.put(node.in(State.ACTIVE));
     }
@@ -109,7 +118,11 @@ public final class Directory {
       }
     }
     for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.loads().size()); i++) {
-      heat.report(heartbeat.led().get(i).id(), heartbeat.loads().get(i));
+      boolean refusing = i < heartbeat.groups().size() && heartbeat.groups().get(i).refusing();
+      loads.report(
+          context.env.topology().shardOf(heartbeat.led().get(i).id()),
+          heartbeat.loads().get(i),
+          refusing);
     }
     List<Order> its =
         heartbeat.led().stream()
@@ -173,10 +186,11 @@ public final class Directory {
       new Membership(metadata, census, context.env.topology())
           .change(request.verb(), request.subject(), request.body());
     }
-    ClusterState state = state(context.loop.millis());
+    ClusterState state = state();
     plan(state);
+    List<Order> underWay = List.copyOf(orders.values());
     return Response.ok(
-        Json.write(Overview.of(state, List.copyOf(orders.values()), census.ready())));
+        Json.write(Overview.of(state, underWay, rebalancer, loads.measured(), census.ready())));
   }
 
   private Response runOnBuilds(Request.Cluster request) throws Failure {
@@ -185,7 +199,7 @@ public final class Directory {
     } else if (request.verb().equals("withdraw")) {
       builds.withdraw();
     }
-    ClusterState state = state(context.loop.millis());
+    ClusterState state = state();
     builds.update(mayLead(state));
     boolean alone = metadata.nodes().isEmpty();
     Set<Integer> live = alone ? mayLead(state) : state.live();
@@ -196,9 +210,9 @@ public final class Directory {
   /** All nodes but those that have not joined, have left, or are dead and have been replaced. */
   private Set<Integer> mayLead(ClusterState state) {
     Set<Integer> nodes = new HashSet<>(Set.of(context.env.node()));
+    BitSet holders = state.holders();
     for (NodeSpec node : state.nodes()) {
-      boolean replaced =
-          state.dead().contains(node.id()) && state.topology().shardsOn(node.id()).isEmpty();
+      boolean replaced = state.dead().contains(node.id()) && !holders.get(node.id());
       if (node.state() != State.JOINING && node.state() != State.REMOVED && !replaced) {
         nodes.add(node.id());
       }
@@ -214,7 +228,7 @@ public final class Directory {
     }
     long start = Long.parseLong(bounds.group(1));
     long end = Long.parseLong(bounds.group(2));
-    ClusterState state = state(context.loop.millis());
+    ClusterState state = state();
     ShardSpec shard = state.topology().shardOf((int) start);
     if (shard.id() != start
         || end <= start
@@ -241,16 +255,19 @@ public final class Directory {
 
   public void tick() {
     long now = context.loop.millis();
-    if (now - plannedAt >= PLAN_MILLIS) {
+    if (now - plannedAt >= PLAN_MILLIS || rebalancer.think()) {
       plannedAt = now;
       setbacks.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
       if (context.lineage.era() > 0 && !metadata.nodes().isEmpty()) {
         metadata.recoverNodes();
       }
-      ClusterState state = state(now);
+      ClusterState state = state();
       builds.update(mayLead(state));
       if (!metadata.nodes().isEmpty() && listsEveryHolder()) {
         plan(state);
+        if (loads.review(state, now)) {
+          context.rows.put(Weights.KEY, loads.planned());
+        }
         silences.record(metadata.nodes());
         removeEmptied(state.topology(), now);
       }
@@ -294,7 +311,7 @@ public final class Directory {
             .allMatch(shard -> Collections.max(shard.nodes()) < listed);
   }
 
-  private ClusterState state(long now) {
+  private ClusterState state() {
     Set<Integer> live = new HashSet<>();
     Set<Integer> dead = new HashSet<>();
     for (NodeSpec node : metadata.nodes()) {
@@ -311,7 +328,7 @@ public final class Directory {
         live,
         dead,
         census.led(),
-        heat.of(topology.shards(), now),
+        loads.planned(),
         census.cutOff(),
         setbacks.givenUp(),
         setbacks.passedOver());
@@ -322,14 +339,12 @@ public final class Directory {
       recorded = state.topology();
       recorded.shards().forEach(metadata::offer);
     }
-    if (!census.ready() || state.equals(planned)) {
+    if (!census.ready()) {
       return;
     }
-    planned = state;
     orders.values().removeIf(order -> !state.allows(order));
-    Rebalancer planner =
-        new Rebalancer(state, orders.values(), context.env.growth().shardsPerNode());
-    for (Order order : planner.plan()) {
+    Intent before = rebalancer.intent();
+    for (Order order : rebalancer.next(state, orders)) {
       orders.put(order.shard(), order);
       tell(
           census.leaderOf(order.shard()),
@@ -337,6 +352,9 @@ public final class Directory {
           0,
           List.of(order),
           BuildReport.Reply.NOTHING);
+    }
+    if (!rebalancer.intent().equals(before)) {
+      context.rows.put(Intent.KEY, rebalancer.intent());
     }
   }
 

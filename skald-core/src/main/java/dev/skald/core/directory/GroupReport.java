@@ -10,23 +10,25 @@ import dev.skald.core.wire.Output;
  * @param age how long before the heartbeat it certainly still led, in milliseconds
  * @param silence how long the quietest follower has been silent, in milliseconds
  */
-record GroupReport(long age, boolean copying, int quietest, long silence) {
+record GroupReport(long age, boolean copying, boolean refusing, int quietest, long silence) {
   /** The age of a leadership that no follower has confirmed. */
   private static final long OLDEST = 1L << 40;
 
-  static GroupReport of(Standing standing, long now) {
+  static GroupReport of(Leadership led, long now) {
+    Standing standing = led.standing();
     return new GroupReport(
         now - Math.clamp(standing.confirmedAt(), now - OLDEST, now),
         standing.copying(),
+        led.refusing(),
         standing.quietest(),
         Math.max(0, now - standing.heardAt()));
   }
 
   static GroupReport read(Input in) {
-    return new GroupReport(in.varlong(), in.bool(), in.varint() - 1, in.varlong());
+    return new GroupReport(in.varlong(), in.bool(), in.bool(), in.varint() - 1, in.varlong());
   }
 
   void writeTo(Output out) {
-    out.varint(age).bool(copying).varint(quietest + 1L).varint(silence);
+    out.varint(age).bool(copying).bool(refusing).varint(quietest + 1L).varint(silence);
   }
 }

@@ -168,7 +168,7 @@ public final class Heartbeater {
             peers,
             build,
             stamp == null ? null : stamp.plus(now - stampArrivedAt),
-            leaderships.values().stream().map(led -> GroupReport.of(led.standing(), now)).toList(),
+            leaderships.values().stream().map(led -> GroupReport.of(led, now)).toList(),
             env.settings().retention().toMillis(),
             env.vitals().own(now));
     loop.send(node, heartbeat.toFrame());

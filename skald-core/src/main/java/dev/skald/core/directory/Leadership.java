@@ -6,5 +6,6 @@ import dev.skald.core.replication.Standing;
  * What a node has to tell the directory of a shard that it leads.
  *
  * @param load how many turns it ran in the last second
+ * @param refusing whether it was offered more than that
  */
-public record Leadership(long load, Standing standing) {}
+public record Leadership(long load, boolean refusing, Standing standing) {}

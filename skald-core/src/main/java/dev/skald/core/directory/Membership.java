@@ -1,5 +1,7 @@
 package dev.skald.core.directory;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.Topology;
@@ -7,6 +9,8 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.ResultCode;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +50,7 @@ final class Membership {
       case "drain" -> set(name, State.DRAINING);
       case "remove" -> set(name, State.LEAVING);
       case "activate" -> activate(name);
+      case "rebuild" -> rebuildSilent();
       case "lead-nothing" -> setLeadsNothing(name, true);
       case "lead" -> setLeadsNothing(name, false);
       default ->
@@ -70,9 +75,10 @@ final class Membership {
     String http = field(json, "http", HTTP, "http://HOST:PORT or https://HOST:PORT");
     String machine = field(json, "machine", LABEL, "a name such as a host's");
     String zone = json.has("zone") ? field(json, "zone", LABEL, "a name such as a host's") : "";
+    String rack = json.has("rack") ? field(json, "rack", LABEL, "a name such as a host's") : "";
     NodeSpec same = named(name).orElse(null);
     int id = same == null ? metadata.nodes().size() : same.id();
-    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, State.JOINING, 1);
+    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, rack, State.JOINING, 1);
     // The node may have joined before a lost answer's repeat arrives.
     if (same != null
         && same.state() != State.REMOVED
@@ -84,6 +90,7 @@ final class Membership {
                 http,
                 machine,
                 zone,
+                rack,
                 same.state(),
                 same.revision(),
                 same.leadsNothing()))) {
@@ -112,6 +119,22 @@ final class Membership {
       throw new Failure(ResultCode.INVALID, "\"" + name + "\" must be " + description);
     }
     return value.asString();
+  }
+
+  /** Gives up waiting for the nodes that nobody hears, however many they are. */
+  private void rebuildSilent() throws Failure {
+    if (!census.ready()) {
+      throw new Failure(ResultCode.BUSY, "the directory has not yet found out who is silent");
+    }
+    Map<Boolean, List<NodeSpec>> bySilence =
+        metadata.nodes().stream()
+            .filter(node -> node.state() == State.ACTIVE)
+            .collect(partitioningBy(node -> census.silence(node.id()) >= Census.SILENCE_MILLIS));
+    if (bySilence.getOrDefault(false, List.of()).size() < COPIES) {
+      throw new Failure(
+          ResultCode.CONFLICT, "three copies need three live nodes; add and start another first");
+    }
+    bySilence.getOrDefault(true, List.of()).forEach(node -> metadata.put(node.in(State.ABSENT)));
   }
 
   private void setLeadsNothing(String name, boolean nothing) throws Failure {

@@ -26,8 +26,10 @@ final class MetadataStore {
   private static final int NODE = 0;
   private static final int SHARD = 1;
 
-  /** The table's later rows are those of {@link Silences}. */
+  // The table's later rows are those of Silences, Weights and Intent.
   static final int SILENCE = 2;
+  static final int WEIGHTS = 3;
+  static final int INTENT = 4;
 
   private record Line(long version, MapUpdate update) implements Row {
     static Line read(Input in) {

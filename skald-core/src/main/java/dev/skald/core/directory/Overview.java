@@ -1,22 +1,30 @@
 package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * The directory's answer to an operator.
  *
- * @param settled whether every shard has a leader and nothing more can be improved for now
+ * @param settled whether every shard has a leader, no node has still to be emptied, and nothing
+ *     more can be improved for now
  * @param rebuildsHeld whether so many nodes are silent that none is rebuilt unasked
- * @param crowdedShards how many have two replicas on one machine or in one zone
+ * @param crowdedShards how many have two replicas on one machine, in one rack or in one zone
+ * @param movesLeft how many replicas the present plan has still to copy. Another plan may follow.
+ * @param splitsLeft likewise, how many shards it has still to split
  */
 public record Overview(
     boolean settled,
     boolean rebuildsHeld,
     int shards,
     int crowdedShards,
+    int movesLeft,
+    int splitsLeft,
     List<Node> nodes,
     List<Order> orders) {
 
@@ -26,6 +34,8 @@ public record Overview(
    * @param leads how many shards prefer it as their leader
    * @param passedOver whether a copy to it has lately got nowhere
    * @param share the fraction of all hashes of which it holds a copy
+   * @param load the work of the shards that prefer it, as a multiple of the mean
+   * @param waitsFor why it can't be emptied or removed just now, as a sentence, or ""
    */
   public record Node(
       int id,
@@ -34,43 +44,51 @@ public record Overview(
       String http,
       String machine,
       String zone,
+      String rack,
       String state,
       boolean alive,
       int replicas,
       int leads,
       boolean leadsNothing,
       boolean passedOver,
-      double share) {}
+      double share,
+      double load,
+      String waitsFor) {}
 
-  static Overview of(ClusterState state, List<Order> orders, boolean planning) {
-    int[] replicas = new int[state.nodes().size()];
-    int[] leads = new int[replicas.length];
-    double[] shares = new double[replicas.length];
-    int crowded = 0;
+  private static final Set<State> EMPTYING = Set.of(State.DRAINING, State.LEAVING, State.ABSENT);
+
+  static Overview of(
+      ClusterState state,
+      List<Order> orders,
+      Rebalancer rebalancer,
+      Weights measured,
+      boolean planning) {
     List<ShardSpec> shards = state.topology().shards();
-    for (ShardSpec shard : shards) {
-      leads[shard.nodes().getFirst()]++;
-      crowded += shard.nodes().stream().anyMatch(n -> state.clashes(shard, n, n) > 0) ? 1 : 0;
-      for (int node : shard.nodes()) {
-        replicas[node]++;
-        shares[node] += shard.share();
-      }
-    }
-    List<Node> nodes =
-        state.nodes().stream()
-            .map(n -> describe(n, state, replicas[n.id()], leads[n.id()], shares[n.id()]))
-            .toList();
+    List<List<ShardSpec>> held = new ArrayList<>();
+    state.nodes().forEach(node -> held.add(new ArrayList<>()));
+    shards.forEach(shard -> shard.nodes().forEach(node -> held.get(node).add(shard)));
+    double[] loads = state.leading(measured);
+    int movesLeft = rebalancer.copiesLeft(state.topology());
     boolean settled =
-        planning
+        rebalancer.hasPlanned(state)
             && orders.isEmpty()
             && state.givenUp().isEmpty()
-            && state.led().size() == shards.size();
+            && state.led().size() == shards.size()
+            && state.nodes().stream()
+                .allMatch(n -> !EMPTYING.contains(n.state()) || held.get(n.id()).isEmpty());
     return new Overview(
-        settled, planning && state.massLoss(), shards.size(), crowded, nodes, orders);
+        settled,
+        planning && state.massLoss(),
+        shards.size(),
+        (int) shards.stream().filter(shard -> state.clashes(shard.nodes()) > 0).count(),
+        movesLeft,
+        rebalancer.splitsLeft(),
+        state.nodes().stream().map(n -> describe(n, state, held.get(n.id()), loads)).toList(),
+        orders);
   }
 
   private static Node describe(
-      NodeSpec node, ClusterState state, int replicas, int leads, double share) {
+      NodeSpec node, ClusterState state, List<ShardSpec> held, double[] loads) {
     return new Node(
         node.id(),
         node.name(),
@@ -78,12 +96,38 @@ public record Overview(
         node.http(),
         node.machine(),
         node.zone(),
+        node.rack(),
         node.state().name().toLowerCase(Locale.ROOT),
         state.live().contains(node.id()),
-        replicas,
-        leads,
+        held.size(),
+        (int) held.stream().filter(shard -> shard.nodes().getFirst() == node.id()).count(),
         node.leadsNothing(),
         state.passedOver().contains(node.id()),
-        share);
+        held.stream().mapToDouble(ShardSpec::share).sum(),
+        loads[node.id()],
+        EMPTYING.contains(node.state()) ? waitsFor(node, state, held) : "");
+  }
+
+  private static String waitsFor(NodeSpec node, ClusterState state, List<ShardSpec> held) {
+    for (ShardSpec shard : held) {
+      if (!state.led().contains(shard.id())) {
+        return "Shard %s has no leader.".formatted(shard.id());
+      }
+      for (int peer : shard.nodes()) {
+        if (peer != node.id() && !state.live().contains(peer)) {
+          return "%s, which also holds shard %s, is silent."
+              .formatted(state.nodes().get(peer).name(), shard.id());
+        }
+      }
+      if (state.live().stream().noneMatch(n -> state.takes(n) && !shard.nodes().contains(n))) {
+        return "No other live, active node can take shard %s.".formatted(shard.id());
+      }
+      if (state.givenUp().stream().anyMatch(order -> order.shard() == shard.id())) {
+        return "A copy of shard %s got nowhere, and will be tried again.".formatted(shard.id());
+      }
+    }
+    return held.isEmpty() && node.state() == State.LEAVING
+        ? "Every shard's leader has to confirm that it holds nothing."
+        : "";
   }
 }

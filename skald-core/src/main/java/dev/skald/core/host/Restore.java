@@ -3,11 +3,13 @@ package dev.skald.core.host;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Lineage;
 import dev.skald.core.deploy.Agreement;
 import dev.skald.core.directory.Builds;
+import dev.skald.core.directory.FirstPlacement;
 import dev.skald.core.legacy.OldRestoration;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
@@ -34,9 +36,9 @@ public final class Restore {
    *     cluster was founded with, so that the backup's shards are these or parts of them.
    * @param history the same for all of the new cluster's nodes, and for no other cluster
    */
-  public Restore(List<ShardCut> cuts, int nodes, Topology founding, long history) {
+  public Restore(List<ShardCut> cuts, List<NodeSpec> nodes, Topology founding, long history) {
     this.history = history;
-    List<ShardSpec> spread = Topology.even(nodes, cuts.size()).shards();
+    List<ShardSpec> spread = FirstPlacement.of(nodes, cuts.size()).shards();
     for (int i = 0; i < cuts.size(); i++) {
       ShardCut cut = cuts.get(i);
       ShardSpec whole = founding.shardOf(cut.shard());

@@ -37,6 +37,7 @@ public final class ShardRunner {
   private final Replicas replicas;
   private final Scheduler scheduler;
   private long ticks;
+  private long secondBeganAt;
 
   // For other threads, as of the last tick.
   private volatile int leading;
@@ -52,6 +53,7 @@ public final class ShardRunner {
       SplitChild.Receiver childReceiver) {
     this.env = env;
     this.loop = loop;
+    secondBeganAt = loop.millis();
     replicas = new Replicas(env, loop, storage, ownsSlot, saved, childReceiver);
     scheduler = new Scheduler(loop::nanos);
   }
@@ -178,11 +180,12 @@ public final class ShardRunner {
         taking.put(supervisor.spec().id(), leadership);
       }
       if (secondEnds) {
-        supervisor.endSecond();
+        supervisor.endSecond(loop.millis() - secondBeganAt);
       }
     }
     if (secondEnds) {
       replicas.tidy();
+      secondBeganAt = loop.millis();
     }
     leading = led;
     leaderships = taking;

@@ -224,11 +224,11 @@ final class ShardSupervisor {
   /** What to tell the directory, or null unless it leads and its group is not about to end. */
   @Nullable Leadership leadership() {
     Standing standing = shard != null && shard.takesOrders() ? shard.replica().standing() : null;
-    return standing == null ? null : new Leadership(counters.load(), standing);
+    return standing == null ? null : new Leadership(counters.load(), counters.refusing(), standing);
   }
 
-  void endSecond() {
-    counters.endSecond();
+  void endSecond(long millis) {
+    counters.endSecond(millis);
   }
 
   void assumeLost(int node) {

@@ -1,134 +1,296 @@
 package dev.skald.core.directory;
 
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import java.util.ArrayList;
+import dev.skald.core.directory.PaperCluster.Site;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Carries out each round of orders at once, until the planner has no more. */
 class RebalancerTest {
   @Test
   void aClusterAsFoundedNeedsNothing() {
-    for (int size : List.of(3, 4, 5, 12, 100)) {
-      ClusterState state = state(Topology.even(size, 4 * size), nodes(size, id -> "m" + id));
-      assertThat(new Rebalancer(state, List.of(), 4).plan()).isEmpty();
+    for (int size = 3; size <= 25; size++) {
+      for (int zones = 1; zones <= 4; zones++) {
+        int count = zones;
+        PaperCluster cluster = new PaperCluster(size, n -> new Site("z" + n % count, "", "m" + n));
+
+        assertThat(cluster.settle()).as("%d nodes in %d zones", size, zones).isZero();
+        assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.01);
+        assertThat(cluster.overview().crowdedShards()).isEqualTo(zones < 3 ? 3 * size : 0);
+      }
     }
+  }
+
+  @Test
+  void foundersListedRackByRackShareNoRackAndFewShards() {
+    for (int zoneSize : List.of(200, 600)) {
+      PaperCluster cluster =
+          new PaperCluster(
+              600, n -> new Site(zoneSize < 600 ? "z" + n / zoneSize : "", "r" + n / 20, "m" + n));
+
+      assertThat(cluster.overview().crowdedShards()).isZero();
+      assertThat(cluster.fatalPairs()).isLessThan(0.0034);
+      assertThat(cluster.settle()).isZero();
+    }
+  }
+
+  @Test
+  void twelveNodesGrowToSixHundredEvenlyAndNeverShareAZone() {
+    PaperCluster cluster = new PaperCluster(12, Site::inThreeZones);
+    for (int size : List.of(13, 50, 200, 600)) {
+      cluster.growTo(size);
+      cluster.settle();
+    }
+
+    assertThat(cluster.topology.shards()).hasSize(1800);
+    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.15);
+    assertThat(cluster.fullest()).isLessThan(1.15);
+    assertThat(cluster.fatalPairs()).isLessThan(0.0034);
+    assertThat(cluster.mostCrowded).isZero();
+    cluster.failOver();
+    assertThat(cluster.settle()).isZero();
   }
 
   @Test
   void threeNodesGrowToHundredsEvenly() {
-    List<NodeSpec> nodes = nodes(300, id -> "m" + id / 4 + (id < 3 ? "-" + id : ""));
+    PaperCluster cluster =
+        new PaperCluster(3, id -> new Site("", "", "m" + id / 4 + (id < 3 ? "-" + id : "")));
+    cluster.growTo(300);
 
-    Topology grown = settle(Topology.even(3, 12), nodes);
+    cluster.settle();
 
-    Overview overview = Overview.of(state(grown, nodes), List.of(), true);
-    assertThat(overview.shards()).isEqualTo(1200);
+    Overview overview = cluster.overview();
+    assertThat(overview.shards()).isEqualTo(900);
     assertThat(overview.crowdedShards()).isZero();
     for (Overview.Node node : overview.nodes()) {
       assertThat(node.share() * 300 / 3).isBetween(0.85, 1.15);
-      assertThat(node.leads()).isBetween(2, 7);
-      assertThat(node.replicas()).isLessThanOrEqualTo(18);
+      assertThat(node.leads()).isBetween(2, 5);
+      assertThat(node.replicas()).isLessThanOrEqualTo(13);
     }
   }
 
   @Test
-  void foundersThatShareMachinesAreParted() {
-    List<NodeSpec> nodes = nodes(12, id -> "m" + id / 4);
+  void shardsReachANewTrioThoughTheDirectoryFailsOverAtEveryStep() {
+    PaperCluster cluster = new PaperCluster(3, Site::inThreeZones);
+    cluster.growTo(6);
 
-    Topology parted = settle(Topology.even(12, 48), nodes);
+    for (int round = 0; round < 100 && cluster.carryOutARound(); round++) {
+      cluster.failOver();
+    }
 
-    Overview overview = Overview.of(state(parted, nodes), List.of(), true);
-    assertThat(overview.crowdedShards()).isZero();
-    assertThat(overview.nodes()).allMatch(node -> node.replicas() == 12);
+    assertThat(cluster.copies).isEqualTo(27);
+    assertThat(cluster.overview().nodes()).allMatch(node -> node.replicas() == 9);
+  }
+
+  @Test
+  void aDeathAndItsReplacementCopyOnlyWhatTheNodeHeld() {
+    PaperCluster cluster = new PaperCluster(60, Site::inThreeZones);
+
+    cluster.dead.add(0);
+    cluster.settle();
+    assertThat(cluster.copies).isEqualTo(9);
+    assertThat(cluster.fullest()).isLessThan(1.15);
+
+    cluster.growTo(61);
+    cluster.settle();
+    assertThat(cluster.copies).isEqualTo(18);
+    assertThat(cluster.mostCrowded).isZero();
+  }
+
+  @Test
+  void fewPairsOfDeathsAreFatalAfterManyRebuilds() {
+    PaperCluster cluster = new PaperCluster(600, Site::inThreeZones);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 4; i++) {
+      random.ints(8, 0, 600).forEach(cluster.dead::add);
+      cluster.settle();
+      cluster.failOver();
+
+      assertThat(cluster.fatalPairs()).isLessThan(0.007);
+    }
+    assertThat(cluster.dead).allMatch(node -> cluster.topology.shardsOn(node).isEmpty());
+  }
+
+  @Test
+  void aLostZoneIsRebuiltInTheOthersOnlyWhenAskedAndGetsItsCopiesBack() {
+    PaperCluster cluster = new PaperCluster(60, Site::inThreeZones);
+    List<Integer> zone = IntStream.range(0, 20).mapToObj(i -> 3 * i).toList();
+    cluster.dead.addAll(zone);
+    assertThat(cluster.settle()).isZero();
+
+    zone.forEach(node -> cluster.set(node, State.ABSENT));
+    cluster.settle();
+
+    assertThat(cluster.topology.shards())
+        .allSatisfy(shard -> assertThat(shard.nodes()).extracting(n -> n % 3).containsOnly(1, 2));
+    assertThat(cluster.fullest()).isLessThan(1.15);
+
+    cluster.dead.clear();
+    zone.forEach(node -> cluster.set(node, State.ACTIVE));
+    cluster.settle();
+
+    assertThat(cluster.overview().crowdedShards()).isZero();
+    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.15);
+  }
+
+  @Test
+  void aZoneOfOneNodeIsNotGivenACopyOfEverything() {
+    PaperCluster cluster =
+        new PaperCluster(30, id -> new Site(id < 30 ? "z" + id % 2 : "new", "", "m" + id));
+    cluster.growTo(31);
+
+    cluster.settle();
+
+    assertThat(cluster.fullest()).isLessThan(1.15);
+  }
+
+  @Test
+  void shardsOnConsecutiveNodesAreGatheredIntoTrios() {
+    PaperCluster cluster = new PaperCluster(12, id -> new Site("", "", "m" + id / 4));
+    cluster.topology = Topology.even(12, 36);
+
+    cluster.settle();
+
+    assertThat(cluster.overview().crowdedShards()).isZero();
+    assertThat(cluster.overview().nodes()).allMatch(node -> node.replicas() == 9);
+    assertThat(cluster.fatalPairs()).isLessThan(2.01 / 11);
+  }
+
+  @Test
+  void nodesThatAreSilentForAWhileMoveNothing() {
+    PaperCluster cluster = new PaperCluster(20, Site::inThreeZones);
+    for (int node = 0; node < 20; node++) {
+      cluster.silent.add(node);
+      assertThat(cluster.settle()).isZero();
+      cluster.failOver();
+      cluster.silent.clear();
+    }
+  }
+
+  @Test
+  void barringANodeFromLeadingCopiesNothing() {
+    PaperCluster cluster = new PaperCluster(12, Site::unlabelled);
+    cluster.nodes.set(4, cluster.nodes.get(4).leadingNothing(true));
+
+    cluster.settle();
+
+    assertThat(cluster.overview().nodes().get(4).leads()).isZero();
+    assertThat(cluster.copies).isZero();
   }
 
   @Test
   void noNodeTakesMoreThanTwoCopiesAtOnce() {
-    Topology topology = Topology.even(20, 80);
-    ClusterState state = state(topology, nodes(21, id -> "m" + id));
+    PaperCluster cluster = new PaperCluster(21, Site::unlabelled);
+    cluster.growTo(22);
+    Rebalancer rebalancer = new Rebalancer(0, Intent.NONE, () -> 0);
 
-    List<Order> orders = new Rebalancer(state, List.of(), 0).plan();
+    List<Order> orders = rebalancer.next(cluster.state(), Map.of());
 
-    assertThat(orders.stream().filter(order -> order.nodes().contains(20))).hasSize(2);
-    assertThat(new Rebalancer(state, orders, 0).plan()).noneMatch(o -> o.nodes().contains(20));
+    assertThat(orders).filteredOn(order -> order.nodes().contains(21)).hasSize(2);
+    var underWay = orders.stream().collect(Collectors.toMap(Order::shard, order -> order));
+    assertThat(rebalancer.next(cluster.state(), underWay)).noneMatch(o -> o.nodes().contains(21));
   }
 
   @Test
-  void heatPutsTwoLeadersOnALoopOnlyToRelieveABusierOneAndOnlyWhileItLasts() {
-    List<NodeSpec> nodes = nodes(12, id -> "m" + id);
-    Topology even = Topology.even(12, 48);
-    Map<Integer, Integer> warm = Map.of(0, 2, even.shards().get(12).id(), 2);
-    assertThat(settle(even, nodes, warm).shards()).isEqualTo(even.shards());
+  void unevenLoadIsSplitAndSpreadAndThenLeftAlone() {
+    PaperCluster cluster = new PaperCluster(60, Site::inThreeZones);
+    SplittableRandom random = new SplittableRandom(1);
+    int[] warmKeys = random.ints(200, 0, Topology.HASHES).toArray();
+    ToDoubleFunction<ShardSpec> turns =
+        shard -> 1e5 * shard.share() + 500.0 * IntStream.of(warmKeys).filter(shard::holds).count();
+    ToDoubleFunction<ShardSpec> noisy = s -> turns.applyAsDouble(s) * random.nextDouble(0.98, 1.02);
+    assertThat(cluster.busiest(turns)).isGreaterThan(1.5);
 
-    Topology relieved = settle(even, nodes, Map.of(0, 8));
-    assertThat(relieved.shards()).filteredOn(shard -> shard.nodes().getFirst() == 0).hasSize(1);
+    cluster.work(300, noisy);
 
-    assertThat(settle(relieved, nodes).shards())
-        .extracting(shard -> List.of(shard.nodes().getFirst(), shard.slot()))
-        .doesNotHaveDuplicates();
+    assertThat(cluster.busiest(turns)).isLessThan(1.15);
+    assertThat(cluster.work(600, noisy)).isZero();
+    cluster.failOver();
+    assertThat(cluster.work(60, noisy)).isZero();
   }
 
-  private static Topology settle(Topology start, List<NodeSpec> nodes) {
-    return settle(start, nodes, Map.of());
+  @Test
+  void aHotKeyGetsANodeToItselfAtTheCostOfThreeSplitsAndOnlyWhileItLasts() {
+    PaperCluster cluster = new PaperCluster(12, Site::unlabelled);
+    ToDoubleFunction<ShardSpec> usual = shard -> 1e5 * shard.share();
+    ToDoubleFunction<ShardSpec> sale = s -> usual.applyAsDouble(s) + (s.holds(0) ? 30_000 : 0);
+
+    cluster.work(300, sale);
+
+    int host = cluster.topology.shardOf(0).nodes().getFirst();
+    assertThat(cluster.overview().nodes().get(host).leads()).isOne();
+    assertThat(cluster.topology.shardOf(0).share() * 36).isBetween(0.12, 0.13);
+    assertThat(cluster.work(300, sale)).isZero();
+
+    cluster.work(120, usual);
+    assertThat(cluster.busiest(usual)).isLessThan(1.15);
+    assertThat(cluster.overview().nodes().get(host).load()).isGreaterThan(0.7);
   }
 
-  private static Topology settle(
-      Topology start, List<NodeSpec> nodes, Map<Integer, Integer> heats) {
-    Topology topology = start;
-    for (int round = 0; round < 500; round++) {
-      List<ShardSpec> changed = new ArrayList<>();
-      for (Order order : new Rebalancer(state(topology, nodes, heats), List.of(), 4).plan()) {
-        ShardSpec shard = topology.shardOf(order.shard());
-        changed.addAll(order.splits() ? halves(shard) : List.of(shard.movedTo(order.nodes())));
-      }
-      if (changed.isEmpty()) {
-        return topology;
-      }
-      topology = topology.with(changed);
+  @Test
+  void noiseBurstsAndLightLoadMoveNothing() {
+    PaperCluster cluster = new PaperCluster(3, Site::unlabelled);
+    SplittableRandom random = new SplittableRandom(1);
+
+    cluster.work(600, shard -> 20_000 * random.nextDouble(0.85, 1.15));
+    cluster.work(15, shard -> shard.holds(0) ? 50_000 : 1000);
+    cluster.work(600, shard -> shard.holds(0) ? 300 : 0);
+
+    assertThat(cluster.orders).isZero();
+  }
+
+  @Test
+  void aNodeThatRunsLittleBecauseItCannotKeepUpIsGivenNoMore() {
+    PaperCluster cluster = new PaperCluster(12, Site::unlabelled);
+    cluster.saturated.add(5);
+
+    assertThat(cluster.work(120, shard -> shard.nodes().getFirst() == 5 ? 300 : 1000)).isZero();
+  }
+
+  @Test
+  void aPlanMadeInSlicesGivesTheSameOrders() {
+    PaperCluster cluster = new PaperCluster(30, Site::inThreeZones);
+    cluster.dead.add(7);
+    long[] nanos = {0};
+    Rebalancer slow = new Rebalancer(3, Intent.NONE, () -> nanos[0] += Rebalancer.SLICE_NANOS);
+
+    assertThat(slow.next(cluster.state(), Map.of())).isEmpty();
+    int slices = 1;
+    while (!slow.think()) {
+      slices++;
     }
-    throw new AssertionError("The orders never end");
+
+    assertThat(slices).isGreaterThan(cluster.topology.shards().size());
+    assertThat(slow.next(cluster.state(), Map.of()))
+        .isNotEmpty()
+        .isEqualTo(cluster.rebalancer.next(cluster.state(), Map.of()));
   }
 
-  private static List<ShardSpec> halves(ShardSpec shard) {
-    int middle = (shard.id() + shard.end()) >>> 1;
-    int epoch = shard.epoch() + 1;
-    return List.of(
-        new ShardSpec(shard.id(), middle, shard.nodes(), 0, epoch, shard.generation()),
-        new ShardSpec(middle, shard.end(), shard.nodes(), 0, epoch, shard.generation()));
-  }
+  @Test
+  void aDrainShowsWhatIsLeftAndWhyItWaits() {
+    PaperCluster cluster = new PaperCluster(12, Site::unlabelled);
+    cluster.silent.add(1);
+    cluster.set(0, State.DRAINING);
 
-  private static ClusterState state(Topology topology, List<NodeSpec> nodes) {
-    return state(topology, nodes, Map.of());
-  }
+    cluster.settle();
+    assertThat(cluster.overview().settled()).isFalse();
+    assertThat(cluster.overview().nodes().getFirst().waitsFor())
+        .isEqualTo("n1, which also holds shard 0, is silent.");
 
-  private static ClusterState state(
-      Topology topology, List<NodeSpec> nodes, Map<Integer, Integer> heats) {
-    return new ClusterState(
-        topology,
-        nodes,
-        nodes.stream().map(NodeSpec::id).collect(toSet()),
-        Set.of(),
-        topology.shards().stream().map(ShardSpec::id).collect(toSet()),
-        heats,
-        Map.of(),
-        Set.of(),
-        Set.of());
-  }
+    cluster.silent.clear();
+    cluster.carryOutARound();
+    assertThat(cluster.overview().movesLeft()).isPositive().isEqualTo(9 - cluster.copies);
+    assertThat(cluster.overview().nodes().getFirst().waitsFor()).isEmpty();
 
-  private static List<NodeSpec> nodes(int count, IntFunction<String> machine) {
-    return IntStream.range(0, count)
-        .mapToObj(
-            id ->
-                new NodeSpec(id, "n" + id, "", "", machine.apply(id), "", NodeSpec.State.ACTIVE, 1))
-        .toList();
+    cluster.settle();
+    assertThat(cluster.overview().settled()).isTrue();
   }
 }

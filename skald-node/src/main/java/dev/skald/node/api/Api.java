@@ -146,6 +146,7 @@ public final class Api implements Router {
     for (String verb : List.of("drain", "remove", "activate", "lead", "lead-nothing")) {
       add(POST, "v1/admin/nodes/*/" + verb, ADMIN, in -> directory(verb, in.segment(3)));
     }
+    add(POST, "v1/admin/rebuild", ADMIN, in -> directory("rebuild", ""));
     add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
     BackupRoutes backups = new BackupRoutes(views::cuts);
     add(POST, "v1/admin/cuts/*/*", ADMIN, in -> submit(BackupRoutes.reach(in)));

@@ -71,7 +71,7 @@ final class ConfigReader {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
     Stream<String> fixed =
-        Stream.of("version", "cluster", "node", "founders", "knownNodes", "shards");
+        Stream.of("version", "cluster", "node", "founders", "knownNodes", "shards", "placement");
     Stream<String> tables = Stream.of("peer", "http", "nodes", "backup", "app");
     root.allowing(
         Stream.of(fixed, SETTINGS.stream(), tables).flatMap(keys -> keys).toArray(String[]::new));
@@ -95,6 +95,7 @@ final class ConfigReader {
         founders,
         Math.max(nodes.size(), root.has("knownNodes") ? root.number("knownNodes", 1, 10_000) : 0),
         shards,
+        root.has("placement") ? placement(root, founders, shards) : "",
         path(root, "data", "data"),
         root.has("loops")
             ? root.number("loops", 1, 256)
@@ -115,6 +116,11 @@ final class ConfigReader {
         root.has("backup") ? backup(root.table("backup")) : null,
         app(root.table("app")),
         root.only(SETTINGS.stream().filter(key -> !key.equals("data")).toList()));
+  }
+
+  private static String placement(ConfigTable root, int founders, int shards) {
+    return PlacementText.write(
+        root.parsed("placement", text -> PlacementText.read(text, founders, shards)), founders);
   }
 
   private BackupSettings backup(ConfigTable table) {
@@ -139,7 +145,7 @@ final class ConfigReader {
     List<Member> members = new ArrayList<>();
     Set<Object> seen = new HashSet<>();
     for (ConfigTable table : root.tables("nodes")) {
-      table.allowing("name", "peer", "http", "machine", "zone");
+      table.allowing("name", "peer", "http", "machine", "zone", "rack");
       Endpoint peer = table.parsed("peer", Endpoint::parse);
       Member member =
           new Member(
@@ -147,7 +153,8 @@ final class ConfigReader {
               peer,
               table.parsed("http", ConfigReader::url),
               table.has("machine") ? table.parsed("machine", ConfigReader::name) : peer.host(),
-              table.has("zone") ? table.parsed("zone", ConfigReader::name) : "");
+              table.has("zone") ? table.parsed("zone", ConfigReader::name) : "",
+              table.has("rack") ? table.parsed("rack", ConfigReader::name) : "");
       if (!seen.add(member.name())) {
         throw table.wrong("name", "is the same as an earlier node's");
       }

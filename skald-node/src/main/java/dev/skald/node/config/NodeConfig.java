@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node this node's place in {@code nodes}
  * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
+ * @param placement where those shards were, as a {@link PlacementText}
  * @param knownNodes how many nodes the cluster has had, at the least
  * @param retainedLog the bytes of log kept for replicas that lag
  * @param eraseWithin how soon deleted data must have left the disk
@@ -38,6 +39,7 @@ public record NodeConfig(
     int founders,
     int knownNodes,
     int shards,
+    String placement,
     Path data,
     int loops,
     Memory memory,
@@ -55,7 +57,8 @@ public record NodeConfig(
     Map<String, String> app,
     Map<String, String> inheritable) {
   /** A node of the cluster, as this one reaches it. */
-  public record Member(String name, Endpoint peer, URI http, String machine, String zone) {}
+  public record Member(
+      String name, Endpoint peer, URI http, String machine, String zone, String rack) {}
 
   /** A certificate chain and its private key, in PEM files. */
   public record Identity(Path certificate, Path key) {}
@@ -113,7 +116,7 @@ public record NodeConfig(
 
   /** The shards as the cluster was founded. */
   public Topology topology() {
-    return Topology.even(founders, shards);
+    return PlacementText.read(placement, founders, shards);
   }
 
   /** What this node knows before it reads its disk or hears from the directory. */
@@ -128,6 +131,7 @@ public record NodeConfig(
               m.http.toString(),
               m.machine,
               m.zone,
+              m.rack,
               NodeSpec.State.ACTIVE,
               0));
     }
@@ -147,7 +151,8 @@ public record NodeConfig(
             Endpoint.parse(spec.peer()),
             URI.create(spec.http()),
             spec.machine(),
-            spec.zone());
+            spec.zone(),
+            spec.rack());
   }
 
   public StorageLimits storageLimits() {
@@ -164,9 +169,13 @@ public record NodeConfig(
     return new Growth(shardsPerNode, rebuildAfter);
   }
 
-  /** What all nodes and data folders must agree on. The counts decide where each object is. */
+  /**
+   * What all nodes and data folders must agree on. The counts and the placement decide where each
+   * object is.
+   */
   public String clusterIdentity() {
-    return cluster + "-" + founders + "n-" + shards + "s";
+    String placed = placement.isEmpty() ? "" : "-" + Integer.toHexString(placement.hashCode());
+    return cluster + "-" + founders + "n-" + shards + "s" + placed;
   }
 
   /** Each replica may hold three checkpoints' worth of batches, and may have to lead. */
@@ -205,10 +214,12 @@ public record NodeConfig(
     return new NodeConfig(
         cluster,
         node,
-        List.of(new Member(self.name(), self.peer(), url, self.machine(), self.zone())),
+        List.of(
+            new Member(self.name(), self.peer(), url, self.machine(), self.zone(), self.rack())),
         founders,
         knownNodes,
         shards,
+        placement,
         data,
         loops,
         memory,

@@ -4,9 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.FirstPlacement;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
+import dev.skald.node.config.PlacementText;
 import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
@@ -44,7 +46,7 @@ public final class ClusterSetup {
   static final String HEADING =
       """
       # A Skald node. Paths are relative to this file.
-      # Never change cluster, founders, shards, or the names, order and number of [[nodes]].
+      # Never change cluster, founders, shards, placement, or the names, order and number of [[nodes]].
       """;
 
   private static final String BACKUP_KEY = "backup.";
@@ -55,6 +57,7 @@ public final class ClusterSetup {
   private final Map<String, Object> settings = new TreeMap<>();
   private final Map<String, Object> backup = new TreeMap<>();
   private final Map<String, String> app = new TreeMap<>();
+  private final Map<String, List<String>> labels = new TreeMap<>();
   private int shards;
   private boolean tlsByProxy;
   private boolean containers;
@@ -85,6 +88,16 @@ public final class ClusterSetup {
   /** How many to begin with. The default is three for each node. */
   public ClusterSetup shards(int shards) {
     this.shards = shards;
+    return this;
+  }
+
+  /** Gives the nodes a {@code zone} or a {@code rack}: they take these names in turn. */
+  public ClusterSetup label(String key, List<String> names) {
+    if (names.isEmpty() || names.size() > http.size()) {
+      throw new ConfigException(
+          "Name from 1 to %s %ss, not %s".formatted(http.size(), key, names.size()));
+    }
+    labels.put(key, List.copyOf(names));
     return this;
   }
 
@@ -135,7 +148,10 @@ public final class ClusterSetup {
   public Cluster write(Path dir) {
     Path root = dir.toAbsolutePath().normalize();
     String id = idPrefix + Secrets.randomHex(8);
-    NodeConfig.parse(configText(id, 0), Path.of(CONFIG)); // Fails before anything is written.
+    // This fails before anything is written.
+    NodeConfig unplaced = NodeConfig.parse(configText(id, 0, ""), Path.of(CONFIG));
+    String placement =
+        PlacementText.write(FirstPlacement.of(unplaced.clusterMap().nodes(), shards), http.size());
     requireNoCluster(root);
     try {
       Authority authority = Authority.create(root.resolve(AUTHORITY), id);
@@ -146,7 +162,7 @@ public final class ClusterSetup {
       for (int i = 0; i < http.size(); i++) {
         Folders.createPrivate(root.resolve(name(i)));
         Path file = configFile(root, i);
-        String text = configText(id, i);
+        String text = configText(id, i, placement);
         NodeConfig config = NodeConfig.parse(text, file);
         Folders.sync(Files.copy(trusted, config.peer().authority()));
         issue(authority, config);
@@ -250,7 +266,11 @@ public final class ClusterSetup {
     authority.issue(NodeName.of(config), host, config.peer().identity());
   }
 
-  private String configText(String id, int node) {
+  private String configText(String id, int node, String placement) {
+    Map<String, Object> keys = new TreeMap<>(settings);
+    if (!placement.isEmpty()) {
+      keys.put("placement", placement);
+    }
     StringBuilder text = new StringBuilder(HEADING);
     text.append(
         """
@@ -260,7 +280,7 @@ public final class ClusterSetup {
         shards = %s
         %s
         """
-            .formatted(id, name(node), shards, toml(settings)));
+            .formatted(id, name(node), shards, toml(keys)));
     // Containers' files differ only in the node's name, so that one can serve for all.
     text.append(
         containers
@@ -274,6 +294,10 @@ public final class ClusterSetup {
       text.append(
           "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
               .formatted(name(i), peer(i), url(i)));
+      for (Map.Entry<String, List<String>> label : labels.entrySet()) {
+        List<String> names = label.getValue();
+        text.append(toml(Map.of(label.getKey(), names.get(i % names.size()))));
+      }
     }
     if (!backup.isEmpty()) {
       text.append("\n[backup]\n").append(toml(backup));

@@ -74,6 +74,7 @@ class ScopesTest extends ApiFixture {
       POST /v1/admin/resolve/checkout/c/k     |
       POST /v1/admin/nodes/n1/drain           |
       POST /v1/admin/nodes/n1/lead-nothing    |
+      POST /v1/admin/rebuild                  |
       PUT /v1/admin/nodes/n9                  |
       POST /v1/admin/shards/0-8/split         |
       POST /v1/admin/assume-lost/n1           |

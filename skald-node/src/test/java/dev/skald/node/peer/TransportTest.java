@@ -192,7 +192,7 @@ class TransportTest {
               .mapToObj(
                   id ->
                       new NodeSpec(
-                          id, "p" + id, at, "http://" + at, "", "", NodeSpec.State.ACTIVE, 1))
+                          id, "p" + id, at, "http://" + at, "", "", "", NodeSpec.State.ACTIVE, 1))
               .toList();
       a.clusterMap.learn(new MapUpdate(added, List.of()));
       LoopTransport port = a.transport.port(0);

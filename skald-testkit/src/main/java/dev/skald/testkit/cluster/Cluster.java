@@ -6,6 +6,7 @@ import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.directory.FirstPlacement;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.shard.ShardStatus;
@@ -55,8 +56,8 @@ public final class Cluster {
       @Nullable Snapshot backup) {
     this.app = app;
     this.layout = layout;
-    topology = founding = Topology.even(layout.nodes(), layout.shards());
     founders = IntStream.range(0, layout.nodes()).mapToObj(this::describe).toList();
+    topology = founding = FirstPlacement.of(founders, layout.shards());
     knownNodes = layout.nodes();
     random = new SplittableRandom(shifted(seed));
     trace = new Trace(time, reader);
@@ -94,6 +95,14 @@ public final class Cluster {
     return topology;
   }
 
+  Topology founding() {
+    return founding;
+  }
+
+  List<NodeSpec> founders() {
+    return founders;
+  }
+
   /** What a node knows before it reads its disk. */
   ClusterMap newClusterMap() {
     ClusterMap clusterMap = new ClusterMap(founding, founders);
@@ -121,7 +130,15 @@ public final class Cluster {
     String name = "n" + index;
     String zone = layout.zones() == 0 ? "" : "z" + index % layout.zones();
     return new NodeSpec(
-        index, name, name + ":2", "http://" + name + ":1", name, zone, NodeSpec.State.ACTIVE, 0);
+        index,
+        name,
+        name + ":2",
+        "http://" + name + ":1",
+        name,
+        zone,
+        "",
+        NodeSpec.State.ACTIVE,
+        0);
   }
 
   /** How many nodes every configuration names, as {@code skald add-node} keeps it. */

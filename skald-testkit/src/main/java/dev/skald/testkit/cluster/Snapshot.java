@@ -3,7 +3,6 @@ package dev.skald.testkit.cluster;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.StoppedCopy;
@@ -46,8 +45,7 @@ public final class Snapshot {
             return result.join();
           }
         };
-    Layout layout = cluster.layout();
-    StoppedCopy copy = new StoppedCopy(Topology.even(layout.nodes(), layout.shards()), waiter);
+    StoppedCopy copy = new StoppedCopy(cluster.founding(), waiter);
     List<StoppedCopy.Disk> disks = new ArrayList<>();
     for (Node node : cluster.nodes()) {
       SimStorage disk = new SimStorage(time::afterMicros, cluster.newRandom());
@@ -152,7 +150,7 @@ public final class Snapshot {
   /** Fills the disks of a cluster whose nodes have not started. */
   void restoreInto(Cluster cluster) {
     long history = cuts.getFirst().time() + ++restores;
-    Restore restore = new Restore(cuts, cluster.nodes().size(), cluster.topology(), history);
+    Restore restore = new Restore(cuts, cluster.founders(), cluster.topology(), history);
     int[] unfinished = {0};
     for (Node node : cluster.nodes()) {
       node.disk().wipe();

@@ -1,0 +1,73 @@
+# Placement: trios, zones and measured load
+
+## The problem
+
+A simulation of 600 hosts with 0.3.0's planner found four faults.
+
+- Founding put copies on consecutive hosts, so one rack of 20 held every copy of 51 shards. With labels, parting them took 3,372 moves.
+- From 1.3 to 2.9% of all pairs of deaths cost some shard its majority. The aim was under 0.7%, which allows a node about four partners.
+- After growing from 12, the busiest host led 1.56 times the mean. Leaders could only move among a shard's three replicas, and load never moved a copy.
+- One plan held the directory's loop, which serves clients too, for 53 ms, or 116 ms at 1,000 hosts.
+
+## Which nodes share shards
+
+Only the last of these was built.
+
+| option | verdict |
+| --- | --- |
+| A ring, with each shard on three neighbours | Four partners, or 0.67%, with nothing in hand. A death breaks the alternation of zones, and load travels one place at a time. |
+| Any copysets, up to four partners a node | A new node can join only existing pairs, which then hold too much. Growth one node at a time needs old sets to be broken up anyway. |
+| Cells of three to six nodes, each shard within one | Bounded by construction. But with three zones one death leaves a cell of five whose lone node of one zone holds 1.67 shares, and costs 27 copies instead of 9. |
+| **Trios, and spares that may stand in anywhere** | Two partners, which leaves half the allowance for spares. A death turns two nodes into spares, and its nine copies go to nine nodes. Its replacement takes those nine back. Four or five nodes are one trio and some spares, so small clusters are placed as before. |
+
+The price is that a dead node's leading falls on two nodes, and only they can send its copies. A lost zone did that to every node anyway.
+
+## Planning
+
+The old planner chose single orders greedily. A move between trios is three orders, of which the first makes things worse, so `Plan` now works out destinations on a `Draft`, and
+`Rebalancer` walks towards them. That also tells operators what is left. A plan only repairs, or only splits, or only levels, so a rebuild never waits for the levelling to be worked out.
+
+Levelling lowers one sum of squares, of what nodes lead, what they hold and what each loop leads, and every change has a price. So it ends, and a second plan finds nothing.
+
+**The first version never settled** in the simulation, though it did on paper. It moved the directory's own shard one step, which began a new leadership, which saw three
+shards astride two trios and brought them back, every 7 s. Each failover also forgot the measured load, which caused 92 orders among 60 nodes. And with 150 spares it guessed other trios
+from the map, which caused up to 900. I had wanted a planner with no state. It now stores three things: the weights, the trios, and the destinations of long moves.
+
+## Load
+
+Turns stand in for time, as [before](slow-hosts.md#load), since they cost a checkout nothing more. The planner's weights are frozen, and replaced only when one node has been out of bounds in four
+windows of 5 s. A split can't be undone, so it needs two such weighings, and an idle cluster never splits for balance.
+
+The standard benchmark on three real nodes, at 500 checkouts a second, put the busiest at 1.01 to 1.13 in single windows, and nothing moved. Before that, two windows read 1.44 and 1.55, on starved cores.
+That drew attention to two flaws in the count, both found by reading. A "second" was 50 ticks, which a busy loop stretches. And a saturated host runs fewer turns, so it would look idle and be given more.
+The count is now divided by the true time, and a shard that refuses work is never taken to be lighter than was planned. Counting the refusals themselves would have let any flood split shards.
+
+## Founding
+
+The founding placement follows from the configuration, and no log holds it. Deriving it from the labels would have frozen the planner for ever, and an edited zone would have made nodes disagree on who holds a shard.
+So `init` runs the planner and writes the result as `placement`, whose hash is part of the cluster's identity. A file without it means the old layout, which the directory then gathers into trios.
+
+## Figures
+
+These are from the real planner on `PaperCluster`, which carries out orders at once, with three shards a node. "Loaded" is after 200 s of even load, which allows splits. They are single runs.
+
+| case | busiest, idle | busiest, loaded | fatal pairs | copies |
+| --- | --- | --- | --- | --- |
+| 12 to 600 at once, three zones | 1.04 | 1.04 | 0.33% | 2,640 |
+| 12 to 597 in 159 steps | | 1.149 at the worst step | 0.34% | 14,185 |
+| Then 30 deaths, one by one | 1.48 | 1.11 | 0.41% | 1,591 |
+| 600, and 20 of one zone die | 1.29 | 1.13 | 0.55% | 180 |
+| Founded in zones of 250, 200 and 150 | 1.00 | 1.00 | 0.69% | 0 |
+| Grown to those | 1.04 | 1.04 | **0.79%** | 2,698 |
+| 450, and a fourth zone of 150 | 1.11 | 1.11 | 0.67% | 1,050 |
+| 999, one zone rebuilt in the other two | 1.11 | | 0.30% | 4,321 |
+| That zone returns | 1.00 | | 0.20% | 5,994 |
+| 600 as 0.3.0 founded them | 1.00 | | 0.33% | 1,800 |
+
+At 999 nodes a plan took 19 ms of CPU after one death, and 1.3 s after a zone's. It runs for 2 ms in each 20, and its longest step was 1.9 ms. The very first step in a fresh JVM took 40 ms.
+
+## Not done
+
+- Spares are the weak point. Trios are never broken up to absorb them, so a fourth zone stays spare, and very unequal zones pass 0.7%.
+- Each time three spares can form a trio they do, and give up what they shared with others. Thirty deaths cost 1,591 copies, about six times what was lost.
+- Shards never merge, so years of hot keys could use up a node's allowance of splits.

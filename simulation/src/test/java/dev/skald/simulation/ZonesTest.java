@@ -1,0 +1,102 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.Overview;
+import dev.skald.core.port.Growth;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.wire.Bytes;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.tidewell.Stock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nine nodes in three zones, of which the first, where the directory is led, is lost. */
+class ZonesTest {
+  private static final int SHARDS = 9;
+  private static final List<Integer> ZONE = List.of(0, 3, 6);
+  private static final Request REBUILD = Request.cluster("rebuild", "", Bytes.EMPTY);
+
+  @Test
+  void everyShardServesWithinTwoSecondsOfLosingAZoneFromTheFirstMoment() {
+    Stage.play(
+        layout(9),
+        stage -> {
+          ZONE.stream().map(stage.cluster::node).forEach(Node::losePower);
+
+          List<Response> answers = new ArrayList<>();
+          for (Node survivor : stage.cluster.nodes().stream().filter(Node::up).toList()) {
+            for (String sku : keyOnEach(stage, "stock")) {
+              Request write = stage.client.call("stock", sku, new Stock.Restock(1));
+              survivor.submit(List.of(write), answers::addAll);
+            }
+          }
+          stage.time.runFor(2000);
+
+          assertThat(answers).hasSize(6 * SHARDS).allMatch(answer -> answer.status() == 200);
+          assertThat(stage.cluster.topology().shards()).allMatch(shard -> shard.epoch() == 0);
+        });
+  }
+
+  @Test
+  void afterARebuildAFurtherDeathStopsNothingAndTheZoneGetsItsCopiesBack() {
+    Stage.play(
+        layout(9),
+        stage -> {
+          Reshaper operator = new Reshaper(stage.cluster);
+          List<String> tapes = keyOnEach(stage, "tape");
+          tapes.forEach(tape -> stage.append(tape, 1, 1));
+          List<ShardSpec> before = stage.cluster.topology().shards();
+          ZONE.stream().map(stage.cluster::node).forEach(Node::losePower);
+          stage.time.runFor(12_000);
+          assertThat(stage.cluster.topology().shards()).isEqualTo(before);
+
+          stage.client.askOk(REBUILD);
+          assertThat(operator.settle(60_000)).isTrue();
+
+          for (ShardSpec shard : stage.cluster.topology().shards()) {
+            assertThat(shard.nodes()).extracting(node -> node % 3).containsOnly(1, 2);
+          }
+          stage.leader(0).losePower();
+          tapes.forEach(tape -> stage.append(tape, 2, 2));
+
+          stage.cluster.nodes().stream().filter(node -> !node.up()).forEach(Node::start);
+          stage.world.awaitHealth();
+          assertThat(operator.settle(60_000)).isTrue();
+          Overview after = operator.look().orElseThrow();
+          assertThat(after.crowdedShards()).isZero();
+          assertThat(after.nodes()).allMatch(n -> n.state().equals("active") && n.replicas() == 3);
+          tapes.forEach(tape -> assertThat(stage.marks(tape)).isEqualTo(Stage.upTo(2)));
+          stage.finish();
+        });
+  }
+
+  @Test
+  void aRebuildIsRefusedUnlessThreeNodesAreLeft() {
+    Stage.play(
+        layout(3),
+        stage -> {
+          stage.cluster.node(2).losePower();
+          stage.time.runFor(6000);
+
+          assertThat(stage.client.ask(REBUILD).status()).isEqualTo(409);
+        });
+  }
+
+  private static List<String> keyOnEach(Stage stage, String type) {
+    return IntStream.range(0, SHARDS).mapToObj(shard -> stage.keyOn(shard, type)).toList();
+  }
+
+  private static Layout layout(int nodes) {
+    return new Layout(nodes, 1, SHARDS, new Settings(Stage.RETENTION, 4 << 10, 8))
+        .with(new Growth(0, Duration.ofSeconds(6)), 3);
+  }
+}

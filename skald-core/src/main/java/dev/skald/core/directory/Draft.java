@@ -1,0 +1,184 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.ShardSpec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A placement of shards that a {@link Plan} is working on, and what each change to it would cost.
+ */
+final class Draft {
+  // How much an uneven share of copies, or of a node's leaders among its loops, counts beside an
+  // uneven share of leading.
+  private static final double HOLDING = 0.5;
+  private static final double LOOPS = 0.1;
+
+  // What a change must gain, for each unit of the shard's weight. These keep noise from moving it.
+  private static final double PRICE_OF_HANDOVER = 0.03;
+  private static final double PRICE_OF_COPY = 0.01;
+  private static final double PRICE_OF_NEW_PAIR = 0.01;
+
+  /**
+   * Weights are multiples of this, so that sums are exact, and an undone change leaves no trace.
+   */
+  private static final double GRAIN = Trios.SIZE * 0x1p-20;
+
+  /** A shard, and where the draft has it, the preferred leader first. */
+  static final class Shard {
+    final ShardSpec spec;
+
+    /** Its work, where 1 is the mean of what the nodes lead. */
+    final double weight;
+
+    boolean movable;
+    List<Integer> nodes;
+
+    private Shard(ShardSpec spec, double weight, boolean movable, List<Integer> nodes) {
+      this.spec = spec;
+      this.weight = weight;
+      this.movable = movable;
+      this.nodes = nodes;
+    }
+
+    /** What prices are multiplied by. A change to the directory's shard halts it for seconds. */
+    private double disruption() {
+      return spec.id() == Directory.SHARD ? 2 * weight : weight;
+    }
+  }
+
+  /** A place for a shard. A negative cost is a gain. */
+  record Change(Shard shard, List<Integer> nodes, double cost) {}
+
+  private final ClusterState state;
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<List<Shard>> byNode = new ArrayList<>();
+  private final double[] leading;
+  private final double[] holding;
+  private final double[][] leadingByLoop;
+
+  Draft(ClusterState state, int loops) {
+    this.state = state;
+    state.nodes().forEach(node -> byNode.add(new ArrayList<>()));
+    leading = new double[byNode.size()];
+    holding = new double[byNode.size()];
+    leadingByLoop = new double[byNode.size()][loops];
+  }
+
+  void add(ShardSpec spec, double weight, boolean movable, List<Integer> nodes) {
+    shards.add(new Shard(spec, Math.ceil(weight / GRAIN) * GRAIN, movable, nodes));
+    enter(shards.getLast());
+  }
+
+  List<Shard> shards() {
+    return shards;
+  }
+
+  List<Shard> on(int node) {
+    return byNode.get(node);
+  }
+
+  List<Shard> ledBy(int node) {
+    return on(node).stream().filter(shard -> shard.nodes.getFirst() == node).toList();
+  }
+
+  /** The weight that the node leads. */
+  double leading(int node) {
+    return leading[node];
+  }
+
+  /** A third of the weight that it holds, which has the same mean. */
+  double holding(int node) {
+    return holding[node];
+  }
+
+  void place(Shard shard, List<Integer> nodes) {
+    weigh(shard, -shard.weight);
+    shard.nodes.forEach(node -> on(node).remove(shard));
+    shard.nodes = nodes;
+    enter(shard);
+  }
+
+  private void enter(Shard shard) {
+    weigh(shard, shard.weight);
+    shard.nodes.forEach(node -> on(node).add(shard));
+  }
+
+  private void weigh(Shard shard, double weight) {
+    leading[shard.nodes.getFirst()] += weight;
+    leadingByLoop[shard.nodes.getFirst()][loopOf(shard)] += weight;
+    shard.nodes.forEach(node -> holding[node] += weight / Trios.SIZE);
+  }
+
+  private int loopOf(Shard shard) {
+    return shard.spec.slot() % leadingByLoop[0].length;
+  }
+
+  /** The shard on these nodes, under the best of those that may lead, or else under the first. */
+  Change bestLed(Shard shard, List<Integer> nodes) {
+    int best = 0;
+    double least = Double.MAX_VALUE;
+    for (int i = 0; i < nodes.size(); i++) {
+      double cost = costOfLeader(shard, nodes.get(i));
+      if (cost < least && state.mayLead(nodes.get(i))) {
+        best = i;
+        least = cost;
+      }
+    }
+    return led(shard, nodes, nodes.get(best));
+  }
+
+  /** Its cost is the change in the sum of the squares of all loads, plus its price. */
+  Change led(Shard shard, List<Integer> nodes, int leader) {
+    double cost = costOfLeader(shard, leader);
+    double part = shard.weight / Trios.SIZE;
+    for (int node : shard.nodes) {
+      cost += nodes.contains(node) ? 0 : HOLDING * part * (part - 2 * holding[node]);
+    }
+    for (int node : nodes) {
+      if (!shard.nodes.contains(node)) {
+        cost += HOLDING * part * (part + 2 * holding[node]);
+        cost += shard.disruption() * (PRICE_OF_COPY + PRICE_OF_NEW_PAIR * strangers(node, nodes));
+      }
+    }
+    List<Integer> next = new ArrayList<>(nodes);
+    Collections.swap(next, 0, next.indexOf(leader));
+    return new Change(shard, next, cost);
+  }
+
+  private double costOfLeader(Shard shard, int to) {
+    int from = shard.nodes.getFirst();
+    double[] loopsFrom = leadingByLoop[from];
+    double hosts = leading[to] - leading[from] + shard.weight;
+    double loops = leadingByLoop[to][loopOf(shard)] - loopsFrom[loopOf(shard)] + shard.weight;
+    return from == to
+        ? 0
+        : 2 * shard.weight * (hosts + LOOPS * loops) + shard.disruption() * PRICE_OF_HANDOVER;
+  }
+
+  /** How many of {@code nodes} share no shard with {@code node} yet. */
+  private int strangers(int node, List<Integer> nodes) {
+    int strangers = 0;
+    for (Integer peer : nodes) {
+      boolean known = peer == node;
+      for (int i = 0; !known && i < on(node).size(); i++) {
+        known = on(node).get(i).nodes.contains(peer);
+      }
+      strangers += known ? 0 : 1;
+    }
+    return strangers;
+  }
+
+  static List<Integer> replacing(List<Integer> nodes, int leaver, int newcomer) {
+    List<Integer> next = new ArrayList<>(nodes);
+    next.set(next.indexOf(leaver), newcomer);
+    return next;
+  }
+
+  /** Those of {@code nodes} that are not among {@code others}. */
+  static List<Integer> without(List<Integer> nodes, List<Integer> others) {
+    List<Integer> rest = new ArrayList<>(nodes);
+    rest.removeAll(others);
+    return rest;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.directory.Draft.Change;
+import dev.skald.core.directory.Draft.Shard;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Evens out a {@link Draft}, by going round the nodes, the busiest first, until none has a change
+ * worth its price. Each change lowers one sum of squares, so it ends, and never comes back.
+ */
+final class Leveller {
+  /** Data is copied only from or to a node that is further than this from the mean. */
+  private static final double BAND = 0.08;
+
+  /** How many of the least loaded nodes are tried, by each measure. */
+  private static final int TRIED = 4;
+
+  private final ClusterState state;
+  private final Draft draft;
+  private final Trios trios;
+  private final List<Integer> members;
+  private final int mostReplicas;
+  private final double meanHolding;
+
+  // The nodes that can be given a copy, the least loaded first.
+  private final NavigableSet<Integer> byLeading;
+  private final NavigableSet<Integer> byHolding;
+
+  private final Deque<Integer> round = new ArrayDeque<>();
+  private boolean changed = true;
+
+  Leveller(ClusterState state, Draft draft, Trios trios, List<Integer> members, int mostReplicas) {
+    this.state = state;
+    this.draft = draft;
+    this.trios = trios;
+    this.members = members;
+    this.mostReplicas = mostReplicas;
+    meanHolding = members.stream().mapToDouble(draft::holding).average().orElse(0);
+    byLeading = new TreeSet<>(Comparator.comparingDouble(draft::leading).thenComparing(id -> id));
+    byHolding = new TreeSet<>(Comparator.comparingDouble(draft::holding).thenComparing(id -> id));
+    members.forEach(this::list);
+  }
+
+  /** Looks at one more node, or says that it is done. */
+  boolean relieveNext() {
+    if (round.isEmpty() && changed) {
+      changed = false;
+      members.stream()
+          .sorted(Comparator.comparingDouble(node -> -draft.leading(node) - draft.holding(node)))
+          .forEach(round::add);
+    }
+    if (round.isEmpty()) {
+      return false;
+    }
+    int node = round.remove();
+    changed |= handOver(node) || giveAway(node);
+    return true;
+  }
+
+  /** Has a follower lead one of the node's shards, if need be in exchange for one of its own. */
+  private boolean handOver(int node) {
+    List<Change> best = List.of();
+    double least = 0;
+    for (Shard shard : draft.ledBy(node)) {
+      List<Integer> before = shard.nodes;
+      for (int follower : before) {
+        if (follower == node || !shard.movable || !state.mayLead(follower)) {
+          continue;
+        }
+        Change there = draft.led(shard, before, follower);
+        if (there.cost() < least) {
+          best = List.of(there);
+          least = there.cost();
+        }
+        draft.place(shard, there.nodes());
+        for (Shard other : draft.on(node)) {
+          if (other.movable && other.nodes.getFirst() == follower && state.mayLead(node)) {
+            Change back = draft.led(other, other.nodes, node);
+            if (there.cost() + back.cost() < least) {
+              best = List.of(there, back);
+              least = there.cost() + back.cost();
+            }
+          }
+        }
+        draft.place(shard, before);
+      }
+    }
+    best.forEach(this::make);
+    return !best.isEmpty();
+  }
+
+  /** Moves one of the node's copies to a spare, or a whole shard to another trio. */
+  private boolean giveAway(int node) {
+    double excess = Math.max(draft.leading(node), draft.holding(node) / meanHolding) - 1;
+    if (excess <= 0) {
+      return false;
+    }
+    Change best = null;
+    for (int taker : takersFor(node)) {
+      if (excess <= BAND && !isShort(taker)) {
+        continue;
+      }
+      for (Shard shard : draft.on(node)) {
+        if (!shard.movable || shard.nodes.contains(taker) || isPinned(shard, node, taker)) {
+          continue;
+        }
+        List<Integer> next = Draft.replacing(shard.nodes, node, taker);
+        next = trios.suit(next) ? next : trios.of(taker);
+        if (!next.isEmpty() && Draft.without(next, shard.nodes).stream().allMatch(this::hasRoom)) {
+          Change change = draft.bestLed(shard, next);
+          if (change.cost() < (best == null ? 0 : best.cost())
+              && state.mayLead(change.nodes().getFirst())) {
+            best = change;
+          }
+        }
+      }
+    }
+    if (best != null) {
+      make(best);
+    }
+    return best != null;
+  }
+
+  /**
+   * Barring a node from leading must copy nothing, so its shards move only to even out the data.
+   */
+  private boolean isPinned(Shard shard, int from, int to) {
+    return !shard.nodes.stream().allMatch(state::mayLead)
+        && draft.holding(from) - draft.holding(to) <= shard.weight / Trios.SIZE + BAND;
+  }
+
+  private boolean isShort(int node) {
+    return (state.mayLead(node) && draft.leading(node) < 1 - BAND)
+        || draft.holding(node) < (1 - BAND) * meanHolding;
+  }
+
+  /** The least loaded nodes, and those that would need no new peer to stand in for this one. */
+  private Set<Integer> takersFor(int node) {
+    Set<Integer> peers = new TreeSet<>();
+    draft.on(node).forEach(shard -> peers.addAll(shard.nodes));
+    Set<Integer> takers = new TreeSet<>();
+    peers.forEach(peer -> draft.on(peer).forEach(shard -> takers.addAll(shard.nodes)));
+    byLeading.stream().filter(state::mayLead).limit(TRIED).forEach(takers::add);
+    byHolding.stream().limit(TRIED).forEach(takers::add);
+    String zone = state.nodes().get(node).zone();
+    byHolding.stream()
+        .filter(other -> state.nodes().get(other).zone().equals(zone))
+        .limit(TRIED)
+        .forEach(takers::add);
+    return takers;
+  }
+
+  private void make(Change change) {
+    List<Integer> touched = new ArrayList<>(change.shard().nodes);
+    touched.addAll(change.nodes());
+    touched.forEach(byLeading::remove);
+    touched.forEach(byHolding::remove);
+    draft.place(change.shard(), change.nodes());
+    touched.forEach(this::list);
+  }
+
+  private void list(int node) {
+    if (hasRoom(node)) {
+      byLeading.add(node);
+      byHolding.add(node);
+    }
+  }
+
+  private boolean hasRoom(int node) {
+    return state.proven(node) && draft.on(node).size() < mostReplicas;
+  }
+}

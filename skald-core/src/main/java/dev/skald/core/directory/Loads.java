@@ -1,0 +1,109 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.ShardSpec;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Measures the shards' work. The planner is given new {@link Weights} only when some node has been
+ * overloaded or deserted for twenty seconds on end, so noise and short bursts move nothing.
+ */
+final class Loads {
+  /** A node is overloaded when it leads more than this multiple of the mean. */
+  static final double OVERLOAD = 1.15;
+
+  static final long WINDOW_MILLIS = 5000;
+  private static final int LASTING_WINDOWS = 4;
+
+  /** A node is deserted when it leads less than this part of what was planned for it. */
+  private static final double DESERTED = 0.7;
+
+  /** So few turns a second burden no node, and every shard counts for its part of them. */
+  private static final double LEAST_TURNS_A_NODE = 200;
+
+  private final Map<ShardSpec, LongSummaryStatistics> reports = new HashMap<>();
+  private final Set<ShardSpec> saturated = new HashSet<>();
+  private final Deque<Weights> windows = new ArrayDeque<>();
+  private Weights planned;
+  private long windowStart;
+
+  /** By node, for how many windows it has been overloaded or deserted. */
+  private int[] streaks = {};
+
+  Loads(Weights stored, long now) {
+    planned = stored;
+    windows.add(stored);
+    windowStart = now;
+  }
+
+  /** Takes a leader's count of its shard's turns in the last second. */
+  void report(ShardSpec shard, long turns, boolean refusing) {
+    if (refusing) {
+      saturated.add(shard);
+    }
+    reports.computeIfAbsent(shard, absent -> new LongSummaryStatistics()).accept(turns);
+  }
+
+  /** What the planner is to go by. */
+  Weights planned() {
+    return planned;
+  }
+
+  /** As of the last window in which every shard reported. */
+  Weights measured() {
+    return windows.getLast();
+  }
+
+  /** Ends the window if it is due, and says whether the planner has new weights. */
+  boolean review(ClusterState state, long now) {
+    if (now - windowStart < WINDOW_MILLIS) {
+      return false;
+    }
+    if (reports.keySet().containsAll(state.topology().shards())) {
+      weigh(state);
+    }
+    reports.clear();
+    saturated.clear();
+    windowStart = now;
+    if (Arrays.stream(streaks).allMatch(streak -> streak < LASTING_WINDOWS)) {
+      return false;
+    }
+    Arrays.fill(streaks, 0);
+    planned =
+        Weights.measure(state.topology(), s -> windows.stream().mapToDouble(w -> w.of(s)).sum());
+    return true;
+  }
+
+  private void weigh(ClusterState state) {
+    double least = LEAST_TURNS_A_NODE * Math.max(1, state.live().size());
+    double total = state.topology().shards().stream().mapToDouble(this::turns).sum();
+    windows.add(
+        Weights.measure(state.topology(), s -> Math.max(demand(s, total), least * s.share())));
+    if (windows.size() > LASTING_WINDOWS) {
+      windows.remove();
+    }
+    double[] found = state.leading(measured());
+    double[] expected = state.leading(planned);
+    streaks = Arrays.copyOf(streaks, found.length);
+    for (int node = 0; node < found.length; node++) {
+      boolean wrong = found[node] > OVERLOAD || found[node] < DESERTED * expected[node];
+      streaks[node] = total >= least && wrong ? streaks[node] + 1 : 0;
+    }
+  }
+
+  /** A shard on a node that can't keep up runs few turns, which must not bring the node more. */
+  private double demand(ShardSpec shard, double total) {
+    return Math.max(turns(shard), saturated.contains(shard) ? total * planned.of(shard) : 0);
+  }
+
+  private double turns(ShardSpec shard) {
+    LongSummaryStatistics counts = reports.get(shard);
+    return counts == null ? 0 : counts.getAverage();
+  }
+}

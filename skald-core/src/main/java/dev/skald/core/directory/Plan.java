@@ -1,0 +1,333 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.Draft.Change;
+import dev.skald.core.directory.Draft.Shard;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Works out where the shards should be next, from one look at the cluster. It repairs if there is
+ * anything to repair, or else splits if there are too few shards, or else evens out the load. The
+ * work comes in short steps, since the directory's loop serves clients too.
+ */
+final class Plan {
+  /** Neither splits nor levelling give a node more than this multiple of its share of replicas. */
+  private static final int MOST_SHARES = 2;
+
+  /** Load splits no shard that is narrower than this part of the usual width. */
+  private static final double NARROWEST = 1 / 6.0;
+
+  /** Where a shard is to be, the preferred leader first, and whether it is then to split. */
+  record Goal(ShardSpec shard, List<Integer> nodes, boolean split) {
+    /** The order of the followers does not matter. */
+    boolean isAt(List<Integer> place) {
+      return place.getFirst().equals(nodes.getFirst()) && place.containsAll(nodes);
+    }
+
+    /** Whether it has been reached, or a split has left it without its shard. */
+    boolean isOver(ShardSpec now) {
+      return now.end() != shard.end() || (!split && isAt(now.nodes()));
+    }
+  }
+
+  private final ClusterState state;
+  private final Map<Integer, Order> underWay;
+  private final Intent earlier;
+  private final Weights earlierWeights;
+  private final int shardsPerNode;
+  private final boolean rebuildsHeld;
+  private final List<Integer> members;
+  private final int leaders;
+  private final Trios trios;
+  private final Draft draft;
+
+  /** Each is called until it returns false. */
+  private final Deque<BooleanSupplier> steps = new ArrayDeque<>();
+
+  private final Set<Shard> splitting = new HashSet<>();
+  private final int[] splitsOn;
+  private final Deque<Goal> goals = new ArrayDeque<>();
+  private final Map<Integer, List<Integer>> destinations = new TreeMap<>();
+  private double meanLeading = 1;
+  private double heaviest = 1;
+  private boolean repairs;
+
+  /**
+   * @param underWay by shard, the orders that are taken as done
+   * @param earlierWeights those of the last plan
+   */
+  Plan(
+      ClusterState state,
+      Map<Integer, Order> underWay,
+      Intent earlier,
+      int shardsPerNode,
+      Weights earlierWeights) {
+    this.earlier = earlier;
+    this.earlierWeights = earlierWeights;
+    this.state = state;
+    this.underWay = underWay;
+    this.shardsPerNode = shardsPerNode;
+    rebuildsHeld = state.massLoss();
+    members =
+        state.nodes().stream()
+            .filter(node -> node.state() == NodeSpec.State.ACTIVE)
+            .map(NodeSpec::id)
+            .filter(node -> rebuildsHeld || !state.dead().contains(node))
+            .toList();
+    leaders = (int) members.stream().filter(n -> !state.nodes().get(n).leadsNothing()).count();
+    trios = new Trios(state, earlier.trios());
+    // A node is meant to have a loop for each shard that it leads.
+    draft = new Draft(state, Math.max(1, shardsPerNode));
+    splitsOn = new int[state.nodes().size()];
+
+    once(this::weigh);
+    forEach(members, trios::enrol);
+    forEach(state.topology().shards(), this::survey);
+    steps.add(trios::formNext);
+    forEach(draft.shards(), this::repair);
+    once(this::improve);
+  }
+
+  /** Does a little more, and says whether there may be more to do. */
+  boolean step() {
+    if (!steps.isEmpty() && !steps.element().getAsBoolean()) {
+      steps.remove();
+    }
+    return !steps.isEmpty();
+  }
+
+  ClusterState state() {
+    return state;
+  }
+
+  /** Once it is done. A lone trio is left out, since any other would allow the same places. */
+  Intent intent() {
+    return new Intent(trios.all().size() > 1 ? trios.all() : List.of(), destinations);
+  }
+
+  /** Once it is done. Shards that lack a live copy come first. */
+  List<Goal> goals() {
+    return new ArrayList<>(goals);
+  }
+
+  /** Whether some shard was where it may not stay. */
+  boolean repairs() {
+    return repairs;
+  }
+
+  /** How many more shards the cluster should have. */
+  private int shortfall() {
+    return Math.max(0, shardsPerNode * members.size() - draft.shards().size());
+  }
+
+  private void once(Runnable action) {
+    forEach(List.of(action), Runnable::run);
+  }
+
+  /** The list may be filled by earlier steps. */
+  private <T> void forEach(List<T> items, Consumer<T> action) {
+    int[] next = {0};
+    steps.add(
+        () -> {
+          if (next[0] < items.size()) {
+            action.accept(items.get(next[0]++));
+          }
+          return next[0] < items.size();
+        });
+  }
+
+  /** The most that a hot shard can be given is a node to itself, so it weighs no more than that. */
+  private void weigh() {
+    double[] sorted =
+        state.topology().shards().stream().mapToDouble(state.weights()::of).sorted().toArray();
+    double rest = Arrays.stream(sorted).sum();
+    int nodes = Math.max(1, leaders);
+    for (int i = sorted.length - 1; sorted.length > leaders && sorted[i] > rest / nodes; i--) {
+      rest -= sorted[i];
+      nodes--;
+    }
+    meanLeading = rest / nodes;
+    heaviest = sorted.length > leaders ? 1 : Double.MAX_VALUE;
+  }
+
+  private void survey(ShardSpec shard) {
+    Order order = underWay.get(shard.id());
+    boolean splits = order != null && order.splits();
+    List<Integer> nodes = order == null || splits ? shard.nodes() : order.nodes();
+    List<Integer> silent = nodes.stream().filter(node -> !state.live().contains(node)).toList();
+    // Any change needs all the members but the one that it replaces.
+    boolean movable =
+        !splits
+            && state.led().contains(shard.id())
+            && shard.epoch() != ShardSpec.GUESS
+            && (silent.isEmpty() || (silent.size() == 1 && unwanted(shard, silent.getFirst())));
+    draft.add(shard, Math.min(heaviest, load(shard)), movable, nodes);
+    trios.observe(shard, nodes);
+    if (splits) {
+      split(draft.shards().getLast());
+    }
+  }
+
+  private double load(ShardSpec shard) {
+    return state.weights().of(shard) / meanLeading;
+  }
+
+  private boolean unwanted(ShardSpec shard, int node) {
+    return switch (state.nodes().get(node).state()) {
+      case JOINING, ACTIVE -> !rebuildsHeld && state.lost(shard, node);
+      case DRAINING, LEAVING, REMOVED, ABSENT -> true;
+    };
+  }
+
+  private void repair(Shard shard) {
+    List<Integer> before = shard.nodes;
+    for (int node : state.missingFirst(shard.spec, before)) {
+      if (shard.movable && unwanted(shard.spec, node)) {
+        replace(shard, node);
+        shard.movable = state.live().containsAll(shard.nodes);
+      }
+    }
+    if (shard.movable && !rebuildsHeld && !trios.suit(shard.nodes)) {
+      gather(shard);
+    }
+    if (shard.movable && !state.mayLead(shard.nodes.getFirst())) {
+      draft.place(shard, draft.bestLed(shard, shard.nodes).nodes());
+    }
+    repairs |= !shard.nodes.equals(before);
+  }
+
+  /** A third copy anywhere is better than none, so nothing here is more than a preference. */
+  private void replace(Shard shard, int leaver) {
+    Choice choice = new Choice();
+    for (int node : members) {
+      if (state.takes(node) && !shard.nodes.contains(node) && !state.failed(shard.spec, node)) {
+        List<Integer> next = Draft.replacing(shard.nodes, leaver, node);
+        int unproven = state.proven(node) ? 0 : 1;
+        choice.offer(shard, next, unproven, trios.crowding(next), trios.straddle(next) ? 1 : 0);
+      }
+    }
+    choice.make();
+  }
+
+  /** Brings the shard into the trio that it was on its way to, or else the nearest. */
+  private void gather(Shard shard) {
+    Choice choice = new Choice();
+    List<Integer> destination = earlier.destinations().getOrDefault(shard.spec.id(), List.of());
+    for (List<Integer> trio : trios.all()) {
+      List<Integer> newcomers = Draft.without(trio, shard.nodes);
+      if (newcomers.stream().allMatch(n -> state.proven(n) && !state.failed(shard.spec, n))) {
+        boolean begun = newcomers.size() < Trios.SIZE && destination.containsAll(trio);
+        choice.offer(shard, trio, begun ? 0 : newcomers.size());
+      }
+    }
+    choice.make();
+  }
+
+  /** Keeps the place with the least faults, which are compared in order, and then the cheapest. */
+  private final class Choice {
+    private final List<Change> best = new ArrayList<>();
+    private int[] least = {Integer.MAX_VALUE};
+
+    void offer(Shard shard, List<Integer> nodes, int... faults) {
+      int comparison = Arrays.compare(faults, least);
+      if (comparison < 0) {
+        least = faults;
+        best.clear();
+      }
+      if (comparison <= 0) {
+        best.add(draft.bestLed(shard, nodes));
+      }
+    }
+
+    void make() {
+      best.stream()
+          .min(Comparator.comparingDouble(Change::cost))
+          .ifPresent(change -> draft.place(change.shard(), change.nodes()));
+    }
+  }
+
+  private void improve() {
+    if (!repairs && !rebuildsHeld && leaders > 0) {
+      splitWidest();
+      if (splitting.isEmpty()) {
+        int each = Math.max(shardsPerNode, Math.ceilDiv(draft.shards().size(), members.size()));
+        steps.add(new Leveller(state, draft, trios, members, mostReplicas(each))::relieveNext);
+        if (!earlierWeights.equals(state.weights())) {
+          forEach(members, this::splitIfOverloaded);
+        }
+      }
+    }
+    forEach(draft.shards(), this::conclude);
+  }
+
+  private void splitWidest() {
+    double widest = draft.shards().stream().mapToDouble(s -> s.spec.share()).max().orElse(0);
+    for (Shard shard : draft.shards()) {
+      if (splitting.size() < shortfall()
+          && 3 * shard.spec.share() > 2 * widest
+          && maySplit(shard)) {
+        split(shard);
+      }
+    }
+  }
+
+  /**
+   * Halves the lightest shard that makes up the excess, so that a later plan can move a part.
+   * Shards never merge, so it takes two weighings that agree.
+   */
+  private void splitIfOverloaded(int node) {
+    List<Shard> led = draft.ledBy(node);
+    double excess = led.stream().mapToDouble(shard -> load(shard.spec)).sum() - Loads.OVERLOAD;
+    double before = led.stream().mapToDouble(shard -> earlierWeights.of(shard.spec)).sum();
+    if (excess > 0 && before * leaders > Loads.OVERLOAD) {
+      led.stream()
+          .filter(shard -> shard.spec.share() * shardsPerNode * members.size() >= NARROWEST)
+          .filter(this::maySplit)
+          .sorted(Comparator.comparingDouble(shard -> load(shard.spec)))
+          .reduce((lighter, heavier) -> load(lighter.spec) >= excess ? lighter : heavier)
+          .ifPresent(this::split);
+    }
+  }
+
+  private boolean maySplit(Shard shard) {
+    return shard.movable
+        && shard.nodes.stream()
+            .allMatch(n -> draft.on(n).size() + splitsOn[n] < mostReplicas(shardsPerNode));
+  }
+
+  private static int mostReplicas(int shardsANode) {
+    return MOST_SHARES * Trios.SIZE * shardsANode;
+  }
+
+  private void split(Shard shard) {
+    splitting.add(shard);
+    shard.nodes.forEach(node -> splitsOn[node]++);
+  }
+
+  private void conclude(Shard shard) {
+    Goal goal = new Goal(shard.spec, shard.nodes, splitting.contains(shard));
+    if (!goal.split() && goal.isAt(shard.spec.nodes())) {
+      return;
+    }
+    if (Draft.without(shard.nodes, shard.spec.nodes()).size() > 1) {
+      destinations.put(shard.spec.id(), shard.nodes);
+    }
+    if (shard.spec.nodes().stream().anyMatch(node -> state.missing(shard.spec, node))) {
+      goals.addFirst(goal);
+    } else {
+      goals.addLast(goal);
+    }
+  }
+}

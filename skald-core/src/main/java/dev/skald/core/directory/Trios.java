@@ -1,0 +1,177 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Divides the nodes into copysets of three, each as far apart as the cluster allows. A shard keeps
+ * to one trio and the spares that are left over, so few pairs of deaths cost any shard its
+ * majority. It keeps the earlier trios where it can, and then joins the nodes that share the most
+ * data.
+ */
+final class Trios {
+  static final int SIZE = 3;
+
+  private static final int NONE = -1;
+
+  private final ClusterState state;
+  private final List<List<Integer>> all = new ArrayList<>();
+  private final Set<Integer> spares = new LinkedHashSet<>();
+  private final int[] trioOf;
+
+  /** The sets of nodes that may be kept as trios, each with the share of the data that it holds. */
+  private final Map<List<Integer>, Double> existing = new LinkedHashMap<>();
+
+  /** By node, the share of the data that it has in common with each other. */
+  private final List<Map<Integer, Double>> common = new ArrayList<>();
+
+  /** By node, the spares of its zone, of its rack and of its machine. */
+  private final Map<Integer, List<Set<Integer>>> neighbours = new HashMap<>();
+
+  private final Map<List<String>, Set<Integer>> sparesByDomain = new HashMap<>();
+  private int tolerance = NONE;
+
+  /** Prefers the {@code earlier} trios to any others. */
+  Trios(ClusterState state, List<List<Integer>> earlier) {
+    this.state = state;
+    trioOf = new int[state.nodes().size()];
+    Arrays.fill(trioOf, NONE);
+    state.nodes().forEach(node -> common.add(new HashMap<>()));
+    earlier.forEach(trio -> existing.put(trio, 1.0));
+  }
+
+  /** Takes a node that is to hold replicas. */
+  void enrol(int member) {
+    NodeSpec node = state.nodes().get(member);
+    List<Set<Integer>> domains = new ArrayList<>();
+    for (List<String> domain :
+        List.of(
+            List.of(node.zone()),
+            List.of(node.zone(), node.rack()),
+            List.of(node.zone(), node.rack(), node.machine()))) {
+      domains.add(sparesByDomain.computeIfAbsent(domain, absent -> new LinkedHashSet<>()));
+      domains.getLast().add(member);
+    }
+    neighbours.put(member, domains);
+    spares.add(member);
+  }
+
+  /** Takes note of where a shard is. */
+  void observe(ShardSpec shard, List<Integer> nodes) {
+    existing.merge(nodes.stream().sorted().toList(), shard.share(), Double::sum);
+    for (int node : nodes) {
+      nodes.forEach(peer -> common.get(node).merge(peer, shard.share(), Double::sum));
+    }
+  }
+
+  /**
+   * Forms one more trio, or says that it is done. It accepts worse separation only while most nodes
+   * are spare, since a zone with so few nodes would give each over twice its share.
+   */
+  boolean formNext() {
+    if (spares.size() < SIZE) {
+      return false;
+    }
+    List<Integer> trio = new ArrayList<>();
+    while (trio.size() < SIZE) {
+      trio.add(bestToJoin(trio));
+    }
+    if (state.clashes(trio) <= tolerance) {
+      form(trio);
+    } else if (spares.size() > SIZE * all.size()) {
+      tolerance = state.clashes(trio);
+      keepExisting();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void keepExisting() {
+    List<Map.Entry<List<Integer>, Double>> sets = new ArrayList<>(existing.entrySet());
+    sets.sort(Comparator.comparingLong(set -> -rounded(set.getValue())));
+    for (Map.Entry<List<Integer>, Double> set : sets) {
+      if (spares.containsAll(set.getKey()) && state.clashes(set.getKey()) <= tolerance) {
+        form(set.getKey());
+      }
+    }
+  }
+
+  /** Draws on the largest zone, rack and machine first, so that the fewest nodes are left over. */
+  private int bestToJoin(List<Integer> trio) {
+    int best = NONE;
+    long[] bestRank = {Long.MAX_VALUE};
+    for (int node : spares) {
+      int clashes = 0;
+      double shared = 0;
+      for (int member : trio) {
+        clashes += state.clash(node, member);
+        shared += common.get(member).getOrDefault(node, 0.0);
+      }
+      List<Set<Integer>> near = neighbours.getOrDefault(node, List.of());
+      long[] rank = {
+        clashes, -near.get(0).size(), -rounded(shared), -near.get(1).size(), -near.get(2).size()
+      };
+      if (Arrays.compare(rank, bestRank) < 0 && !trio.contains(node)) {
+        best = node;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+
+  /** Equal shards differ by a hash, which must not decide anything. */
+  private static long rounded(double share) {
+    return Math.round(share * 1e6);
+  }
+
+  private void form(List<Integer> trio) {
+    for (int node : trio) {
+      trioOf[node] = all.size();
+      spares.remove(node);
+      neighbours.getOrDefault(node, List.of()).forEach(domain -> domain.remove(node));
+    }
+    all.add(trio.stream().sorted().toList());
+  }
+
+  List<List<Integer>> all() {
+    return Collections.unmodifiableList(all);
+  }
+
+  /** The node's trio, or nothing if it is in none. */
+  List<Integer> of(int node) {
+    return trioOf[node] == NONE ? List.of() : all.get(trioOf[node]);
+  }
+
+  /** How much more fate these nodes share than a trio may. */
+  int crowding(List<Integer> nodes) {
+    return Math.max(0, state.clashes(nodes) - tolerance);
+  }
+
+  /** Whether these nodes are of more than one trio. */
+  boolean straddle(List<Integer> nodes) {
+    int seen = NONE;
+    for (int node : nodes) {
+      if (trioOf[node] != NONE && seen != NONE && trioOf[node] != seen) {
+        return true;
+      }
+      seen = Math.max(seen, trioOf[node]);
+    }
+    return false;
+  }
+
+  /** Whether a shard may stay on these nodes. */
+  boolean suit(List<Integer> nodes) {
+    return !straddle(nodes) && crowding(nodes) == 0;
+  }
+}

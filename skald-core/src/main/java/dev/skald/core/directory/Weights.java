@@ -1,0 +1,65 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How a cluster's work was spread over the hashes when it was weighed. It never changes. The one
+ * that the planner goes by is stored, or each new leader of the directory would undo its moves.
+ */
+final class Weights implements Row {
+  static final Key KEY = Key.of(Table.DIRECTORY.key().u8(MetadataStore.WEIGHTS));
+
+  /** Until a measurement says otherwise, work follows the hashes. */
+  static final Weights EVEN = new Weights(new int[] {0}, new double[] {1});
+
+  private final int[] starts;
+  private final double[] densities;
+
+  private Weights(int[] starts, double[] densities) {
+    this.starts = starts;
+    this.densities = densities;
+  }
+
+  static Weights measure(Topology topology, ToDoubleFunction<ShardSpec> load) {
+    double total = topology.shards().stream().mapToDouble(load).sum();
+    return new Weights(
+        topology.shards().stream().mapToInt(ShardSpec::id).toArray(),
+        topology.shards().stream()
+            .mapToDouble(shard -> load.applyAsDouble(shard) / total / shard.share())
+            .toArray());
+  }
+
+  static Weights storedIn(Rows rows) {
+    return Objects.requireNonNullElse(rows.get(KEY, Weights::read), EVEN);
+  }
+
+  static Weights read(Input in) {
+    return new Weights(
+        in.list(Input::i32).stream().mapToInt(start -> start).toArray(),
+        in.list(Input::i64).stream().mapToDouble(Double::longBitsToDouble).toArray());
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.varint(starts.length);
+    Arrays.stream(starts).forEach(out::i32);
+    out.varint(densities.length);
+    Arrays.stream(densities).mapToLong(Double::doubleToLongBits).forEach(out::i64);
+  }
+
+  /** The shard's fraction of all work. Each half of a later split is taken to have half. */
+  double of(ShardSpec shard) {
+    int found = Arrays.binarySearch(starts, shard.id());
+    return densities[found >= 0 ? found : -found - 2] * shard.share();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.skald.core.directory;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.state.Row;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+
+/** A cluster that is only its map, and carries out each round of the planner's orders at once. */
+final class PaperCluster {
+  static final int SHARDS_A_NODE = 3;
+
+  /** Where a node stands. */
+  record Site(String zone, String rack, String machine) {
+    static Site unlabelled(int node) {
+      return new Site("", "", "m" + node);
+    }
+
+    static Site inThreeZones(int node) {
+      return new Site("z" + node % 3, "", "m" + node);
+    }
+  }
+
+  final List<NodeSpec> nodes = new ArrayList<>();
+  final Set<Integer> silent = new HashSet<>();
+  final Set<Integer> dead = new HashSet<>();
+  final Set<Integer> saturated = new HashSet<>();
+  Topology topology;
+  Rebalancer rebalancer = new Rebalancer(SHARDS_A_NODE, Intent.NONE, () -> 0);
+  int copies;
+  int orders;
+
+  /** The most shards that have had two replicas together, after any round. */
+  long mostCrowded;
+
+  private final IntFunction<Site> sites;
+  private Loads loads = new Loads(Weights.EVEN, 0);
+  private long now;
+
+  PaperCluster(int size, IntFunction<Site> sites) {
+    this.sites = sites;
+    growTo(size);
+    topology = FirstPlacement.of(List.copyOf(nodes), SHARDS_A_NODE * size);
+  }
+
+  void growTo(int size) {
+    for (int id = nodes.size(); id < size; id++) {
+      Site at = sites.apply(id);
+      nodes.add(new NodeSpec(id, "n" + id, "", "", at.machine, at.zone, at.rack, State.ACTIVE, 1));
+    }
+  }
+
+  void set(int node, State state) {
+    nodes.set(node, nodes.get(node).in(state));
+  }
+
+  /** A new leader of the directory remembers only what is stored. */
+  void failOver() {
+    rebalancer = new Rebalancer(SHARDS_A_NODE, Intent.read(stored(rebalancer.intent())), () -> 0);
+    loads = new Loads(Weights.read(stored(loads.planned())), now);
+  }
+
+  private static Input stored(Row row) {
+    Output out = new Output(64);
+    row.writeTo(out);
+    return new Input(out.toBytes());
+  }
+
+  /** Returns how many orders that took. */
+  int settle() {
+    int before = orders;
+    for (int round = 0; round < 2000; round++) {
+      if (!carryOutARound()) {
+        return orders - before;
+      }
+    }
+    throw new AssertionError("The orders never end");
+  }
+
+  boolean carryOutARound() {
+    ClusterState state = state();
+    List<ShardSpec> changed = new ArrayList<>();
+    for (Order order : rebalancer.next(state, Map.of())) {
+      ShardSpec shard = topology.shardOf(order.shard());
+      orders++;
+      copies += shard.nodes().containsAll(order.nodes()) ? 0 : 1;
+      changed.addAll(
+          order.splits()
+              ? List.of(shard.lowerHalf(), shard.upperHalf())
+              : List.of(shard.movedTo(order.nodes())));
+    }
+    topology = topology.with(changed);
+    long crowded = topology.shards().stream().filter(s -> state.clashes(s.nodes()) > 0).count();
+    mostCrowded = Math.max(mostCrowded, crowded);
+    return !changed.isEmpty();
+  }
+
+  /** Has each shard report so many turns a second, and returns how many orders followed. */
+  int work(int seconds, ToDoubleFunction<ShardSpec> turns) {
+    int before = orders;
+    for (int i = 0; i < seconds; i += (int) (Loads.WINDOW_MILLIS / 1000)) {
+      for (ShardSpec shard : topology.shards()) {
+        boolean refusing = saturated.contains(shard.nodes().getFirst());
+        loads.report(shard, (long) turns.applyAsDouble(shard), refusing);
+      }
+      now += Loads.WINDOW_MILLIS;
+      loads.review(state(), now);
+      settle();
+    }
+    return orders - before;
+  }
+
+  /** What the busiest node leads, as a multiple of the mean. */
+  double busiest(ToDoubleFunction<ShardSpec> turns) {
+    return Arrays.stream(state().leading(Weights.measure(topology, turns))).max().orElseThrow();
+  }
+
+  /** What the fullest node holds, as a multiple of the mean. */
+  double fullest() {
+    double most = overview().nodes().stream().mapToDouble(Overview.Node::share).max().orElse(0);
+    return most * (nodes.size() - dead.size()) / Trios.SIZE;
+  }
+
+  /** The fraction of all pairs of nodes whose death would cost some shard its majority. */
+  double fatalPairs() {
+    Set<List<Integer>> pairs = new HashSet<>();
+    for (ShardSpec shard : topology.shards()) {
+      for (int one : shard.nodes()) {
+        shard.nodes().stream().filter(n -> n != one).forEach(n -> pairs.add(List.of(one, n)));
+      }
+    }
+    double alive = nodes.size() - dead.size();
+    return pairs.size() / alive / (alive - 1);
+  }
+
+  Overview overview() {
+    return Overview.of(state(), List.of(), rebalancer, loads.measured(), true);
+  }
+
+  ClusterState state() {
+    return new ClusterState(
+        topology,
+        List.copyOf(nodes),
+        nodes.stream()
+            .map(NodeSpec::id)
+            .filter(id -> !dead.contains(id) && !silent.contains(id))
+            .collect(toSet()),
+        new HashSet<>(dead),
+        topology.shards().stream().map(ShardSpec::id).collect(toSet()),
+        loads.planned(),
+        Map.of(),
+        Set.of(),
+        Set.of());
+  }
+}
