@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import dev.skald.api.App;
 import dev.skald.api.Http;
 import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
@@ -36,7 +37,6 @@ final class Peak {
   private static final Costs COSTS =
       new Costs(Costs.TYPICAL.turn(), Costs.TYPICAL.request(), 100, Costs.TYPICAL.kilobyte());
 
-  private static final int ROUND_TRIP_MICROS = 2000;
   private static final int PROVIDER_MILLIS = 300;
   private static final int EVENT_BATCH = 200;
   private static final int SHARDS_A_NODE = 3;
@@ -50,17 +50,20 @@ final class Peak {
   private final Timeline time;
   private final RandomGenerator random;
   private final List<Long> waitsMicros = new ArrayList<>();
+  private final boolean prefixed;
   private boolean measuring;
   private int measured;
   private int answered;
   private long ids;
 
-  Peak(int nodes, int loops) {
+  Peak(int nodes, int loops, int roundTripMicros, boolean prefixed) {
+    this.prefixed = prefixed;
+    App app = Tidewell.app(Provider.ADDRESS);
     Layout layout = new Layout(nodes, loops, SHARDS_A_NODE * nodes, Settings.DEFAULT);
-    cluster = new Cluster(Tidewell.app(Provider.ADDRESS), layout, 1, null);
+    cluster = new Cluster(prefixed ? Tidewell.nearCustomers(app) : app, layout, 1, null);
     time = cluster.time();
     random = cluster.newRandom();
-    cluster.network().setRoundTripMicros(ROUND_TRIP_MICROS);
+    cluster.network().setRoundTripMicros(roundTripMicros);
     cluster.network().keepOrder();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
     while (!cluster.healthy()) {
@@ -119,12 +122,13 @@ final class Peak {
             .toList();
     String card = random.nextInt(10) == 0 ? "declined" : "ok";
     Checkout cart = new Checkout(anyKey(), lines, 0, 100, card, new Checkout.Address("GB"), null);
+    String id = (prefixed ? cart.customer() + ":o" : "o") + ids++;
     boolean counts = measuring;
     long began = time.micros();
     measured += counts ? 1 : 0;
     anyNode()
         .submit(
-            List.of(Request.start("checkout", "o" + ids++, Json.write(cart), 30_000)),
+            List.of(Request.start("checkout", id, Json.write(cart), 30_000)),
             answers -> {
               answered += counts ? 1 : 0;
               if (counts && answers.getFirst().code() == ResultCode.OK) {

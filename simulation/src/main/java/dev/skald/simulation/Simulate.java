@@ -81,6 +81,17 @@ public final class Simulate implements Callable<Integer> {
   int events = 200_000;
 
   @Option(
+      names = "--round-trip",
+      paramLabel = "MICROS",
+      description = "With --peak, between two nodes.")
+  int roundTripMicros = 2000;
+
+  @Option(
+      names = "--prefixed",
+      description = "With --peak, places each checkout beside its wallet.")
+  boolean prefixed;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -128,8 +139,15 @@ public final class Simulate implements Callable<Integer> {
       System.err.println("--peak needs at least 3 nodes, a loop and 100 checkouts a second");
       return CommandLine.ExitCode.USAGE;
     }
+    if (roundTripMicros < 1) {
+      System.err.println("--round-trip must be at least 1");
+      return CommandLine.ExitCode.USAGE;
+    }
     System.out.println(Peak.HEADING);
-    peak.forEach(size -> System.out.println(new Peak(size, loops).run(checkouts, events)));
+    peak.forEach(
+        size ->
+            System.out.println(
+                new Peak(size, loops, roundTripMicros, prefixed).run(checkouts, events)));
     return 0;
   }
 

@@ -82,13 +82,17 @@ public final class PrintShop {
   Callable<Integer> binder = () -> 0;
 
   PrintShop(int shards, UnaryOperator<Service<Printer>> options) {
+    this(new Layout(3, 1, shards, Settings.DEFAULT), 1, options);
+  }
+
+  PrintShop(Layout layout, long seed, UnaryOperator<Service<Printer>> options) {
     App app =
         App.named("prints")
             .object("job", new Job())
             .service(
                 options.apply(
                     Service.of("printer", Printer.class, new Printer(() -> binder.call()))));
-    cluster = new Cluster(app, new Layout(3, 1, shards, Settings.DEFAULT), 1, null);
+    cluster = new Cluster(app, layout, seed, null);
     time = cluster.time();
     time.runUntil(cluster::healthy, 60_000);
   }

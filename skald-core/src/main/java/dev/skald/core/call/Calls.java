@@ -8,6 +8,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.identity.CallKey;
+import dev.skald.core.lease.Lease;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ServiceModel;
 import dev.skald.core.request.Response;
@@ -200,25 +201,18 @@ public final class Calls implements CallIntake {
     return true;
   }
 
-  /** Takes another shard's request for permits to call a service whose permit server is here. */
+  /** Takes a node's request for permits to call a service whose permit server is here. */
   public void receivePermitRequest(int node, Input frame) {
     int shard = frame.i32();
     String name = frame.string();
     ServiceModel model = context.env.catalog().service(name);
-    if (model != null && context.shard.holds(PermitServer.hashOf(name))) {
+    if (model != null && context.shard.holds(Lease.hashOfServer(name))) {
       permitServers
           .computeIfAbsent(name, unused -> new PermitServer(context, model.service(), openedAt))
           .receive(node, shard, frame);
     } else {
       // The sender has not heard of a split.
       context.loop.send(node, context.env.clusterMap().about(context.shard.id()).toFrame());
-    }
-  }
-
-  public void receivePermit(Input frame) {
-    Throttle throttle = services.get(frame.string());
-    if (throttle != null && throttle.permits != null) {
-      throttle.permits.receive(frame);
     }
   }
 

@@ -237,6 +237,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
       end(error);
     } else if (isHoldUp(launchedAt - markedAt) || launchedAt > sendBy()) {
       end(heldUp());
+    } else if (throttle.permits != null && !throttle.permits.depart(this)) {
+      takeBackCount();
+      end(new NotSentException("its permit ran out before the call could be made", null));
     } else {
       begin();
     }

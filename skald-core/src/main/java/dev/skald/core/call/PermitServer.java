@@ -3,34 +3,35 @@ package dev.skald.core.call;
 import dev.skald.api.Service;
 import dev.skald.core.context.Context;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.model.Address;
+import dev.skald.core.lease.Departures;
+import dev.skald.core.lease.Grant;
+import dev.skald.core.lease.Lease;
+import dev.skald.core.lease.Line;
+import dev.skald.core.lease.PermitReport;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Holds the whole cluster to one service's limits, by dealing permits in turn to the shards that
- * ask. It runs in the leader of the shard that the service's name hashes to, and stores nothing.
+ * Holds the whole cluster to one service's limits, by leasing permits to nodes. A permit counts
+ * against the rate from its grant until a second after its attempt began, and as in flight until
+ * that has ended. It runs in the leader of the shard that the service's name hashes to, and stores
+ * nothing.
  */
 final class PermitServer {
-  /**
-   * Under a rate limit, a new server waits this long, since it can't know the last second's calls.
-   */
-  private static final long LAST_SECOND_MILLIS = 1000 + Arrivals.WAY_MILLIS;
-
-  /**
-   * A holder that is silent for this long is taken to be dead, with its calls ended. A new server
-   * listens for as long, to hear what is in flight.
-   */
-  private static final long FORGET_MILLIS = 5 * Permits.REPEAT_MILLIS;
-
-  /** The rest of the rate allows for a forgotten holder that wakes, and makes its few calls. */
+  /** The rest of the rate is for small differences in the time that requests take to arrive. */
   private static final double USED_SHARE = 0.97;
 
   private static final double BURST_SECONDS = 0.03;
+
+  /** By when a lease has surely run out, though its node's clock may run a little slower. */
+  private static final long LAPSE_MILLIS = Lease.MILLIS + 10;
+
+  /** The most permits that a node gets in one turn while others wait. */
+  private static final int LARGEST_BLOCK = 16;
 
   /**
    * The share of a limit in flight that held-back calls may take, for some seconds after a new
@@ -40,164 +41,191 @@ final class PermitServer {
 
   private static final long NEW_CALLS_EXPECTED_MILLIS = 10_000;
 
-  private static final class Holder {
-    final long id;
+  /** One run of a node. */
+  private static final class Holder extends Line.Member {
+    final long run;
     final int node;
-    final int shard;
-    long granted;
-    long announced;
-    long spent;
-    long ended;
-    long wantedTotal;
-    long urgentTotal;
+    int replyTo;
+    long askedAt;
     long heardAt;
+    long granted;
+    long departed;
+    long unused;
+    long ended;
 
-    Holder(long id, int node, int shard, PermitReport report) {
-      this.id = id;
+    /** What {@link #granted} would be with all the spare permits that it last asked for. */
+    long ample;
+
+    /** What it has already done was counted by an earlier server, or when its lease lapsed. */
+    Holder(int node, PermitReport first) {
       this.node = node;
-      this.shard = shard;
-      granted = spent = ended = report.ended();
+      run = first.run();
+      askedAt = first.sentAt();
+      departed = first.departed();
+      unused = first.unused();
+      granted = departed + unused;
+      ended = first.ended();
     }
   }
 
   private final Context context;
   private final Service<?> service;
+  private final double rate;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
-  private final SequencedSet<Holder> asking = new LinkedHashSet<>();
+  private final Line<Holder> line = new Line<>();
 
-  /** Those of the asking that have new calls waiting. */
-  private final SequencedSet<Holder> urgent = new LinkedHashSet<>();
+  /** Those that have reported, or been granted more, in this round. */
+  private final Set<Holder> owedAnswer = new LinkedHashSet<>();
+
+  /** The answers whose commit has come. One commit may cover many rounds. */
+  private final Map<Holder, Grant> answers = new LinkedHashMap<>();
 
   private final Bucket bucket;
-  private final LastSecond lastSecond;
+  private final Departures departures;
   private final long opensAt;
+  private long mayDepart;
   private long inFlight;
   private long urgentAt;
   private long tickedAt;
-  private double turnsOwed;
 
   /** {@code since} is when this leader took the shard. */
   PermitServer(Context context, Service<?> service, long since) {
     this.context = context;
     this.service = service;
+    rate = USED_SHARE * service.maxPerSecond();
     tickedAt = context.loop.millis();
     bucket = new Bucket(since, 0);
-    lastSecond = new LastSecond(since);
+    departures = new Departures(since);
     urgentAt = since - NEW_CALLS_EXPECTED_MILLIS;
-    opensAt = since + (service.maxPerSecond() > 0 ? LAST_SECOND_MILLIS : FORGET_MILLIS);
-  }
-
-  static int hashOf(String service) {
-    return new Address("service", service).hash();
+    // It waits out its predecessor's leases, and then the second in which their attempts count.
+    opensAt = since + LAPSE_MILLIS + (rate > 0 ? 1000 : 0);
   }
 
   void receive(int node, int shard, Input frame) {
-    long id = frame.i64();
     PermitReport report = PermitReport.read(frame);
-    boolean wantsAnswer = frame.u8() != 0;
-    Holder holder = holders.computeIfAbsent(id, unused -> new Holder(id, node, shard, report));
-    holder.heardAt = context.loop.millis();
-    // It may hold permits from an earlier permit server.
-    grant(holder, Math.max(0, report.received() - holder.granted));
-    account(holder, report.spent(), report.ended());
-    holder.wantedTotal = report.received() + report.wanted();
-    holder.urgentTotal = report.received() + report.urgent();
-    enqueue(holder);
-    if (wantsAnswer) {
-      announce(holder, holder.announced);
+    Holder holder = holders.get(report.run());
+    if (holder == null) {
+      holder = new Holder(node, report);
+      holders.put(holder.run, holder);
+      inFlight += holder.granted - holder.ended;
+    } else if (report.sentAt() < holder.askedAt) {
+      return;
     }
-  }
-
-  private void enqueue(Holder holder) {
-    if (holder.wantedTotal > holder.granted) {
-      asking.add(holder);
-    } else {
-      asking.remove(holder);
-    }
-    if (holder.urgentTotal > holder.granted) {
-      urgent.add(holder);
-      urgentAt = context.loop.millis();
-    } else {
-      urgent.remove(holder);
-    }
+    long now = context.loop.millis();
+    holder.replyTo = shard;
+    holder.askedAt = report.sentAt();
+    holder.heardAt = now;
+    grant(holder, Math.max(0, report.received() - holder.granted)); // From an earlier server.
+    departures.add(now, report.departed() - holder.departed, report.ages());
+    account(holder, report.departed(), report.unused(), report.ended());
+    long onTheWay = holder.granted - report.received();
+    line.set(holder, report.wanted() - onTheWay, report.urgent() - onTheWay);
+    holder.ample = report.received() + report.wanted() + report.spare();
+    urgentAt = report.urgent() > 0 ? now : urgentAt;
+    owedAnswer.add(holder);
   }
 
   private void grant(Holder holder, long permits) {
     holder.granted += permits;
+    mayDepart += permits;
     inFlight += permits;
-    lastSecond.allowed(permits);
   }
 
-  private void account(Holder holder, long spent, long ended) {
-    lastSecond.made(context.loop.millis(), Math.max(0, spent - holder.spent));
+  private void account(Holder holder, long departed, long unused, long ended) {
+    mayDepart -= Math.max(0, departed - holder.departed) + Math.max(0, unused - holder.unused);
     inFlight -= Math.max(0, ended - holder.ended);
-    holder.spent = Math.max(holder.spent, spent);
+    holder.departed = Math.max(holder.departed, departed);
+    holder.unused = Math.max(holder.unused, unused);
     holder.ended = Math.max(holder.ended, ended);
   }
 
-  /**
-   * Deals what the limits allow. A commit comes first, to prove that there is no other permit
-   * server.
-   */
+  /** Ends a round. Answers wait for a commit, which proves that there was no later server. */
   void deal() {
-    long now = context.loop.millis();
-    if (asking.isEmpty() || now < opensAt) {
+    if (owedAnswer.isEmpty() && line.wanted() == 0) {
       return;
     }
-    double rate = USED_SHARE * service.maxPerSecond();
+    long now = context.loop.millis();
+    if (now >= opensAt) {
+      serveLine(now);
+      if (line.wanted() == 0) {
+        // Spare permits are what no call waits for. Half stay here for those who ask next.
+        owedAnswer.forEach(
+            each -> grant(each, Math.clamp(each.ample - each.granted, 0, room(now) / 2)));
+      }
+    }
+    for (Holder holder : owedAnswer) {
+      Grant grant = new Grant(holder.run, holder.askedAt, holder.granted, holders.size());
+      context.afterCommit(() -> answer(holder, grant));
+    }
+    owedAnswer.clear();
+  }
+
+  private void serveLine(long now) {
     bucket.fill(now, rate, 1 + BURST_SECONDS * rate);
-    lastSecond.advance(now);
-    Set<Holder> served = new LinkedHashSet<>();
-    while (!asking.isEmpty() && hasRoom(rate) && (!urgent.isEmpty() || hasRoomForHeld(rate, now))) {
-      boolean heldTurn = urgent.isEmpty() || turnsOwed >= 1;
-      turnsOwed = heldTurn ? 0 : turnsOwed + Throttle.HELD_SHARE;
-      Holder holder = (heldTurn ? asking : urgent).removeFirst();
+    int block = Math.clamp(Lease.scarcest(service) / (4L * holders.size() + 16), 1, LARGEST_BLOCK);
+    while (line.wanted() > 0
+        && room(now) > 0
+        && (rate == 0 || bucket.tokens() >= 1)
+        && (line.urgent() > 0 || hasRoomForHeld(now))) {
+      Holder holder = line.serve(block);
       bucket.take(0);
       grant(holder, 1);
-      served.add(holder);
-      enqueue(holder);
-    }
-    for (Holder holder : served) {
-      long total = holder.granted;
-      context.afterCommit(() -> announce(holder, total));
+      owedAnswer.add(holder);
     }
   }
 
-  private boolean hasRoom(double rate) {
-    return (rate == 0 || (bucket.tokens() >= 1 && lastSecond.count() < rate))
-        && (service.maxInFlight() == 0 || inFlight < service.maxInFlight());
+  /** How many more permits both limits allow. */
+  private long room(long now) {
+    long byRate = rate == 0 ? Long.MAX_VALUE : (long) Math.ceil(rate) - counted(now);
+    long atOnce = service.maxInFlight() == 0 ? Long.MAX_VALUE : service.maxInFlight() - inFlight;
+    return Math.max(0, Math.min(byRate, atOnce));
+  }
+
+  private long counted(long now) {
+    return mayDepart + departures.count(now);
   }
 
   /** While new calls are expected, held-back ones leave them a burst's worth of the rate too. */
-  private boolean hasRoomForHeld(double rate, long now) {
+  private boolean hasRoomForHeld(long now) {
     return now - urgentAt >= NEW_CALLS_EXPECTED_MILLIS
-        || ((rate == 0 || lastSecond.count() < (1 - BURST_SECONDS) * rate)
+        || ((rate == 0 || counted(now) < (1 - BURST_SECONDS) * rate)
             && (service.maxInFlight() == 0 || inFlight < HELD_IN_FLIGHT * service.maxInFlight()));
   }
 
-  private void announce(Holder holder, long total) {
-    holder.announced = total;
-    context.loop.send(
-        holder.node,
-        Frames.start(Frames.Kind.PERMIT, holder.shard, 48)
-            .string(service.name())
-            .i64(holder.id)
-            .varint(total)
-            .toBytes());
+  private void answer(Holder holder, Grant grant) {
+    if (answers.isEmpty()) {
+      context.loop.execute(this::sendAnswers);
+    }
+    answers.put(holder, grant);
   }
 
+  private void sendAnswers() {
+    answers.forEach(
+        (holder, grant) -> {
+          Output frame =
+              Frames.start(Frames.Kind.PERMIT, holder.replyTo, 64).string(service.name());
+          context.loop.send(holder.node, grant.writeTo(frame).toBytes());
+        });
+    answers.clear();
+  }
+
+  /**
+   * Forgets the holders whose leases have lapsed, which may have used all their permits just now.
+   */
   void tick() {
     long now = context.loop.millis();
-    // While this loop stood still, it could hear nobody.
-    long deaf = now - tickedAt > 2 * Permits.REPEAT_MILLIS ? now - tickedAt : 0;
+    // While this loop stood still, it could hear nobody, and their attempts are still in flight.
+    long deaf = now - tickedAt > Lease.MILLIS / 3 ? now - tickedAt : 0;
     tickedAt = now;
     for (var each = holders.values().iterator(); each.hasNext(); ) {
       Holder holder = each.next();
       holder.heardAt = Math.min(now, holder.heardAt + deaf);
-      if (now - holder.heardAt > FORGET_MILLIS) {
-        account(holder, holder.granted, holder.granted);
-        asking.remove(holder);
-        urgent.remove(holder);
+      if (now - holder.heardAt > LAPSE_MILLIS) {
+        long departed = holder.granted - holder.unused;
+        departures.add(now, (int) (departed - holder.departed));
+        account(holder, departed, holder.unused, holder.granted);
+        line.set(holder, 0, 0);
+        owedAnswer.remove(holder);
         each.remove();
       }
     }

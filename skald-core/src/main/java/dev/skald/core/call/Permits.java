@@ -1,75 +1,67 @@
 package dev.skald.core.call;
 
-import dev.skald.core.cluster.ShardSpec;
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.context.Context;
-import dev.skald.core.frame.Frames;
-import dev.skald.core.routing.LeaderClient;
+import dev.skald.core.lease.Lease;
+import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * One leader's permits to call a service that has limits. It asks the service's {@link
- * PermitServer}.
+ * Gives each of one leader's attempts at a limited service a permit from its node's {@link Lease}.
  */
 final class Permits {
-  /** While it wants or holds any, a leader asks for an answer at least this often. */
-  static final long REPEAT_MILLIS = 200;
+  private final Loop loop;
+  private final Lease lease;
+  private final Lease.Claim claim;
 
-  private final Context context;
-  private final String service;
-  private final int serverHash;
-  private long holder;
+  /** The permits of the attempts that wait for their marks to commit. */
+  private final Map<InFlightCall, Long> marked = new HashMap<>();
 
-  private final Arrivals arrivals = new Arrivals();
+  private final Set<InFlightCall> departed = new HashSet<>();
 
-  /** The calls that have a permit and have not been launched. */
-  private final Set<InFlightCall> marked = new HashSet<>();
-
-  /** The calls that have ended, or lost their leader, but may still be busying the service. */
+  /** The attempts that have ended, or lost their leader, but may still be busying the service. */
   private final List<InFlightCall> lingering = new ArrayList<>();
 
-  private long received;
-  private long used;
-  private long spent;
-  private long ended;
-  private PermitReport reported = new PermitReport(0, 0, 0, 0, 0);
-  private final LeaderClient server;
-  private int serverShard;
-  private long polledAt;
-  private long repeatedAt;
+  /** The permit that {@link #any} has set aside, since other loops take from the lease too. */
+  private long next = Lease.NONE;
 
   Permits(Context context, String service) {
-    this.context = context;
-    this.service = service;
-    serverHash = PermitServer.hashOf(service);
-    server = new LeaderClient(context.env.leaders());
-    holder = context.loop.random().nextLong();
+    loop = context.loop;
+    lease =
+        context
+            .env
+            .leases()
+            .of(requireNonNull(context.catalog.service(service)).service(), loop.millis());
+    claim = lease.join(loop, context.shard.id());
   }
 
   boolean any() {
-    return used < received;
+    if (next == Lease.NONE) {
+      next = lease.take(claim, loop.millis());
+    }
+    return next != Lease.NONE;
   }
 
   void use(InFlightCall flight) {
-    marked.add(flight);
-    used++;
+    marked.put(flight, next);
+    next = Lease.NONE;
   }
 
-  void launched(InFlightCall flight) {
-    marked.remove(flight);
-    arrivals.launched(flight, context.loop.millis());
+  /** Whether the attempt may begin now. It may not if the lease has run out since its mark. */
+  boolean depart(InFlightCall flight) {
+    Long permit = marked.remove(flight);
+    return permit != null && lease.depart(permit, loop.millis()) && departed.add(flight);
   }
 
-  void ended(InFlightCall flight, Ending ending) {
-    if (!(ending instanceof Ending.Failed)) {
-      arrivals.answered(flight, context.loop.millis());
-    }
+  void ended(InFlightCall flight) {
     if (flight.hasOpenWork()) {
       lingering.add(flight);
     } else {
@@ -78,8 +70,11 @@ final class Permits {
   }
 
   private void release(InFlightCall flight) {
-    spent += marked.remove(flight) || arrivals.remove(flight) ? 1 : 0;
-    ended++;
+    if (departed.remove(flight)) {
+      lease.end();
+    } else if (marked.remove(flight) != null) {
+      lease.drop(1);
+    }
   }
 
   private void releaseLingering(Predicate<InFlightCall> isOver) {
@@ -92,81 +87,34 @@ final class Permits {
     }
   }
 
-  /** The leader has ended. Its node goes on reporting its calls until they are over. */
+  /** Ends a round, with the numbers of calls that wait only for permits. */
+  void report(int newCalls, int heldCalls) {
+    releaseLingering(flight -> !flight.hasOpenWork());
+    putBack();
+    lease.report(claim, newCalls, heldCalls, loop.millis());
+  }
+
+  private void putBack() {
+    if (next != Lease.NONE) {
+      lease.putBack(claim, next);
+      next = Lease.NONE;
+    }
+  }
+
+  /** The leader has ended. Its node goes on reporting its attempts until they are over. */
   void close(List<InFlightCall> orphans) {
     lingering.addAll(orphans);
-    // The server forgets the old name, and with it any permits that can no longer be received.
-    holder = context.loop.random().nextLong();
+    putBack();
+    lease.leave(claim);
     reportOrphans();
   }
 
-  /** It can hear no answer, so it tells each replica that might have the permit server. */
   private void reportOrphans() {
-    long now = context.loop.millis();
+    long now = loop.millis();
     releaseLingering(flight -> flight.orphanIsOver(now));
-    PermitReport report = update(0, 0, now);
-    ShardSpec shard = context.env.topology().shardOf(serverHash);
-    if (!report.idle() || !reported.idle()) {
-      shard.nodes().forEach(node -> send(node, shard.id(), report, false));
+    lease.report(claim, 0, 0, now);
+    if (!lingering.isEmpty()) {
+      loop.schedule(Leaders.TICK_MILLIS, this::reportOrphans);
     }
-    if (!report.idle()) {
-      context.loop.schedule(REPEAT_MILLIS, this::reportOrphans);
-    }
-  }
-
-  void receive(Input frame) {
-    if (frame.i64() == holder) {
-      received = Math.max(received, Math.min(frame.varlong(), received + PermitReport.MOST_WANTED));
-      repeatedAt = context.loop.millis();
-      server.answered(repeatedAt);
-    }
-  }
-
-  /** Gives up the permits that no ready call needs. */
-  private PermitReport update(int newCalls, int heldCalls, long now) {
-    int ready = newCalls + heldCalls;
-    spent += arrivals.takeArrived(now);
-    long surplus = Math.max(0, received - used - ready);
-    used += surplus;
-    spent += surplus;
-    ended += surplus;
-    int wanted = (int) Math.min(PermitReport.MOST_WANTED, ready - (received - used));
-    int urgent = Math.clamp(newCalls - (received - used), 0, wanted);
-    return new PermitReport(received, spent, ended, wanted, urgent);
-  }
-
-  /** Tells the permit server of any change. */
-  void report(int newCalls, int heldCalls) {
-    long now = context.loop.millis();
-    releaseLingering(flight -> !flight.hasOpenWork());
-    PermitReport report = update(newCalls, heldCalls, now);
-    if (reported.idle() && report.equals(reported)) {
-      return;
-    }
-    int shard = context.env.topology().shardOf(serverHash).id();
-    if (reported.idle() || shard != serverShard) {
-      serverShard = shard;
-      repeatedAt = polledAt = now;
-      server.begin(shard, now);
-    }
-    // Once a tick is enough. A redirect changes what all of a node's shards believe, so if each
-    // followed every redirect at once, one request would cause several.
-    boolean moved = false;
-    if (now - polledAt >= Leaders.TICK_MILLIS) {
-      polledAt = now;
-      moved = server.poll(now) == LeaderClient.Advice.START_OVER;
-    }
-    boolean repeats = now - repeatedAt >= REPEAT_MILLIS;
-    if (repeats || moved || !report.equals(reported)) {
-      repeatedAt = repeats ? now : repeatedAt;
-      send(server.node(), shard, report, repeats);
-    }
-  }
-
-  private void send(int node, int shard, PermitReport report, boolean wantsAnswer) {
-    reported = report;
-    Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 64).i32(context.shard.id());
-    report.writeTo(frame.string(service).i64(holder)).u8(wantsAnswer ? 1 : 0);
-    context.loop.send(node, frame.toBytes());
   }
 }

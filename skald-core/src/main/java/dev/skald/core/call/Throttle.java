@@ -337,8 +337,7 @@ final class Throttle {
       return;
     }
     long now = context.loop.millis();
-    int fresh =
-        firstNew(now) == null ? 0 : Math.min(calls.size(CallQueue.NEW), PermitReport.MOST_WANTED);
+    int fresh = firstNew(now) == null ? 0 : calls.size(CallQueue.NEW);
 
     int held = 0;
     for (CallQueue queue : HELD) {
@@ -361,9 +360,6 @@ final class Throttle {
 
   void launched(InFlightCall flight) {
     pacer.budget.launched(flight.markedAt, flight.launchedAt());
-    if (permits != null) {
-      permits.launched(flight);
-    }
   }
 
   void ended(InFlightCall flight, Ending ending, long now) {
@@ -371,7 +367,7 @@ final class Throttle {
     flight.window.ended(flight.markedAt, now, flight.weight, ending);
     admission.ended(flight.untried, !(ending instanceof Ending.Failed));
     if (permits != null) {
-      permits.ended(flight, ending);
+      permits.ended(flight);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.skald.core.context;
 
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.lease.Leases;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Observer;
@@ -25,6 +26,7 @@ public record Environment(
     SlowCode slowCode,
     Observer observer,
     long run,
+    Leases leases,
     LingeringWork lingering,
     VitalsBoard vitals) {
 
@@ -51,6 +53,7 @@ public record Environment(
         slowCode,
         observer,
         run,
+        new Leases(clusterMap, leaders, run),
         new LingeringWork(),
         new VitalsBoard());
   }

@@ -154,10 +154,6 @@ public final class Leader {
     calls.receiveRunnerAnswer(node, frame);
   }
 
-  public void receivePermit(Input frame) {
-    calls.receivePermit(frame);
-  }
-
   public void receiveReceipt(int node, Input frame) {
     inbox.receiveReceipt(node, frame);
   }

@@ -44,11 +44,7 @@ final class LeaderFrames {
           leader.receivePermitRequest(node, frame);
         }
       }
-      case PERMIT -> {
-        if (leader != null) {
-          leader.receivePermit(frame);
-        }
-      }
+      case PERMIT -> env.leases().receive(frame, loop.millis());
       case RUNNER_ANSWER -> {
         if (leader != null) {
           leader.receiveRunnerAnswer(node, frame);

@@ -1,0 +1,189 @@
+package dev.skald.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.frame.Frames;
+import dev.skald.core.json.Json;
+import dev.skald.core.lease.Lease;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.simulation.PrintShop.Job;
+import dev.skald.simulation.PrintShop.Kind;
+import dev.skald.simulation.PrintShop.Printer;
+import dev.skald.testkit.FakeRequest;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Nemesis;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Permits come in blocks and ahead of need, and yet no second has more departures than the limit.
+ */
+class LeasesTest {
+  /** A shop whose jobs come at random times, through any node. */
+  private static final class Rush {
+    final PrintShop shop;
+    final int limit;
+    final RandomGenerator random;
+    final Map<String, Long> submittedAt = new HashMap<>();
+    final List<Long> departures = new ArrayList<>();
+    final List<Long> waits = new ArrayList<>();
+    int accepted;
+    int frames;
+    int server;
+
+    Rush(int nodes, int loops, int limit, long seed) {
+      this.limit = limit;
+      Layout layout = new Layout(nodes, loops, 3 * nodes, Settings.DEFAULT);
+      shop = new PrintShop(layout, seed, service -> service.withLimits(limit, 0));
+      random = shop.cluster.newRandom();
+      shop.cluster.network().setRoundTripMicros(3000);
+      shop.cluster.network().keepOrder();
+      shop.cluster
+          .network()
+          .watch(
+              frame -> {
+                boolean grant = frame.kind() == Frames.Kind.PERMIT;
+                server = grant ? frame.from() : server;
+                frames += grant || frame.kind() == Frames.Kind.PERMIT_REQUEST ? 1 : 0;
+              });
+      shop.serve(
+          request -> {
+            String job = new FakeRequest(request).json(Printer.Print.class).job();
+            departures.add(shop.time.micros());
+            waits.add(shop.time.micros() - requireNonNull(submittedAt.get(job)));
+            return shop.answerAfter(300, 200);
+          });
+      shop.time.runFor(2500);
+    }
+
+    void submit() {
+      String job = "job" + submittedAt.size();
+      submittedAt.put(job, shop.time.micros());
+      Request call =
+          Request.call("job", job, "submit", Json.write(new Job.Submit(job, Kind.PRINT)), job);
+      shop.cluster
+          .node(random.nextInt(shop.cluster.nodes().size()))
+          .submit(
+              List.of(call), answers -> accepted += answers.getFirst().code().succeeded() ? 1 : 0);
+    }
+
+    /** Afterwards, {@link #frames} and {@link #waits} are those of this time alone. */
+    void run(int perSecond, int millis) {
+      frames = 0;
+      waits.clear();
+      for (int i = 0; i < (long) perSecond * millis / 1000; i++) {
+        shop.time.afterMicros(random.nextLong(1000L * millis), this::submit);
+      }
+      shop.time.runFor(millis);
+    }
+
+    long waitMicros(int percentile) {
+      return waits.stream().sorted().toList().get(waits.size() * percentile / 100);
+    }
+
+    void assertLimitHeld() {
+      assertThat(departures).hasSizeGreaterThan(limit);
+      for (int i = limit; i < departures.size(); i++) {
+        assertThat(departures.get(i) - departures.get(i - limit)).isGreaterThanOrEqualTo(1_000_000);
+      }
+    }
+  }
+
+  @Test
+  void callsUnderTheLimitDoNotWaitAndCostFewFrames() {
+    Rush free = new Rush(12, 2, 0, 1);
+    Rush limited = new Rush(12, 2, 800, 1);
+    for (Rush rush : List.of(free, limited)) {
+      rush.run(500, 2000);
+      rush.run(500, 3000);
+    }
+    assertThat(limited.waitMicros(95)).isLessThan(free.waitMicros(95) + 1500);
+    assertThat(limited.frames).isBetween(1, limited.waits.size() / 4);
+  }
+
+  @Test
+  void aBacklogUsesNearlyAllOfTheLimit() {
+    Rush rush = new Rush(12, 2, 500, 1);
+    rush.run(700, 2000);
+    rush.run(700, 3000);
+    assertThat(rush.waits).hasSizeGreaterThan(3 * 450);
+    rush.assertLimitHeld();
+  }
+
+  @Test
+  void manyNodesShareATinyLimit() {
+    Rush rush = new Rush(24, 1, 5, 1);
+    for (int i = 0; i < 20; i++) {
+      rush.submit();
+      rush.shop.time.runFor(250);
+    }
+    assertThat(rush.waits).hasSize(20).allMatch(micros -> micros < 50_000);
+    rush.run(100, 1000);
+    rush.run(0, 10_000);
+    assertThat(rush.waits).hasSizeGreaterThan(45);
+    rush.assertLimitHeld();
+  }
+
+  @Test
+  void aNewServerWaitsOutThePermitsOfTheOld() {
+    Rush rush = new Rush(6, 1, 200, 1);
+    rush.run(100, 3000);
+    rush.shop.cluster.node(rush.server).crash();
+    long crashedAt = rush.shop.time.micros();
+    rush.run(300, 5000);
+    assertThat(rush.departures.stream().map(micros -> (micros - crashedAt) / 1000))
+        .noneMatch(millis -> millis > Lease.MILLIS && millis < Lease.MILLIS + 1000)
+        .anyMatch(millis -> millis > 4000);
+    rush.assertLimitHeld();
+  }
+
+  @Test
+  void anAttemptWhoseMarkOutlastsTheLeaseWaitsForAnotherPermit() {
+    Rush rush = new Rush(3, 1, 1000, 1);
+    rush.run(100, 2000);
+    var grants = rush.shop.cluster.network().trap(frame -> frame.kind() == Frames.Kind.PERMIT);
+    rush.run(0, 300);
+    rush.shop.cluster.nodes().forEach(node -> node.disk().setSlowdown(3000));
+    rush.run(100, 200);
+    rush.run(0, 500);
+    rush.run(0, 3000);
+    assertThat(rush.waits).as("attempts after every lease has run out").isEmpty();
+
+    grants.open();
+    rush.shop.cluster.nodes().forEach(node -> node.disk().setSlowdown(1));
+    rush.run(0, 30_000);
+    assertThat(rush.departures).hasSizeBetween(rush.accepted, rush.submittedAt.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "100, 2", "100, 3"})
+  void theLimitHoldsUnderFaults(int limit, long seed) {
+    Rush rush = new Rush(5, 2, limit, seed);
+    var faults =
+        EnumSet.of(
+            Fault.BAD_NETWORK,
+            Fault.PARTITION,
+            Fault.ONE_WAY_PARTITION,
+            Fault.PAUSE,
+            Fault.CRASH,
+            Fault.GRACEFUL_RESTART,
+            Fault.SLOW_DISK,
+            Fault.SPLIT);
+    new Nemesis(rush.shop.cluster, faults, 2000).start();
+    for (int round = 0; round < 6; round++) {
+      rush.run(limit / 2, 5000);
+      rush.run(10 * limit, 200);
+    }
+    rush.assertLimitHeld();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.skald.core.lease;
+
+import dev.skald.api.Service;
+import dev.skald.core.model.Address;
+import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Leaders;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One node's permits to call one limited service, which all its shards share. They are good until
+ * {@link #MILLIS} after it sent the last report that the server has answered, and then are void. It
+ * keeps some spare, so that calls need not wait for the server. Any thread may use it.
+ */
+public final class Lease {
+  public static final long MILLIS = 1000;
+
+  /** What {@link #take} gives if there is no permit. */
+  public static final long NONE = 0;
+
+  private static final long RENEW_MILLIS = MILLIS / 3;
+
+  /** All nodes together send no more reports than this, beyond their renewals. */
+  private static final int REPORTS_PER_MILLI = 4;
+
+  /** One shard's leader's share. */
+  public static final class Claim extends Line.Member {
+    private final Loop loop;
+    private final int shard;
+    private int permits;
+
+    private Claim(Loop loop, int shard) {
+      this.loop = loop;
+      this.shard = shard;
+    }
+  }
+
+  private final Service<?> service;
+  private final ServerLink server;
+  private final List<Claim> claims = new ArrayList<>();
+  private final Line<Claim> line = new Line<>();
+  private final Departures departures;
+  private PermitReport reported;
+  private int holders = 1;
+  private long endsAt;
+
+  /** Grows whenever the lease runs out. A permit that has been taken is known by its term. */
+  private long term = NONE + 1;
+
+  private boolean valid;
+  private int spare;
+  private long received;
+  private long departed;
+  private long unused;
+  private long ended;
+
+  Lease(Service<?> service, long run, ServerLink server, long now) {
+    this.service = service;
+    this.server = server;
+    departures = new Departures(now);
+    reported = new PermitReport(run, now - MILLIS, 0, 0, 0, 0, List.of(), 0, 0, 0);
+  }
+
+  /** The leader of the shard with this hash runs the service's permit server. */
+  public static int hashOfServer(String service) {
+    return new Address("service", service).hash();
+  }
+
+  /** The lower of a service's limits, which bounds how many permits are moved at a time. */
+  public static int scarcest(Service<?> service) {
+    int least = Math.min(service.maxPerSecond(), service.maxInFlight());
+    return least > 0 ? least : Math.max(service.maxPerSecond(), service.maxInFlight());
+  }
+
+  public synchronized Claim join(Loop loop, int shard) {
+    claims.add(new Claim(loop, shard));
+    return claims.getLast();
+  }
+
+  /** It may still {@link #report}, with no calls. */
+  public synchronized void leave(Claim claim) {
+    want(claim, 0, 0);
+    claims.remove(claim);
+  }
+
+  /** A permit, or {@link #NONE}. It must be put back, or depart, or be dropped. */
+  public synchronized long take(Claim claim, long now) {
+    expire(now);
+    if (claim.permits > 0) {
+      claim.permits--;
+    } else if (spare > 0) {
+      spare--;
+    } else {
+      return NONE;
+    }
+    return term;
+  }
+
+  public synchronized void putBack(Claim claim, long permit) {
+    if (permit == term) {
+      claim.permits++;
+    } else {
+      drop(1);
+    }
+  }
+
+  /**
+   * Whether an attempt may begin now, and then must {@link #end}. If not, its permit is dropped.
+   */
+  public synchronized boolean depart(long permit, long now) {
+    expire(now);
+    if (permit != term) {
+      drop(1);
+      return false;
+    }
+    departed++;
+    departures.add(now, 1);
+    return true;
+  }
+
+  public synchronized void end() {
+    ended++;
+  }
+
+  public synchronized void drop(int permits) {
+    unused += permits;
+    ended += permits;
+  }
+
+  private void expire(long now) {
+    if (valid && now >= endsAt) {
+      valid = false;
+      term++;
+      for (Claim claim : claims) {
+        drop(claim.permits);
+        claim.permits = 0;
+      }
+      drop(spare);
+      spare = 0;
+    }
+  }
+
+  synchronized void receive(Grant grant, long now) {
+    if (grant.run() != reported.run()) {
+      return;
+    }
+    server.answered();
+    expire(now);
+    long until = grant.askedAt() + MILLIS;
+    // A server can't renew what its predecessor granted until it has heard of that.
+    if (until > now && grant.total() >= received) {
+      endsAt = valid ? Math.max(endsAt, until) : until;
+      valid = true;
+      holders = Math.max(1, grant.holders());
+      spare += (int) (grant.total() - received);
+      received = grant.total();
+      deal();
+    }
+  }
+
+  private void want(Claim claim, int newCalls, int heldCalls) {
+    int ready = newCalls + heldCalls;
+    int surplus = Math.max(0, claim.permits - ready);
+    claim.permits -= surplus;
+    spare += surplus;
+    line.set(claim, (long) ready - claim.permits, (long) newCalls - claim.permits);
+    deal();
+  }
+
+  private void deal() {
+    for (; spare > 0 && line.wanted() > 0; spare--) {
+      Claim claim = line.serve(1);
+      if (claim.permits++ == 0) {
+        claim.loop.execute(() -> {}); // Wakes it for a round.
+      }
+    }
+  }
+
+  /**
+   * Ends a round on the claim's loop: says what calls wait, and tells the server if that is due.
+   */
+  public synchronized void report(Claim claim, int newCalls, int heldCalls, long now) {
+    expire(now);
+    want(claim, newCalls, heldCalls);
+    int enough = enoughSpare(now);
+    if (!server.hasMoved(now) && !isDue(now - reported.sentAt(), enough)) {
+      return;
+    }
+    drop(Math.max(0, spare - enough));
+    spare = Math.min(spare, enough);
+    reported =
+        new PermitReport(
+            reported.run(),
+            Math.max(now, reported.sentAt()),
+            received,
+            departed,
+            unused,
+            ended,
+            departures.ages(now),
+            line.wanted(),
+            line.urgent(),
+            enough - spare);
+    server.send(reported, claim.loop, claim.shard);
+  }
+
+  /**
+   * A tenth of the last second's calls, and more for their chance variation. All nodes together
+   * keep under half of a limit, and nothing of a tiny one.
+   */
+  private int enoughSpare(long now) {
+    int rate = departures.count(now);
+    return Math.min(
+        (int) (rate / 10.0 + 2.5 * Math.sqrt(rate)), scarcest(service) / (2 * holders + 8));
+  }
+
+  private boolean isDue(long sinceLast, int enough) {
+    if (sinceLast >= RENEW_MILLIS) {
+      return reported.ended() < received || reported.wanted() > 0 || line.wanted() > 0;
+    }
+    if (sinceLast < holders / REPORTS_PER_MILLI) {
+      return false;
+    }
+    // A node that has its place in the server's line speaks again only if its need has doubled.
+    long come = received - reported.received();
+    return line.wanted() > 2 * Math.max(0, reported.wanted() - come)
+        || line.urgent() > 2 * Math.max(0, reported.urgent() - come)
+        || (spare < enough / 3
+            && departed > reported.departed()
+            && sinceLast >= Leaders.TICK_MILLIS)
+        || (service.maxInFlight() > 0
+            && ended - reported.ended() > service.maxInFlight() / (16 * holders));
+  }
+}

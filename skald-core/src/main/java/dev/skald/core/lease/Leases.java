@@ -1,0 +1,37 @@
+package dev.skald.core.lease;
+
+import dev.skald.api.Service;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.routing.Leaders;
+import dev.skald.core.wire.Input;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's lease for each limited service that it has called. Any thread may use it. */
+public final class Leases {
+  private final Map<String, Lease> byService = new ConcurrentHashMap<>();
+  private final ClusterMap clusterMap;
+  private final Leaders leaders;
+  private final long run;
+
+  public Leases(ClusterMap clusterMap, Leaders leaders, long run) {
+    this.clusterMap = clusterMap;
+    this.leaders = leaders;
+    this.run = run;
+  }
+
+  public Lease of(Service<?> service, long now) {
+    return byService.computeIfAbsent(
+        service.name(),
+        name -> new Lease(service, run, new ServerLink(name, clusterMap, leaders), now));
+  }
+
+  /** Takes the rest of a frame with a {@link Grant}. */
+  public void receive(Input frame, long now) {
+    Lease lease = byService.get(frame.string());
+    Grant grant = Grant.read(frame);
+    if (lease != null) {
+      lease.receive(grant, now);
+    }
+  }
+}
