@@ -113,15 +113,26 @@ final class Peak {
     }
   }
 
-  /** Its amounts are zero, so that nothing has to be stocked first. */
-  private void checkout() {
+  /** A cart of the standard mix. Its amounts are zero, so that nothing has to be stocked first. */
+  static Checkout anyCart(RandomGenerator random) {
     double draw = random.nextDouble();
     List<Checkout.Line> lines =
-        Stream.generate(() -> new Checkout.Line(anyKey(), 0))
+        Stream.generate(() -> new Checkout.Line(anyKey(random), 0))
             .limit(draw < 0.6 ? 1 : draw < 0.85 ? 2 : 4)
             .toList();
     String card = random.nextInt(10) == 0 ? "declined" : "ok";
-    Checkout cart = new Checkout(anyKey(), lines, 0, 100, card, new Checkout.Address("GB"), null);
+    return new Checkout(anyKey(random), lines, 0, 100, card, new Checkout.Address("GB"), null);
+  }
+
+  /** What the provider answers. */
+  static Http.Response verdictOn(Http.Request charge) {
+    return String.valueOf(charge.body()).contains("declined")
+        ? FakeResponse.status(402)
+        : FakeResponse.json(200, Map.of("id", "c"));
+  }
+
+  private void checkout() {
+    Checkout cart = anyCart(random);
     String id = (prefixed ? cart.customer() + ":o" : "o") + ids++;
     boolean counts = measuring;
     long began = time.micros();
@@ -140,20 +151,15 @@ final class Peak {
   private void track() {
     List<Request> batch =
         Stream.<Request>generate(
-                () -> Client.call("customer", anyKey(), new Customer.Track(1, null), "k" + ids++))
+                () -> Client.call("customer", anyKey(random), new Customer.Track(1, null), "k" + ids++))
             .limit(EVENT_BATCH)
             .toList();
     anyNode().submit(batch, answers -> {});
   }
 
   private CompletionStage<Http.Response> charge(Http.Request request) {
-    boolean declined = String.valueOf(request.body()).contains("declined");
     CompletableFuture<Http.Response> answer = new CompletableFuture<>();
-    time.afterMillis(
-        PROVIDER_MILLIS,
-        () ->
-            answer.complete(
-                declined ? FakeResponse.status(402) : FakeResponse.json(200, Map.of("id", "c"))));
+    time.afterMillis(PROVIDER_MILLIS, () -> answer.complete(verdictOn(request)));
     return answer;
   }
 
@@ -161,7 +167,7 @@ final class Peak {
     return cluster.node(random.nextInt(cluster.nodes().size()));
   }
 
-  private String anyKey() {
+  private static String anyKey(RandomGenerator random) {
     return "k" + random.nextInt(1_000_000);
   }
 }

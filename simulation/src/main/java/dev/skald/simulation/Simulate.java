@@ -71,7 +71,29 @@ public final class Simulate implements Callable<Integer> {
           "Instead of seeds, measure checkouts' waits on so many nodes whose work takes time.")
   List<Integer> peak = new ArrayList<>();
 
-  @Option(names = "--loops", paramLabel = "N", description = "With --peak, each node's loops.")
+  @Option(
+      names = "--flat-out",
+      paramLabel = "NODES",
+      split = ",",
+      description = "Instead of seeds, count what a checkout sends on so many nodes at full load.")
+  List<Integer> flatOut = new ArrayList<>();
+
+  @Option(
+      names = "--under-way",
+      paramLabel = "N",
+      description = "With --flat-out, the checkouts that each node's clients keep under way.")
+  int underWay = 500;
+
+  @Option(
+      names = "--millis",
+      paramLabel = "N",
+      description = "With --flat-out, how long the load settles, and then how long it is measured.")
+  int millis = 1000;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "With --peak or --flat-out, each node's loops.")
   int loops = 1;
 
   @Option(names = "--checkouts", paramLabel = "N", description = "With --peak, how many a second.")
@@ -119,6 +141,9 @@ public final class Simulate implements Callable<Integer> {
     if (!peak.isEmpty()) {
       return measurePeak();
     }
+    if (!flatOut.isEmpty()) {
+      return measureFlatOut();
+    }
     if (seeds < 1 || threads < 1 || (minutes != null && minutes < 1)) {
       System.err.println("--seeds, --threads and --minutes must be at least 1");
       return CommandLine.ExitCode.USAGE;
@@ -148,6 +173,20 @@ public final class Simulate implements Callable<Integer> {
         size ->
             System.out.println(
                 new Peak(size, loops, roundTripMicros, prefixed).run(checkouts, events)));
+    return 0;
+  }
+
+  private int measureFlatOut() {
+    if (flatOut.stream().anyMatch(size -> size < 3) || loops < 1 || underWay < 1 || millis < 1) {
+      System.err.println("--flat-out needs at least 3 nodes, a loop, a checkout and a millisecond");
+      return CommandLine.ExitCode.USAGE;
+    }
+    System.out.println(FlatOut.HEADING);
+    for (int size : flatOut) {
+      FlatOut load = new FlatOut(size, loops, underWay);
+      load.measure(millis);
+      System.out.println(load.measure(millis).line());
+    }
     return 0;
   }
 

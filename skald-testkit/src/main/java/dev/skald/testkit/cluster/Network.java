@@ -64,6 +64,8 @@ public final class Network {
   private Weather weather = Weather.CALM;
   private Consumer<Frame> watcher = frame -> {};
 
+  long writes;
+
   Network(Cluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
@@ -88,6 +90,11 @@ public final class Network {
   /** Ends {@link #keepOrder}. */
   public void allowOvertaking() {
     lastArrivals = null;
+  }
+
+  /** How many writes there have been. One carries all that a loop's round has for one peer. */
+  public long writes() {
+    return writes;
   }
 
   public Trap trap(Predicate<Frame> matches) {

@@ -201,6 +201,7 @@ final class SimLoop implements Loop {
     if (to != node.index()) {
       Costs costs = node.costs();
       spend((writtenTo.get(to) ? 0 : costs.write()) + costs.kilobyte() * frame.length / 1000);
+      cluster.network().writes += writtenTo.get(to) ? 0 : 1;
       writtenTo.set(to);
     }
     if (leadMicros() == 0) {

@@ -1,0 +1,172 @@
+package dev.skald.simulation;
+
+import dev.skald.core.frame.Frames;
+import dev.skald.core.json.Json;
+import dev.skald.core.log.LogLimits;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.ResultCode;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Costs;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Timeline;
+import dev.skald.tidewell.Tidewell;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * What nodes send each other for a checkout, when every client starts its next as soon as its last
+ * has ended. Each loop leads one shard, and the provider answers at once.
+ */
+final class FlatOut {
+  static final String HEADING =
+      "nodes | checkouts/s a node  p50 ms  p99 ms  failed | each: writes  frames  relayed  probes  bytes";
+
+  /** A modest core, whose writes cost what they do in {@link Peak}. */
+  static final Costs COSTS = new Costs(18, 30, 100, 12);
+
+  /** Small segments spare the heap, and a long log forces no checkpoints. */
+  private static final LogLimits LOG = new LogLimits(64 << 10, 64 << 10, 256 << 20);
+
+  private static final int ROUND_TRIP_MICROS = 2500;
+  private static final int RAMP_MICROS = 100_000;
+  private static final int RETRY_MILLIS = 100;
+
+  /** What happened in one stretch of time. */
+  static final class Sample {
+    private final int nodes;
+    private final int millis;
+    private final List<Long> waitsMicros = new ArrayList<>();
+    private final long[] framesByKind = new long[Frames.Kind.values().length];
+    private long writes;
+    private long bytes;
+    private int failed;
+
+    private Sample(int nodes, int millis) {
+      this.nodes = nodes;
+      this.millis = millis;
+    }
+
+    private void count(Network.Frame frame) {
+      if (frame.from() != frame.to()) {
+        framesByKind[frame.kind().ordinal()]++;
+        bytes += frame.bytes().length;
+      }
+    }
+
+    /** Checkouts a simulated second, for each node. */
+    double rate() {
+      return waitsMicros.size() * 1000.0 / millis / nodes;
+    }
+
+    double waitMillis(int percentile) {
+      return waitsMicros.isEmpty()
+          ? Double.POSITIVE_INFINITY
+          : waitsMicros.get((waitsMicros.size() - 1) * percentile / 100) / 1000.0;
+    }
+
+    int failed() {
+      return failed;
+    }
+
+    double writesEach() {
+      return each(writes);
+    }
+
+    double framesEach() {
+      return each(Arrays.stream(framesByKind).sum());
+    }
+
+    double framesEach(Frames.Kind kind) {
+      return each(framesByKind[kind.ordinal()]);
+    }
+
+    double bytesEach() {
+      return each(bytes);
+    }
+
+    private double each(long total) {
+      return (double) total / waitsMicros.size();
+    }
+
+    String line() {
+      return String.format(
+          Locale.ROOT,
+          "%5d | %18.0f %7.0f %7.0f %7d | %12.2f %7.2f %8.2f %7.2f %6.0f",
+          nodes,
+          rate(),
+          waitMillis(50),
+          waitMillis(99),
+          failed,
+          writesEach(),
+          framesEach(),
+          framesEach(Frames.Kind.RELAY),
+          framesEach(Frames.Kind.PROBE),
+          bytesEach());
+    }
+  }
+
+  final Cluster cluster;
+  private final Timeline time;
+  private final RandomGenerator random;
+  private Sample sample;
+  private long ids;
+
+  FlatOut(int nodes, int loops, int underWayEach) {
+    Layout layout = new Layout(nodes, loops, loops * nodes, Settings.DEFAULT);
+    cluster = new Cluster(Tidewell.app(Provider.ADDRESS), layout.with(LOG), 1, null);
+    time = cluster.time();
+    random = cluster.newRandom();
+    sample = new Sample(nodes, 0);
+    cluster.network().setRoundTripMicros(ROUND_TRIP_MICROS);
+    cluster.network().keepOrder();
+    cluster
+        .outside()
+        .serve(
+            Provider.ADDRESS.getHost(),
+            charge -> CompletableFuture.completedFuture(Peak.verdictOn(charge)));
+    while (!cluster.healthy()) {
+      time.runFor(100);
+    }
+    for (Node node : cluster.nodes()) {
+      node.setCosts(COSTS);
+      for (int i = 0; i < underWayEach; i++) {
+        time.afterMicros(random.nextInt(RAMP_MICROS), () -> checkout(node));
+      }
+    }
+  }
+
+  /** Lets the load run for that long. */
+  Sample measure(int millis) {
+    Sample taken = new Sample(cluster.nodes().size(), millis);
+    sample = taken;
+    long writesBefore = cluster.network().writes();
+    cluster.network().watch(taken::count);
+    time.runFor(millis);
+    taken.writes = cluster.network().writes() - writesBefore;
+    taken.waitsMicros.sort(null);
+    return taken;
+  }
+
+  private void checkout(Node node) {
+    long began = time.micros();
+    node.submit(
+        List.of(Request.start("checkout", "o" + ids++, Json.write(Peak.anyCart(random)), 30_000)),
+        answers -> {
+          if (answers.getFirst().code() == ResultCode.OK) {
+            sample.waitsMicros.add(time.micros() - began);
+            checkout(node);
+          } else if (node.up()) {
+            sample.failed++;
+            time.afterMillis(RETRY_MILLIS, () -> checkout(node));
+          }
+        });
+  }
+}
