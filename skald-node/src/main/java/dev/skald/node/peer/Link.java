@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection that falls silent is not closed, since its peer may only be busy or paused. New
  * ones are dialed beside it, and whichever is heard from first is kept.
+ *
+ * <p>A link always begins by dialing, since only the process at the peer's address may be sent to,
+ * and not a copy that has its certificate. If that very process has dialed too, they {@link #share}
+ * one connection.
  */
 @SuppressWarnings("ReferenceEquality") // Connections are compared by identity.
 final class Link {
@@ -35,7 +39,7 @@ final class Link {
   final int node;
 
   private final List<ByteBuf> pending = new ArrayList<>();
-  private @Nullable Outbound current;
+  private @Nullable Connection current;
 
   /**
    * Waits out a slow handshake, while {@link #quick} keeps trying for a network that has healed.
@@ -61,8 +65,7 @@ final class Link {
     return queued;
   }
 
-  /** Returns true if the caller must now arrange a {@link #flush}. */
-  boolean add(byte[] frame) {
+  void add(byte[] frame) {
     int size = Integer.BYTES + frame.length;
     if (pending.isEmpty() || pending.getLast().writableBytes() < size) {
       pending.add(
@@ -72,6 +75,10 @@ final class Link {
     pending.getLast().writeInt(frame.length).writeBytes(frame);
     pendingFrames++;
     account(size);
+  }
+
+  /** Returns true if the caller must now arrange a {@link #flush}. */
+  boolean markFlushDue() {
     boolean first = !flushDue;
     flushDue = true;
     return first;
@@ -101,7 +108,11 @@ final class Link {
     if (!pending.isEmpty() && current == null && ++pendingTicks > STALE) {
       dropPending();
     }
-    if (++unusedTicks > UNUSED && !flushDue) {
+    if (++unusedTicks > UNUSED / 2 && !flushDue && current instanceof Inbound shared) {
+      shared.link = null; // Its dialer may soon close it, which must not look like a failure.
+      current = null;
+    }
+    if (unusedTicks > UNUSED && !flushDue) {
       stopDialing();
       current = closed(current);
       dropPending();
@@ -125,16 +136,39 @@ final class Link {
     return true;
   }
 
-  /** The peer has accepted this connection, or has read more of it. */
-  void heard(Outbound from) {
+  /** Moves to the peer's own connection, if that comes from the process which it has dialed. */
+  void share(Inbound theirs) {
+    if (current instanceof Outbound own && own.run == theirs.run) {
+      current = theirs;
+      theirs.link = this;
+      own.end();
+    }
+  }
+
+  /** Whether the peer takes nothing just now. */
+  boolean stalled() {
+    return current == null || silentTicks >= SILENT;
+  }
+
+  /** Frees all that it holds. */
+  void shed() {
+    dropPending();
+    if (current != null && queued > 0) {
+      current.fail("it does not read");
+    }
+  }
+
+  /** The peer has accepted this connection, or has sent more on it. */
+  void heard(Connection from) {
     awaitingAnswer = false;
-    silentTicks = 0;
+    silentTicks = unusedTicks = 0;
     boolean recovered = patient != null || quick != null;
     if (from != current) {
       patient = from == patient ? null : patient;
       quick = from == quick ? null : quick;
       closed(current);
       current = from;
+      from.introduce();
       port.transport.sink.greeting().forEach(this::add);
       flush();
     }
@@ -144,7 +178,7 @@ final class Link {
     }
   }
 
-  void broke(Outbound which, String reason) {
+  void broke(Connection which, String reason) {
     current = which == current ? null : current;
     patient = which == patient ? null : patient;
     quick = which == quick ? null : quick;
@@ -170,7 +204,7 @@ final class Link {
     quick = closed(quick);
   }
 
-  private static @Nullable Outbound closed(@Nullable Outbound connection) {
+  private static <T extends Connection> @Nullable T closed(@Nullable T connection) {
     if (connection != null) {
       connection.close();
     }

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's end of the transport. Use it only on that loop. */
 public final class LoopTransport {
-  /** A link may always queue this much, however much dead peers have taken of the loop's share. */
-  private static final int LINK_FLOOR = 256 << 10;
+  /** However small the node, replication needs this much room for the peers that do read. */
+  private static final long LEAST_POOL = 16 << 20;
 
   final Transport transport;
   final Reactor loop;
-  final Set<Inbound> inbound = new HashSet<>();
+  final Set<Connection> connections = new HashSet<>();
 
   // They are separate, or two nodes that were both dialing could each keep the other waiting.
   final HandshakeLimit dials = new HandshakeLimit();
@@ -28,7 +28,14 @@ public final class LoopTransport {
   /** The bytes that this loop's links have taken and not yet given to the kernel. */
   long queued;
 
+  /** This loop's part of the memory for frames. A quarter is for links' own, and the rest a pool. */
   private final long share;
+
+  private final long pool;
+
+  /** A link may always hold this much, whatever the others have taken. */
+  private long linkFloor;
+
   private final Map<Integer, Link> links = new HashMap<>();
   private final List<Link> unflushed = new ArrayList<>();
   private final @Nullable HandOff[] handOffs;
@@ -39,7 +46,8 @@ public final class LoopTransport {
   LoopTransport(Transport transport, Reactor loop, int loops) {
     this.transport = transport;
     this.loop = loop;
-    share = Math.max(16 << 20, transport.config.memory().frames() / loops);
+    share = transport.config.memory().frames() / loops;
+    pool = Math.max(LEAST_POOL, share / 4 * 3);
     handOffs = new HandOff[loops];
     loop.every(Transport.TICK_MILLIS, this::tick);
   }
@@ -94,10 +102,40 @@ public final class LoopTransport {
       link = new Link(this, node);
       links.put(node, link);
     }
-    if (link.queued() > LINK_FLOOR && (link.queued() > share / 2 || queued > share)) {
+    if (link.queued() + frame.length <= linkFloor || findRoomInPool(link)) {
+      link.add(frame);
+    } else {
       transport.counters.framesDropped().increment();
-    } else if (link.add(frame)) {
+    }
+    if (link.markFlushDue()) {
       unflushed.add(link);
+    }
+  }
+
+  /** No link gets over half of the pool, and peers that read take it from those that don't. */
+  private boolean findRoomInPool(Link link) {
+    if (link.queued() > pool / 2) {
+      return false;
+    }
+    if (link.stalled()) {
+      return queued < share / 4 * 3;
+    }
+    for (Link other : links.values()) {
+      if (queued < pool) {
+        break;
+      }
+      if (other.stalled() && other.queued() > linkFloor) {
+        other.shed();
+      }
+    }
+    return queued < pool;
+  }
+
+  /** A peer is sending on a connection that this loop could answer on. */
+  void offer(Inbound connection) {
+    Link link = links.get(connection.peer());
+    if (link != null) {
+      link.share(connection);
     }
   }
 
@@ -114,7 +152,8 @@ public final class LoopTransport {
     dials.tick();
     accepts.tick();
     links.values().removeIf(link -> !link.tick());
-    List.copyOf(inbound).forEach(Inbound::tick);
+    List.copyOf(connections).forEach(Connection::tick);
+    linkFloor = share / 4 / transport.nodeCount();
   }
 
   /** A round's frames for one loop, with their senders. */
@@ -138,7 +177,7 @@ public final class LoopTransport {
     }
 
     void post() {
-      if (target.backlog.get() > 2 * target.share) { // That loop is stuck.
+      if (target.backlog.get() > 2 * Math.max(target.share, target.pool)) { // That loop is stuck.
         target.transport.counters.framesDropped().add(frames.size());
       } else {
         target.backlog.addAndGet(bytes);

@@ -84,7 +84,7 @@ final class PeerAcceptor {
         return false;
       }
       SslHandler tls = transport.tls.accepting().newHandler(channel.alloc());
-      channel.pipeline().remove(preface).addLast(tls, new Inbound(port, preface.authenticated));
+      channel.pipeline().remove(preface).addLast(tls, new Inbound(port, preface.loop, preface.authenticated));
       tls.handshakeFuture().addListener(done -> port.loop.execute(() -> port.accepts.ended(this)));
       channel.pipeline().fireChannelRead(preface.received).fireChannelReadComplete();
       channel.config().setAutoRead(true);
@@ -96,6 +96,7 @@ final class PeerAcceptor {
     private final ByteBuf received = Unpooled.buffer();
     private final Runnable authenticated;
     private boolean decided;
+    private int loop;
 
     PrefaceReader(Runnable authenticated) {
       this.authenticated = authenticated;
@@ -122,7 +123,8 @@ final class PeerAcceptor {
         channel.close();
         return;
       }
-      LoopTransport port = transport.port(received.readUnsignedShort() % transport.ports.size());
+      loop = received.readUnsignedShort();
+      LoopTransport port = transport.port(loop % transport.ports.size());
       channel.config().setAutoRead(false);
       channel
           .deregister()

@@ -6,6 +6,7 @@ import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
 import dev.skald.node.security.Tls;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's connections to its peers. Each carries frames one way, from the loop that dialed it to
+ * A node's connections to its peers. Each joins the loop that dialed it to
  * the loop of the same number on the far node.
  */
 public final class Transport {
@@ -27,6 +28,9 @@ public final class Transport {
   static final int TICK_MILLIS = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+
+  /** Tells this process from any other that has the node's certificate. It is never 0. */
+  final long run = new SecureRandom().nextLong() | 1;
 
   final NodeConfig config;
   final Tls.Peers tls;
@@ -68,6 +72,10 @@ public final class Transport {
   /** Whether it has an address for the node. The directory's news of a new one takes a moment. */
   boolean knows(int node) {
     return clusterMap.node(node) != null;
+  }
+
+  int nodeCount() {
+    return Math.max(1, clusterMap.nodes().size());
   }
 
   boolean removed(int node) {

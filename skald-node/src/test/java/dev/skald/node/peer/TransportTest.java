@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -42,7 +43,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class TransportTest {
@@ -81,8 +81,74 @@ class TransportTest {
     eventually(() -> assertThat(a.received).hasSize(2).allMatch(got -> got.onItsLoop));
     assertThat(a.transport.counters().writes().sum()).isLessThanOrEqualTo(2);
     for (LoopTransport port : b.transport.ports) {
-      int connections = port.loop.submit(() -> port.inbound.size()).get();
+      int connections = port.loop.submit(() -> port.connections.size()).get();
       assertThat(connections).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void twoNodesComeToShareOneConnectionAndLoseNothingOnTheWay() throws Exception {
+    Peer a = start(0);
+    Peer b = start(1);
+    connect(b, a);
+    b.send(0, 0, IntStream.range(0, 40).mapToObj(i -> frame(2 * i, 100_000)).toList());
+    share(a, b);
+    a.send(0, 1, List.of(frame(500, 4)));
+    b.send(0, 0, List.of(frame(500, 4)));
+
+    eventually(() -> assertThat(List.of(a, b)).allMatch(peer -> peer.numbers().contains(500)));
+    assertThat(a.numbers()).filteredOn(number -> number < 100).hasSize(40).isSorted();
+    assertThat(List.of(a, b)).allMatch(peer -> peer.suspects.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eitherEndOfASharedConnectionNoticesThatTheOtherHasStopped(int stops) throws Exception {
+    Peer staying = start(1 - stops);
+    Peer stopping = start(stops);
+    share(staying, stopping);
+    stopping.loops.close();
+
+    eventually(() -> assertThat(staying.suspects).contains(stops));
+    staying.received.clear();
+    share(staying, start(stops));
+  }
+
+  @Test
+  void aCopyOfANodeAtAnotherAddressIsSentNothing() throws Exception {
+    Peer real = start(0);
+    Peer copy = start(config("ours", 0, t -> t.replace(":" + (base + 11), ":" + (base + 12))));
+    Peer b = start(1);
+    connect(b, real);
+    connect(copy, b);
+
+    b.send(0, 0, List.of(frame(8, 4)));
+
+    eventually(() -> assertThat(real.numbers()).contains(8));
+    assertThat(copy.received).isEmpty();
+  }
+
+  @Test
+  void aPeerThatReadsTakesRoomFromOneThatDoesNot() throws Exception {
+    Peer c = start(2);
+    try (Relay relay = new Relay(base + 31)) {
+      relay.paused = true;
+      Peer a = startBehind(relay);
+      connect(a, c);
+
+      eventually(
+          () -> {
+            LoopTransport port = a.transport.port(0);
+            port.loop
+                .submit(
+                    () -> {
+                      port.send(1, new byte[17 << 20]);
+                      port.send(2, frame(8, 4 << 20));
+                    })
+                .syncUninterruptibly();
+            assertThat(c.numbers()).contains(8);
+          });
+      eventually(() -> assertThat(a.loops.first().submit(() -> a.transport.port(0).queued).get()).isZero());
     }
   }
 
@@ -182,7 +248,6 @@ class TransportTest {
   }
 
   @Test
-  @ExpectedToFail("Each link has an allowance of its own, however many there are")
   void whatANodeHoldsForManyPeersFitsInItsShareOfMemory() throws Exception {
     Peer a = start(0);
     try (ServerSocket silent = new ServerSocket(0, 1, LOOPBACK)) {
@@ -289,6 +354,7 @@ class TransportTest {
       Throwable refusal =
           catchThrowable(
               () -> {
+                secure.getOutputStream().write(new byte[] {0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0, 1});
                 secure.getOutputStream().write(new byte[] {0, 0, 0, 4, 0, 0, 0, 9});
                 assertThat(secure.getInputStream().read()).isZero();
               });
@@ -317,8 +383,20 @@ class TransportTest {
   private static void connect(Peer from, Peer to) {
     eventually(
         () -> {
-          from.send(0, 1, List.of(frame(100, 4)));
+          from.send(0, to.transport.config.node(), List.of(frame(100, 4)));
           assertThat(to.numbers()).contains(100);
+        });
+  }
+
+  /** Has both send, until one connection is left. */
+  private static void share(Peer a, Peer b) {
+    AtomicInteger sent = new AtomicInteger();
+    eventually(
+        () -> {
+          List<byte[]> next = List.of(frame(1000 + 2 * sent.getAndIncrement(), 4));
+          a.send(0, b.transport.config.node(), next);
+          b.send(0, a.transport.config.node(), next);
+          assertThat(List.of(a, b)).allMatch(p -> !p.received.isEmpty() && p.connections() == 1);
         });
   }
 
@@ -369,6 +447,11 @@ class TransportTest {
 
     void send(int loop, int node, List<byte[]> frames) {
       loops.all.get(loop).execute(() -> frames.forEach(f -> transport.port(loop).send(node, f)));
+    }
+
+    int connections() {
+      LoopTransport port = transport.port(0);
+      return port.loop.submit(() -> port.connections.size()).syncUninterruptibly().getNow();
     }
 
     List<Integer> numbers() {
