@@ -32,8 +32,10 @@ final class FlatOut {
   /** A modest core, whose writes cost what they do in {@link Peak}. */
   static final Costs COSTS = new Costs(18, 30, 100, 12);
 
-  /** Small segments spare the heap, and a long log forces no checkpoints. */
-  private static final LogLimits LOG = new LogLimits(64 << 10, 64 << 10, 256 << 20);
+  // Far less than a real node has, so that a thousand fit in one heap.
+  private static final Settings SETTINGS =
+      new Settings(Settings.DEFAULT.retention(), 2 << 20, Settings.DEFAULT.queueWindow());
+  private static final LogLimits LOG = new LogLimits(64 << 10, 64 << 10, 4 << 20);
 
   private static final int ROUND_TRIP_MICROS = 2500;
   private static final int RAMP_MICROS = 100_000;
@@ -120,7 +122,7 @@ final class FlatOut {
   private long ids;
 
   FlatOut(int nodes, int loops, int underWayEach) {
-    Layout layout = new Layout(nodes, loops, loops * nodes, Settings.DEFAULT);
+    Layout layout = new Layout(nodes, loops, loops * nodes, SETTINGS);
     cluster = new Cluster(Tidewell.app(Provider.ADDRESS), layout.with(LOG), 1, null);
     time = cluster.time();
     random = cluster.newRandom();

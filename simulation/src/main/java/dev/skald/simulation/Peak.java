@@ -151,7 +151,9 @@ final class Peak {
   private void track() {
     List<Request> batch =
         Stream.<Request>generate(
-                () -> Client.call("customer", anyKey(random), new Customer.Track(1, null), "k" + ids++))
+                () ->
+                    Client.call(
+                        "customer", anyKey(random), new Customer.Track(1, null), "k" + ids++))
             .limit(EVENT_BATCH)
             .toList();
     anyNode().submit(batch, answers -> {});

@@ -88,7 +88,7 @@ public final class Simulate implements Callable<Integer> {
       names = "--millis",
       paramLabel = "N",
       description = "With --flat-out, how long the load settles, and then how long it is measured.")
-  int millis = 1000;
+  int millis = 500;
 
   @Option(
       names = "--loops",

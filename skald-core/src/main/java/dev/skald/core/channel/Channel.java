@@ -44,6 +44,9 @@ final class Channel {
 
   private long committedAtLastTick;
 
+  /** Those before this one may hold an undo, or hold one up. */
+  private long urgent;
+
   /** The batch in which the last parcel may still grow. */
   private long fillingBatch = NO_BATCH;
 
@@ -81,6 +84,7 @@ final class Channel {
     this.backlog = backlog;
     this.committed = committed;
     due = backlog.next;
+    urgent = backlog.spec.lane() == Lane.URGENT ? backlog.next : 0;
     leader = new LeaderClient(leaders);
     circular = destination() == context.shard.id();
     heardAt = context.loop.millis();
@@ -120,6 +124,7 @@ final class Channel {
     filledBytes += backlogs.append(backlog, message);
     if (!circular && message.awaited()) {
       due = backlog.next;
+      urgent = message instanceof Envelope.Undo ? due : urgent;
       context.batch.await();
     }
   }
@@ -191,8 +196,12 @@ final class Channel {
       int bytes = parcel.remaining();
       Output frame = new Output(head.size() + bytes).raw(head.array(), 0, head.size());
       noteSent(bytes);
-      context.loop.send(
-          leader.node(), frame.raw(parcel.array(), parcel.position(), bytes).finish());
+      frame.raw(parcel.array(), parcel.position(), bytes);
+      if (number < urgent) {
+        context.loop.sendUrgently(leader.node(), frame.finish());
+      } else {
+        context.loop.send(leader.node(), frame.finish());
+      }
     }
   }
 

@@ -247,7 +247,7 @@ public final class Worker {
 
   private void tick() {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
-    router.tick();
+    router.tick(willingness() == Willingness.WILLING);
     gateway().tick();
     if (health.stranded()) {
       gateway().stranded();

@@ -44,6 +44,11 @@ public interface Loop extends Executor {
    */
   void send(int node, byte[] frame);
 
+  /** As {@link #send}, but ahead of frames for other nodes, if those have to take turns. */
+  default void sendUrgently(int node, byte[] frame) {
+    send(node, frame);
+  }
+
   /** Tells the watchdog that the application's code is about to run. Calls do not nest. */
   void enterUserCode();
 

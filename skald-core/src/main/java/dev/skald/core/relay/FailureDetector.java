@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 
 /**
  * Keeps a node's {@link Liveness}, much as SWIM does. A peer that owes an answer and is silent is
@@ -58,6 +59,7 @@ public final class FailureDetector {
   private final ClusterMap clusterMap;
   private final Leaders leaders;
   private final Liveness liveness;
+  private final Grid grid;
   private final List<Watch> watches = new ArrayList<>();
 
   /** For a silent peer, the first relay that has brought an answer from it. */
@@ -71,6 +73,11 @@ public final class FailureDetector {
     this.clusterMap = clusterMap;
     this.leaders = leaders;
     liveness = leaders.liveness();
+    grid = new Grid(self, clusterMap, liveness);
+  }
+
+  Grid grid() {
+    return grid;
   }
 
   Liveness liveness() {
@@ -110,19 +117,23 @@ public final class FailureDetector {
     lastGoodRelay = relay;
   }
 
-  /** Call it on one loop, at every tick. */
-  void tick(Pinger pinger) {
+  /** Call it on one loop, at every tick. {@code overdue} takes each peer that is asked again. */
+  void tick(Pinger pinger, IntConsumer overdue) {
     for (Peer peer; (peer = liveness.nextAdded()) != null; ) {
       if (peer.node != self) {
         watches.add(new Watch(peer));
       }
     }
-    watches.removeIf(watch -> !tick(watch, pinger));
+    watches.removeIf(watch -> !tick(watch, pinger, overdue));
   }
 
   /** Returns false once the peer is forgotten. */
-  private boolean tick(Watch watch, Pinger pinger) {
+  private boolean tick(Watch watch, Pinger pinger, IntConsumer overdue) {
     Peer peer = watch.peer;
+    if (peer.overdue) {
+      peer.overdue = false;
+      overdue.accept(peer.node);
+    }
     count(watch);
     if (watch.unusedMillis > FORGET_MILLIS) {
       relaysFound.remove(peer.node);
@@ -158,11 +169,11 @@ public final class FailureDetector {
       watch.silentMillis = watch.relayKnownMillis = watch.rounds = 0;
     } else if (peer.down()) {
       watch.silentMillis = Math.max(watch.silentMillis, DOWN_MILLIS) + Leaders.TICK_MILLIS;
-    } else if (watch.unawaitedMillis <= PING_MILLIS) {
+    } else if (watch.unawaitedMillis == 0) {
       watch.silentMillis += Leaders.TICK_MILLIS;
     } else if (watch.silentMillis >= PING_MILLIS) {
       watch.silentMillis += Leaders.TICK_MILLIS; // A probe that has begun is seen through.
-    } else {
+    } else if (watch.unawaitedMillis > PING_MILLIS) {
       watch.silentMillis = 0;
     }
   }

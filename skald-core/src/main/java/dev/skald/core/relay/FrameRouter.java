@@ -2,10 +2,10 @@ package dev.skald.core.relay;
 
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
+import dev.skald.core.relay.WriteBatcher.Priority;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
 import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 /**
  * Chooses the way for each frame that one loop sends. Replication always goes straight to its peer,
  * and other frames for that peer share its writes. For any other peer, one loop gathers the whole
- * node's frames. If the link to a peer has failed, its frames go through a relay. Frames may still
- * be lost, but none is sent twice.
+ * node's frames. They go through a relay if the link to their peer has failed, or if the {@link
+ * Grid} says so. Frames may still be lost, but none is sent twice.
  */
 public final class FrameRouter {
   /** What a router needs from its node. */
@@ -34,43 +34,17 @@ public final class FrameRouter {
     byte[] stamped(byte[] frame);
   }
 
-  /** A relay may have a relay of its own. */
-  private static final int MOST_RELAYS = 3;
-
   /** A peer counts as one that this loop replicates with for this long after a frame. */
   private static final int REPLICATING_TICKS = 500 / Leaders.TICK_MILLIS;
 
-  private static final int LARGEST_RELAYED = Frames.MAX_BYTES - 64;
-
-  /** A frame on its way from {@code origin} to {@code destination}, which may visit more relays. */
-  private record Relayed(int origin, int destination, int relaysLeft, int lastRelay, byte[] frame) {
-    static Relayed read(Input in) {
-      Relayed relayed = new Relayed(in.varint(), in.varint(), in.u8(), in.varint(), in.bytes());
-      Frames.Kind kind = Frames.kind(new Input(relayed.frame));
-      if (!kind.relayed() && kind != Frames.Kind.PROBE) {
-        throw new MalformedException("a frame of kind " + kind + " is never relayed");
-      }
-      return relayed;
-    }
-
-    byte[] toFrame(int loop) {
-      return Frames.start(Frames.Kind.RELAY, loop, frame.length + 16)
-          .varint(origin)
-          .varint(destination)
-          .u8(relaysLeft)
-          .varint(lastRelay)
-          .bytes(frame)
-          .toBytes();
-    }
-  }
-
-  private record Outgoing(int node, byte[] frame) {}
+  private record Outgoing(int node, byte[] frame, Priority priority) {}
 
   private final Loop loop;
   private final int index;
   private final int self;
   private final FailureDetector detector;
   private final Liveness liveness;
+  private final Grid grid;
   private final Owner owner;
   private final WriteBatcher batcher;
 
@@ -82,6 +56,11 @@ public final class FrameRouter {
 
   private long ticks;
 
+  /** Those since the last tick that had no write of replication's to share. */
+  private int framesMade;
+
+  private boolean willingToRelay;
+
   /** {@code loop} is number {@code index} of the {@code loops} on node {@code self}. */
   public FrameRouter(
       Loop loop, int index, int loops, int self, FailureDetector detector, Owner owner) {
@@ -91,13 +70,14 @@ public final class FrameRouter {
     this.detector = detector;
     this.owner = owner;
     liveness = detector.liveness();
+    grid = detector.grid();
     batcher = new WriteBatcher(loop);
     forLoops =
         new ArrayList<>(Stream.<List<Outgoing>>generate(ArrayList::new).limit(loops).toList());
   }
 
   /** As {@link Loop#send}, though the frame may wait for a {@link #flush}. */
-  public void send(int node, byte[] frame) {
+  void send(int node, byte[] frame, Priority priority) {
     if (node == self) {
       loop.send(node, frame);
       return;
@@ -106,28 +86,43 @@ public final class FrameRouter {
     if (kind == Frames.Kind.REPLICATION) {
       replicatedAt.computeIfAbsent(node, any -> new long[1])[0] = ticks;
     }
-    if (!kind.relayed() || frame.length > LARGEST_RELAYED) {
+    if (!kind.relayed() || frame.length > Relayed.LARGEST_FRAME) {
+      loop.send(node, owner.stamped(frame));
+      return;
+    }
+    int detour = liveness.relayTo(node);
+    if (detour != Liveness.DIRECT) {
+      sendBy(detour, true, node, frame, priority);
+    } else if (replicatedAt.containsKey(node)) {
       loop.send(node, owner.stamped(frame));
     } else {
-      sendBy(liveness.relayTo(node), node, frame);
+      framesMade++;
+      int relay = frame.length < WriteBatcher.FULL_BYTES ? grid.relayTo(node) : Liveness.DIRECT;
+      sendBy(relay, false, node, frame, priority);
     }
   }
 
-  private void sendBy(int relay, int node, byte[] frame) {
+  private void sendBy(int relay, boolean detour, int node, byte[] frame, Priority priority) {
     if (relay == Liveness.DIRECT) {
-      write(node, frame);
+      write(node, frame, priority);
     } else {
-      write(relay, new Relayed(self, node, MOST_RELAYS, self, frame).toFrame(writerFor(relay)));
+      boolean urgent = priority == Priority.URGENT;
+      pass(relay, new Relayed(self, node, Relayed.MOST_RELAYS, detour, urgent, frame));
     }
   }
 
-  private void write(int node, byte[] frame) {
+  private void pass(int node, Relayed relayed) {
+    Priority priority = relayed.urgent() ? Priority.URGENT : Priority.IN_TURN;
+    write(node, relayed.toFrame(writerFor(node)), priority);
+  }
+
+  private void write(int node, byte[] frame, Priority priority) {
     if (replicatedAt.containsKey(node)) {
       loop.send(node, owner.stamped(frame));
     } else if (writerFor(node) == index) {
-      batcher.add(node, owner.stamped(frame));
+      batcher.add(node, owner.stamped(frame), priority);
     } else {
-      forLoops.get(writerFor(node)).add(new Outgoing(node, frame));
+      forLoops.get(writerFor(node)).add(new Outgoing(node, frame, priority));
     }
   }
 
@@ -142,18 +137,30 @@ public final class FrameRouter {
       if (!forLoops.get(other).isEmpty()) {
         List<Outgoing> frames = forLoops.set(other, new ArrayList<>());
         FrameRouter writer = owner.router(other);
-        writer.loop.execute(() -> frames.forEach(each -> writer.write(each.node, each.frame)));
+        writer.loop.execute(
+            () -> frames.forEach(each -> writer.write(each.node, each.frame, each.priority)));
       }
     }
     batcher.flush();
   }
 
-  public void tick() {
+  /** A node that is slow or stopping is not {@code willingToRelay} for other nodes' grids. */
+  public void tick(boolean willingToRelay) {
+    this.willingToRelay = willingToRelay;
     ticks++;
     replicatedAt.values().removeIf(at -> ticks - at[0] > REPLICATING_TICKS);
+    grid.report(framesMade, batcher.waitingPeers());
+    framesMade = 0;
     if (index == 0) {
-      detector.tick((node, relay) -> sendBy(relay, node, probe(node, false, relay)));
+      detector.tick((node, relay) -> probeBy(relay, node, Probe.PING, relay + 1L), this::overdue);
+      grid.tick(forLoops.size(), this::probeAtOnce);
     }
+  }
+
+  /** Either end's grid may be losing the frames. */
+  private void overdue(int node) {
+    grid.bypass(node);
+    probeBy(Liveness.DIRECT, node, Probe.BYPASS, 0);
   }
 
   /** Notes a frame from {@code origin}, before it is handled. */
@@ -166,58 +173,57 @@ public final class FrameRouter {
   /** Takes the rest of a relay frame that {@code node} sent. */
   public void receiveRelayed(int node, Input frame) {
     Relayed relayed = Relayed.read(frame);
-    if (relayed.destination == self) {
-      arrive(relayed);
+    if (relayed.destination() == self) {
+      arrive(relayed, node);
       return;
     }
-    int relay = liveness.relayTo(relayed.destination);
-    boolean straight = relay == Liveness.DIRECT || relay == node || relayed.relaysLeft <= 1;
-    int next = straight ? relayed.destination : relay;
-    Relayed onward =
-        new Relayed(
-            relayed.origin,
-            relayed.destination,
-            Math.max(0, relayed.relaysLeft - 1),
-            self,
-            relayed.frame);
-    write(next, onward.toFrame(writerFor(next)));
+    int relay = liveness.relayTo(relayed.destination());
+    boolean straight = relay == Liveness.DIRECT || relay == node || relayed.relaysLeft() <= 1;
+    pass(straight ? relayed.destination() : relay, relayed.onward());
   }
 
-  private void arrive(Relayed relayed) {
-    Input in = new Input(relayed.frame);
+  private void arrive(Relayed relayed, int lastRelay) {
+    Input in = new Input(relayed.frame());
     Frames.Kind kind = Frames.kind(in);
     if (kind == Frames.Kind.PROBE) {
       in.i32();
-      receiveProbe(relayed.origin, relayed.lastRelay, in);
+      receiveProbe(relayed.origin(), lastRelay, in);
       return;
     }
-    if (kind.isQuestion()) {
-      detector.askedThrough(relayed.origin, relayed.lastRelay);
+    if (relayed.detour() && kind.isQuestion()) {
+      detector.askedThrough(relayed.origin(), lastRelay);
     }
-    int taker = owner.loopFor(relayed.frame);
+    int taker = owner.loopFor(relayed.frame());
     if (taker == index) {
-      owner.deliver(relayed.origin, relayed.frame);
+      owner.deliver(relayed.origin(), relayed.frame());
     } else {
-      loop.send(self, relayed.toFrame(taker));
+      loop.send(self, relayed.arrived().toFrame(taker));
     }
   }
 
   /** Takes the rest of a probe that came from {@code origin} by way of {@code lastRelay}. */
   public void receiveProbe(int origin, int lastRelay, Input frame) {
-    boolean isPong = frame.bool();
-    int firstRelay = frame.varint() - 1;
-    if (isPong) {
-      detector.ponged(origin, firstRelay);
-    } else {
-      sendBy(lastRelay, origin, probe(origin, true, firstRelay));
+    Probe probe = Probe.read(frame);
+    long number = frame.varlong();
+    switch (probe) {
+      case PING -> probeBy(lastRelay, origin, Probe.PONG, number);
+      case PONG -> detector.ponged(origin, (int) number - 1);
+      case LEASE_REQUEST -> {
+        if (willingToRelay) {
+          probeAtOnce(origin, Probe.LEASE, number);
+        }
+      }
+      case LEASE -> owner.router(0).loop.execute(() -> grid.leased(origin, number));
+      case BYPASS -> owner.router(0).loop.execute(() -> grid.bypass(origin));
     }
   }
 
-  /** A ping names the relay that it is sent by, and its pong names the same. */
-  private byte[] probe(int node, boolean isPong, int firstRelay) {
-    return Frames.start(Frames.Kind.PROBE, writerFor(node), 4)
-        .bool(isPong)
-        .varint(firstRelay + 1L)
-        .toBytes();
+  private void probeBy(int relay, int node, Probe probe, long number) {
+    sendBy(relay, true, node, probe.toFrame(writerFor(node), number), Priority.URGENT);
+  }
+
+  /** A lease must not wait in the very line that it is to shorten. */
+  private void probeAtOnce(int node, Probe probe, long number) {
+    write(node, probe.toFrame(writerFor(node), number), Priority.AT_ONCE);
   }
 }

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   @Override
   public void send(int node, byte[] frame) {
-    router.send(node, frame);
+    router.send(node, frame, WriteBatcher.Priority.IN_TURN);
+  }
+
+  @Override
+  public void sendUrgently(int node, byte[] frame) {
+    router.send(node, frame, WriteBatcher.Priority.URGENT);
   }
 
   @Override

@@ -1,71 +1,109 @@
 package dev.skald.core.relay;
 
 import dev.skald.core.port.Loop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Gathers one loop's frames for each peer, so that they share a write. A write costs far more than
  * a frame, so the loop has a budget of writes. Within it nothing waits. Beyond it the peers take
- * turns, and their batches grow meanwhile.
+ * turns, and their batches grow meanwhile. The budget falls towards half as the loop runs out of
+ * time.
  */
 final class WriteBatcher {
   /** The budget: one write in this time, which is about four times what a write takes. */
-  private static final long NANOS_A_WRITE = 400_000;
+  static final long NANOS_A_WRITE = 400_000;
 
-  /** How many writes a quiet spell saves up. */
-  private static final int BURST = 32;
+  /** How many writes a quiet spell saves up. A client's batch may need one for each call. */
+  static final int BURST = 256;
 
-  /** No frame waits longer, however many peers there are. The loop then exceeds its budget. */
-  private static final long LONGEST_WAIT_NANOS = 10_000_000;
+  /** While peers wait, a loop looks this often. Any more time went on work, and earns half. */
+  private static final long ALARM_MILLIS = 1;
 
-  private record Batch(int node, long since, List<byte[]> frames) {}
+  /** A batch of this size is worth a write of its own, and so does not wait for the budget. */
+  static final int FULL_BYTES = 32 << 10;
+
+  /** How soon a frame's batch leaves. No frame overtakes another for the same peer. */
+  enum Priority {
+    IN_TURN,
+    /** Such batches get every second write, so a flood of them starves nobody. */
+    URGENT,
+    /** Outside the budget, so only for frames that a timer limits. */
+    AT_ONCE
+  }
+
+  private static final class Batch {
+    final int node;
+    final List<byte[]> frames = new ArrayList<>(2);
+    int bytes;
+
+    Batch(int node) {
+      this.node = node;
+    }
+  }
 
   private final Loop loop;
-  private final Map<Integer, Batch> byNode = new HashMap<>();
-  private final ArrayDeque<Batch> inTurn = new ArrayDeque<>();
+  private final SequencedMap<Integer, Batch> waiting = new LinkedHashMap<>();
+
+  /** These are in {@link #waiting} too. */
+  private final SequencedMap<Integer, Batch> urgent = new LinkedHashMap<>();
 
   /** The budget allows a write from this time on. */
   private long nextWriteNanos;
 
+  private boolean lastWasUrgent;
   private boolean alarmSet;
+  private boolean overBudget;
+  private long flushedAt;
 
   WriteBatcher(Loop loop) {
     this.loop = loop;
     nextWriteNanos = loop.nanos() - BURST * NANOS_A_WRITE;
   }
 
-  void add(int node, byte[] frame) {
-    Batch batch = byNode.get(node);
-    if (batch == null) {
-      batch = new Batch(node, loop.nanos(), new ArrayList<>(2));
-      byNode.put(node, batch);
-      inTurn.add(batch);
-    }
+  void add(int node, byte[] frame, Priority priority) {
+    Batch batch = waiting.computeIfAbsent(node, Batch::new);
     batch.frames.add(frame);
+    batch.bytes += frame.length;
+    if (priority == Priority.AT_ONCE || batch.bytes >= FULL_BYTES) {
+      write(batch);
+    } else if (priority == Priority.URGENT) {
+      urgent.put(node, batch);
+    }
+  }
+
+  int waitingPeers() {
+    return waiting.size();
   }
 
   /** Ends a round of the loop. What one round sends to one peer leaves in one write. */
   void flush() {
-    if (inTurn.isEmpty()) {
+    if (waiting.isEmpty()) {
       return;
     }
     long now = loop.nanos();
+    if (overBudget) {
+      nextWriteNanos += Math.max(0, now - flushedAt - ALARM_MILLIS * 1_000_000) / 2;
+    }
+    flushedAt = now;
     long credit = Math.min(now - nextWriteNanos, BURST * NANOS_A_WRITE);
-    while (!inTurn.isEmpty()
-        && (credit >= 0 || now - inTurn.element().since >= LONGEST_WAIT_NANOS)) {
-      Batch batch = inTurn.remove();
-      byNode.remove(batch.node);
-      batch.frames.forEach(frame -> loop.send(batch.node, frame));
-      credit = Math.max(credit, 0) - NANOS_A_WRITE;
+    for (; !waiting.isEmpty() && credit >= 0; credit -= NANOS_A_WRITE) {
+      lastWasUrgent = !lastWasUrgent && !urgent.isEmpty();
+      write((lastWasUrgent ? urgent : waiting).sequencedValues().getFirst());
     }
     nextWriteNanos = now - credit;
-    if (!inTurn.isEmpty() && !alarmSet) {
+    overBudget = !waiting.isEmpty();
+    if (!waiting.isEmpty() && !alarmSet) {
       alarmSet = true;
-      loop.schedule(1, () -> alarmSet = false); // Any task begins a round.
+      loop.schedule(ALARM_MILLIS, () -> alarmSet = false); // Any task begins a round.
     }
+  }
+
+  private void write(Batch batch) {
+    waiting.remove(batch.node);
+    urgent.remove(batch.node);
+    batch.frames.forEach(frame -> loop.send(batch.node, frame));
   }
 }

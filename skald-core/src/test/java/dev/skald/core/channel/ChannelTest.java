@@ -52,6 +52,19 @@ class ChannelTest {
   }
 
   @Test
+  void anUndoLeavesUrgentlyAndAReplyInItsLaneDoesNot() {
+    StepKey key = new StepKey(0, 1);
+    outbox.post(new Envelope.Undo(neighbour, neighbour, key, 0));
+    commit();
+    outbox.post(
+        new Envelope.StepReply(neighbour, key, Envelope.StepReply.Kind.APPLIED, "h", new byte[0]));
+    commit();
+
+    assertThat(from.sent).hasSize(2);
+    assertThat(from.urgent).containsExactly(from.sent.getFirst());
+  }
+
+  @Test
   void parcelsThatAreRepeatedOrOutOfOrderAreHandledOnceInOrder() {
     List<byte[]> parcels = commitEach(1, 2, 3);
     deliver(

@@ -32,6 +32,12 @@ public final class LoneShard implements Loop {
   /** What has been sent, which the test may deliver, lose or repeat. */
   public final List<byte[]> sent = new ArrayList<>();
 
+  /** Those of them that were urgent. */
+  public final List<byte[]> urgent = new ArrayList<>();
+
+  /** The timers that have been set. None runs by itself. */
+  public final List<Runnable> timers = new ArrayList<>();
+
   public boolean heapFull;
 
   private final RandomGenerator random = new SplittableRandom(1);
@@ -97,7 +103,7 @@ public final class LoneShard implements Loop {
   }
 
   /** Lets time pass, in which the loop's thread first runs and then waits for a core. */
-  void spend(long runningMillis, long waitingMillis) {
+  public void spend(long runningMillis, long waitingMillis) {
     millis += runningMillis + waitingMillis;
     starvedMillis += waitingMillis;
   }
@@ -133,6 +139,12 @@ public final class LoneShard implements Loop {
   }
 
   @Override
+  public void sendUrgently(int node, byte[] frame) {
+    urgent.add(frame);
+    send(node, frame);
+  }
+
+  @Override
   public boolean heapWasFull() {
     return heapFull;
   }
@@ -150,7 +162,7 @@ public final class LoneShard implements Loop {
 
   @Override
   public void schedule(long delayMillis, Runnable task) {
-    throw new UnsupportedOperationException();
+    timers.add(task);
   }
 
   @Override

@@ -28,7 +28,9 @@ public final class LoopTransport {
   /** The bytes that this loop's links have taken and not yet given to the kernel. */
   long queued;
 
-  /** This loop's part of the memory for frames. A quarter is for links' own, and the rest a pool. */
+  /**
+   * This loop's part of the memory for frames. A quarter is for links' own, and the rest a pool.
+   */
   private final long share;
 
   private final long pool;

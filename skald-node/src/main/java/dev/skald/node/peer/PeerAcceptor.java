@@ -84,7 +84,10 @@ final class PeerAcceptor {
         return false;
       }
       SslHandler tls = transport.tls.accepting().newHandler(channel.alloc());
-      channel.pipeline().remove(preface).addLast(tls, new Inbound(port, preface.loop, preface.authenticated));
+      channel
+          .pipeline()
+          .remove(preface)
+          .addLast(tls, new Inbound(port, preface.loop, preface.authenticated));
       tls.handshakeFuture().addListener(done -> port.loop.execute(() -> port.accepts.ended(this)));
       channel.pipeline().fireChannelRead(preface.received).fireChannelReadComplete();
       channel.config().setAutoRead(true);

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's connections to its peers. Each joins the loop that dialed it to
- * the loop of the same number on the far node.
+ * A node's connections to its peers. Each joins the loop that dialed it to the loop of the same
+ * number on the far node.
  */
 public final class Transport {
   /** Totals since the start. */

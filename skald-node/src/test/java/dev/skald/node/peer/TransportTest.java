@@ -148,7 +148,9 @@ class TransportTest {
                 .syncUninterruptibly();
             assertThat(c.numbers()).contains(8);
           });
-      eventually(() -> assertThat(a.loops.first().submit(() -> a.transport.port(0).queued).get()).isZero());
+      eventually(
+          () ->
+              assertThat(a.loops.first().submit(() -> a.transport.port(0).queued).get()).isZero());
     }
   }
 
