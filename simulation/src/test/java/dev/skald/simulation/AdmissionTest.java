@@ -245,12 +245,13 @@ class AdmissionTest {
   void aSagaIsNotStartedWhileAShardThatItsSecondStepNeedsIsOutOfReach() {
     Shop shop = new Shop(3, 1, 500, 1);
     shop.cluster.network().allowOvertaking();
+    Shop.Stream needy = checkoutsOff(shop, 0, true).rate(50);
+    Shop.Stream others = checkoutsOff(shop, 0, false).rate(50);
+    shop.run(4); // Charges are paced afterwards by the rate of these seconds.
     Network.Trap trap =
         shop.cluster
             .network()
             .trap(frame -> frame.kind() == Frames.Kind.PARCEL && frame.target() == 0);
-    Shop.Stream needy = checkoutsOff(shop, 0, true).rate(50);
-    Shop.Stream others = checkoutsOff(shop, 0, false).rate(50);
     shop.run(5);
     Period down = shop.run(2);
     trap.open();

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One action's failing calls hold up no other action of the same service. */
 class FailingCallsTest {
@@ -49,7 +48,6 @@ class FailingCallsTest {
   }
 
   @Test
-  @ExpectedToFail("A sound call's repeats wait behind failing calls of the same action")
   void aCallIsRepeatedOnTimeThoughOthersOfItsActionKeepFailing() {
     shop.serve(
         request -> {

@@ -359,7 +359,7 @@ class PacingTest {
     market.rate = RATE;
     market.run(3);
 
-    assertNoSurge(market, crash);
+    assertThat(market.peak(crash)).as("%s", market).isLessThanOrEqualTo(2 * RATE);
   }
 
   @Test

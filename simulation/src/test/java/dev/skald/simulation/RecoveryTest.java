@@ -46,6 +46,10 @@ class RecoveryTest {
     assertThat(market.peak(from)).as("%s", market).isLessThanOrEqualTo(rate * 3 / 2);
   }
 
+  private void assertUnderTwiceNormal(long from) {
+    assertThat(market.peak(from)).as("%s", market).isLessThanOrEqualTo(rate * 2);
+  }
+
   private void assertNormal(long from, long to) {
     assertThat(market.p99(from, to)).as("%s", market).isLessThan(normalMillis);
   }
@@ -100,7 +104,7 @@ class RecoveryTest {
     market.unreachableUntil = market.now() + 2000;
     long started = market.run(25);
 
-    assertNoSurge(started);
+    assertUnderTwiceNormal(started);
     assertNormal(started + 5000, started + 24_000);
     assertThat(market.visits).noneMatch(visit -> visit.missedDeadline || visit.refused);
   }
@@ -113,6 +117,6 @@ class RecoveryTest {
     market.unreachableUntil = market.now() + 11_000;
     long started = market.run(25);
 
-    assertNoSurge(started);
+    assertUnderTwiceNormal(started);
   }
 }

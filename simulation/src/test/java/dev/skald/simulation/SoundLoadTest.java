@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What protects a service after a fault soon gets out of the way of load that it can serve. */
 @ParameterizedClass
@@ -144,7 +143,6 @@ class SoundLoadTest {
   }
 
   @Test
-  @ExpectedToFail("Batches that are over 12 s apart don't count towards the normal rate")
   void batchesTwentySecondsApartAreServedThroughAPause() {
     assertBatchesAreServedThroughAPause(20);
   }
@@ -219,7 +217,6 @@ class SoundLoadTest {
   }
 
   @Test
-  @ExpectedToFail("A next leader is not told how much of a recovery's time has run")
   void aHandOverDoesNotBeginARecoveryAgain() {
     assertABurstIsServedAfterARecovery(
         market -> market.cluster.node(market.cluster.leaders().get(0).leader()).host().retire());

@@ -3,8 +3,9 @@ package dev.skald.core.call;
 import dev.skald.core.state.DueQueue;
 
 /**
- * One part of a {@link CallQueue}. From format 3, each action's held-back calls have a line of
+ * One part of a {@link CallQueue}. Each action's held-back calls have a line of
  * their own, and so do its undos. Then calls that keep failing are in the way of no other action's.
+ * Those that have failed for long have a further line, to be out of the way of their own action's.
  *
  * <p>A row names its line in one byte: the queue in the low bits, and above them a number. Line 0
  * takes any call. Nothing depends on which line a call is in, so builds may number them
@@ -13,6 +14,9 @@ import dev.skald.core.state.DueQueue;
 final class CallLine {
   private static final int QUEUE_BITS = 3;
   private static final CallQueue[] QUEUES = CallQueue.values();
+
+  /** The low bits of a line of chronic calls. No queue has that position. */
+  private static final int CHRONIC = 7;
 
   /** An action's lines are shared only if its service has more actions than this. */
   private static final int MOST_ACTIONS = 15;
@@ -31,7 +35,13 @@ final class CallLine {
     return (1 + 2 * (action % MOST_ACTIONS) + (undo ? 1 : 0)) << QUEUE_BITS | queue.ordinal();
   }
 
+  /** The line for the chronic calls of that line of {@link CallQueue#FAILING}. */
+  static int chronic(int id) {
+    return id | CHRONIC;
+  }
+
   static CallQueue queueOf(int id) {
-    return QUEUES[id & ((1 << QUEUE_BITS) - 1)];
+    int queue = id & ((1 << QUEUE_BITS) - 1);
+    return queue == CHRONIC ? CallQueue.FAILING : QUEUES[queue];
   }
 }

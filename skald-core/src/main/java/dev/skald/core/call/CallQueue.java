@@ -2,11 +2,11 @@ package dev.skald.core.call;
 
 /**
  * The queues in which a service's unsettled calls wait, each in order of a due time. They are kept
- * apart so that calls of one kind never hold up another. Stored by position, in three bits: add
- * only at the end.
+ * apart so that calls of one kind never hold up another. Stored by position, in three bits, whose
+ * last value {@link CallLine} uses.
  */
 enum CallQueue {
-  /** Calls that have come on time and have not been tried. They are not paced. */
+  /** Calls that have come on time and have not been tried. */
   NEW,
   /**
    * Undos that were held back, are in flight, or have failed once or twice, and steps whose retries

@@ -158,14 +158,13 @@ public final class Calls implements CallIntake {
 
   @Override
   public long add(String service, Call call, long since) {
-    noticePause();
     return service(service).add(call, Math.max(0, context.now() - since), ranAt);
   }
 
   private void noticePause() {
     long now = context.loop.millis();
     if (now - ranAt > Pacer.HOLD_UP_MILLIS) {
-      throttles.forEach(throttle -> throttle.pacer.resumed(ranAt, now));
+      throttles.forEach(throttle -> throttle.pacer.heldUp(now - ranAt, now));
     }
     ranAt = now;
   }
@@ -578,14 +577,15 @@ public final class Calls implements CallIntake {
     }
   }
 
-  public void tick() {
+  /** {@code silenceMillis} is the longest that another shard has left messages unconfirmed. */
+  public void tick(long silenceMillis) {
     noticePause();
-    long now = context.loop.millis();
+    long now = ranAt;
+    throttles.forEach(throttle -> throttle.tick(silenceMillis, now));
     if (now >= nextDeadlineCheck) {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));
       resolutions.tick(now);
-      throttles.forEach(Throttle::tick);
       permitServers.values().forEach(PermitServer::tick);
     }
   }

@@ -1,10 +1,6 @@
 package dev.skald.core.call;
 
-/**
- * Counts the calls made in the last second, and those allowed but not yet made. If a call is
- * allowed only while this count is under a limit, then no second has more than the limit, however
- * slow commits bunch the calls together.
- */
+/** Counts the calls made in the last second. */
 final class LastSecond {
   private static final int SLOT_MILLIS = 20;
 
@@ -20,17 +16,13 @@ final class LastSecond {
     return count;
   }
 
-  void allowed(long calls) {
+  void add(long now, long calls) {
+    advance(now);
+    slots[Math.floorMod(slot, slots.length)] += calls;
     count += calls;
   }
 
-  /** These calls were allowed earlier. */
-  void made(long now, long calls) {
-    advance(now);
-    slots[Math.floorMod(slot, slots.length)] += calls;
-  }
-
-  void advance(long now) {
+  private void advance(long now) {
     long latest = Math.floorDiv(now, SLOT_MILLIS);
     slot = Math.max(slot, latest - slots.length);
     while (slot < latest) {

@@ -1,70 +1,91 @@
 package dev.skald.core.call;
 
-import java.util.HashMap;
-import java.util.Map;
-
 /**
- * Keeps a fault from becoming a surge at one service, as far as one shard's calls go. It has three
- * rules, and only the last depends on telling one call from another.
+ * Keeps a fault from becoming a surge at one service, as far as one shard's calls go.
  *
- * <ol>
- *   <li>Retries and held-back calls always keep to the {@link Budget}.
- *   <li>New calls keep to it during a {@link Recovery}, and are otherwise never paced.
- *   <li>A call that is known to have been kept waiting is held back, so that new ones pass it.
- * </ol>
- *
- * <p>A service's slowness never begins a recovery, since a healthy one can have a long tail.
+ * <p>Retries and held-back calls get only the room that new calls leave under a {@link Ceiling},
+ * which is a multiple of the {@link NormalRate}. Clients that waited out a fault look new, so a
+ * fault is followed by a <em>recovery</em>, of a multiple of its length, in which new calls keep under the
+ * ceiling too. Those that find no room are held back, so that newer ones pass them.
  */
 final class Pacer {
-  /** A shorter hold-up is ignored, since the rush after it adds only a quarter to its second. */
+  /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */
   static final long HOLD_UP_MILLIS = 250;
 
-  /** Admission keeps queues shorter than this, so a later call was held up by a fault. */
-  private static final long VERY_LATE_MILLIS = 1000;
+  /** A hold-up that lasts this long is an outage. */
+  private static final long OUTAGE_MILLIS = 3000;
 
-  /** A service that keeps calls waiting again within this time has a habit of it. */
-  private static final long HABIT_MILLIS = 30_000;
+  private static final long LONGEST_RECOVERY_MILLIS = 60_000;
+
+  private static final double CEILING = 1.5;
+  private static final double CEILING_AFTER_OUTAGE = 2;
+
+  /** A recovery lasts this many times as long as its ceiling needs to make up for the fault. */
+  private static final double SLACK = 2;
+
+  /** Clients that were turned away take this long to come back, however short the fault. */
+  private static final long RETURN_MILLIS = 2000;
+
+  /** If no call has had to wait for this long, all clients are back or have given up. */
+  private static final long SETTLED_MILLIS = 10_000;
+
+  /** Calls are a burst once they average this many times the normal rate since the fault began. */
+  private static final double BURST = 1.1;
+
+  /** A service that has no room is at fault if it gets less than this part of its normal rate. */
+  private static final double STARVED = 0.75;
+
+  /** Retries that fail may add this part of the normal rate. */
+  private static final double FAILED_RETRIES = 0.25;
 
   // Under this many calls a second, from the shard or the cluster, there is no rate to go by.
   private static final double LEAST_FOR_A_SHARD = 3;
   private static final double LEAST_FOR_THE_CLUSTER = 30;
 
-  /** The least that an action's calls have lately taken to get here. */
-  private static final class UsualDelay {
-    double millis;
-    long seenAt;
-
-    /** It rises at half the speed of time while calls keep coming, so a hold-up stays unusual. */
-    double update(long age, long now) {
-      millis = Math.min((double) age, millis + Math.clamp(now - seenAt, 0, HOLD_UP_MILLIS) / 2.0);
-      seenAt = now;
-      return millis;
-    }
-  }
-
-  final Budget budget;
-
-  private final Demand demand;
-  private final Recovery recovery;
-  private final RefusedStarts refused = new RefusedStarts();
-
-  private final Map<String, UsualDelay> delays = new HashMap<>();
-  private final double share;
-  private final double leastRate;
-
-  // Times on the loop's clock.
-  private long secondEnd;
-  private long heldUpAt = Long.MIN_VALUE;
-  private long refusedAt = Long.MIN_VALUE;
-  private long blockedAt = Long.MIN_VALUE;
-  private long blockedSince;
-
   /**
    * What a leader leaves for the next.
    *
-   * @param missing the calls that a recovery is expecting back, or 0
+   * @param recoveryMillis what is left of a recovery, or 0
    */
-  record State(int normalRate, int missing) {}
+  record State(int normalRate, long recoveryMillis, boolean afterOutage) {
+    static final State NONE = new State(0, 0, false);
+  }
+
+  final Ceiling ceiling;
+
+  private final NormalRate normal;
+  private final double share;
+  private final boolean limited;
+
+  // This second. All times are on the loop's clock.
+  private long secondEnd;
+  private int calls;
+  private boolean disturbed;
+  private boolean serviceFull;
+
+  /** For how long the service, or an outage's missing clients, have kept calls few. */
+  private long starvedMillis;
+
+  // The recovery, and the new calls that have come during it.
+  private boolean recovering;
+  private boolean afterOutage;
+  private long faultBegan;
+  private long endsAt;
+  private long settlesAt;
+  private long callsSinceFault;
+
+  /** Work that arose before this has been delayed by a fault. */
+  private long delayedUntil = Long.MIN_VALUE;
+
+  /** When the last call that a fault delayed may have joined the backlog. */
+  private long lastDelayedAt = Long.MIN_VALUE;
+
+  private long silenceMillis;
+
+  /** How many more retries may be expected to fail. */
+  private double failures;
+
+  private long advancedAt;
 
   /**
    * @param gapMillis how long the shard went without a leader
@@ -73,146 +94,198 @@ final class Pacer {
    */
   Pacer(State saved, long gapMillis, double share, boolean limited, long now) {
     this.share = share;
-    leastRate =
-        limited ? Double.MAX_VALUE : Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
-    demand = new Demand(saved.normalRate, now - gapMillis, now);
-    recovery = new Recovery(demand, now);
-    budget = new Budget(share, now);
-    budget.advance(now, demand.safeRate(share));
-    secondEnd = endOfSecond(now);
-    recovery.heldUp(now - gapMillis, saved.missing, now);
+    this.limited = limited;
+    normal = new NormalRate(saved.normalRate);
+    ceiling = new Ceiling(now);
+    secondEnd = now + 1000;
+    advancedAt = now;
+    if (saved.recoveryMillis > 0) {
+      recover(saved.recoveryMillis, saved.recoveryMillis, now);
+      afterOutage = recovering && saved.afterOutage;
+    }
+    heldUp(gapMillis, now);
+    advance(now);
   }
 
-  /**
-   * @param congestedMillis for how long the service has had no room for new calls. Their clients
-   *     would come back to a next leader, though slowness alone has begun no recovery here.
-   */
-  State state(long congestedMillis) {
-    double missing = Math.max(recovery.missing(), demand.normalRate() * congestedMillis / 1000);
-    double rate = applies() ? demand.averageRate() : demand.normalRate();
-    return new State((int) Math.round(rate), (int) Math.ceil(missing));
+  State state(long now) {
+    return new State(
+        (int) Math.round(normal.perSecond()), recovering ? endsAt - now : 0, afterOutage);
   }
 
-  boolean idle() {
-    return demand.normalRate() == 0;
-  }
-
-  /** Whether there is a budget at all. */
+  /** Whether there is a ceiling at all. */
   boolean applies() {
-    return demand.normalRate() >= leastRate;
+    return !limited && normal.perSecond() >= leastRate();
+  }
+
+  private double factor() {
+    return afterOutage ? CEILING_AFTER_OUTAGE : CEILING;
+  }
+
+  private double leastRate() {
+    return Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
   }
 
   /** The calls a second that a backlog can expect at first. It is never 0. */
   double pace() {
-    return Math.max(budget.pace(), Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER));
+    return Math.max(ceiling.pace(), leastRate());
   }
 
   boolean recovering() {
-    return recovery.active() && applies();
+    return recovering;
   }
 
   boolean hasRoomForNew() {
-    return !recovering() || budget.hasRoomForNew(1);
+    return !recovering || ceiling.hasRoomForNew();
   }
 
   boolean hasRoomForHeld() {
-    return !applies() || budget.hasRoomForHeld();
+    return !applies() || ceiling.hasRoomForHeld();
   }
 
-  /** Whether so many new calls are more than may wait for the budget ahead of held-back ones. */
+  /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
+  boolean hasRoomForRetry(double chance) {
+    return chance < FAILED_RETRIES || failures > 0 || !applies();
+  }
+
+  void retried(double chance) {
+    failures = Math.max(-1, failures - chance);
+  }
+
+  /** Whether so many new calls are more than may wait for room ahead of held-back ones. */
   boolean overflows(int newCalls) {
-    return recovering() && newCalls > budget.longestQueue();
+    return recovering && newCalls > ceiling.longestQueue();
   }
 
-  /** Takes a call whose cause arose {@code age} ago, and says whether to hold it back. */
-  boolean arrived(Call call, long age, long now) {
-    double lateBy =
-        call.purpose() == Call.Purpose.UNDO
-            ? age
-            : age - delays.computeIfAbsent(call.action(), any -> new UsualDelay()).update(age, now);
-    if (lateBy > HOLD_UP_MILLIS) {
-      // An undo may only have waited for a slow answer to an earlier call.
-      if (call.purpose() != Call.Purpose.UNDO) {
-        recovery.heldUp(now - age, 0, now);
+  /** Takes a call whose cause arose {@code age} ago, and says whether it is new or was delayed. */
+  boolean arrived(long age, long now) {
+    if (now - age < delayedUntil) {
+      lastDelayedAt = now;
+      return false;
+    }
+    calls++;
+    if (recovering) {
+      callsSinceFault++;
+      recovering = afterOutage || !isBurst(now);
+    }
+    return true;
+  }
+
+  /** No fault explains more calls than it kept away, give or take three standard deviations. */
+  private boolean isBurst(long now) {
+    double expected = normal.perSecond() * (now - faultBegan) / 1000;
+    return recovering && callsSinceFault > BURST * expected + 3 * Math.sqrt(expected);
+  }
+
+  /** For so long until now the shard has had no leader, stood still or been unable to commit. */
+  void heldUp(long millis, long now) {
+    if (millis > HOLD_UP_MILLIS && applies()) {
+      if (millis >= OUTAGE_MILLIS) {
+        afterOutage = true;
+        starvedMillis = millis;
+        secondEnd = now + 1000;
+        calls = 0;
       }
-      // In a surge, calls are late because they are many, and the normal rate has yet to follow.
-      boolean surge = demand.missingSince(now - age, now) < -demand.normalRate() * age / 4000;
-      heldUpAt = surge ? heldUpAt : now;
+      fault(millis, now);
+      delayedUntil = now - HOLD_UP_MILLIS;
     }
-    if (lateBy > VERY_LATE_MILLIS || refused.contains(call.owner().hash(), now)) {
-      return applies();
-    }
-    count(now);
-    return lateBy > HOLD_UP_MILLIS && now - age <= heldUpAt && applies();
-  }
-
-  /** The service is keeping calls waiting, so this second may not show the normal rate. */
-  void blocked(long now) {
-    blockedSince = blockedAt > now - HABIT_MILLIS ? blockedSince : now;
-    blockedAt = now;
   }
 
   /**
-   * The service has had no room for new calls since that time, and attempts now fail or time out.
+   * Some shard has confirmed none of this one's messages for so long. The recovery begins when it
+   * answers, so that one which stays down paces no work that does not need it.
    */
-  void failing(long since, long now) {
-    recovery.heldUp(since - 1000, 0, now);
+  void silence(long millis, long now) {
+    if (millis < silenceMillis) {
+      heldUp(silenceMillis, now);
+    } else if (millis > HOLD_UP_MILLIS && applies()) {
+      disturbed = true;
+      delayedUntil = now - HOLD_UP_MILLIS;
+    }
+    silenceMillis = millis;
+  }
+
+  /** The service is failing or slow, and has no room for some action's new calls. */
+  void serviceFull() {
+    serviceFull = true;
   }
 
   /** So many calls have been in flight for much longer than usual. */
-  void overdue(int calls, long now) {
-    if (calls > demand.normalRate() * HOLD_UP_MILLIS / 1000) {
-      blocked(now);
+  void overdue(int inFlight) {
+    disturbed |= inFlight > normal.perSecond() * HOLD_UP_MILLIS / 1000;
+  }
+
+  /**
+   * A saga was refused for the sake of a backlog of that age. If a fault made the backlog, it is
+   * still keeping clients away. One that pacing made must not prolong the pacing.
+   */
+  void refused(long backlogMillis, boolean retriesWait, long now) {
+    serviceFull |= retriesWait;
+    if (now - backlogMillis <= lastDelayedAt && !isBurst(now)) {
+      recover(RETURN_MILLIS, 2 * RETURN_MILLIS, now);
     }
   }
 
-  /** The loop did not run from that time on, so what it now finds in its sockets has waited. */
-  void resumed(long since, long now) {
-    recovery.stoodStill(since, now);
-    budget.advance(now, demand.safeRate(share));
-    budget.empty();
+  private void fault(long millis, long now) {
+    recover(millis, RETURN_MILLIS + (long) (SLACK * millis / (factor() - 1)), now);
+    lastDelayedAt = now;
   }
 
-  boolean wasRefused(int saga, long now) {
-    return applies() && refused.contains(saga, now);
-  }
-
-  /** A saga was refused for this service's sake. Unless the service is to blame, it is demand. */
-  void refused(int saga, boolean blocked, long now) {
-    if (blocked) {
-      blocked(now);
-    } else if (!refused.contains(saga, now)) {
-      count(now);
+  private void recover(long faultMillis, long forMillis, long now) {
+    if (!applies()) {
+      return;
     }
-    refused.add(saga, now);
-    refusedAt = now;
-  }
-
-  private void count(long now) {
-    demand.count(now);
-    recovery.arrived();
-  }
-
-  /** {@code backlogMillis} is how long the oldest call that is due has waited, or 0 for none. */
-  void advance(long now, long backlogMillis, int newCalls) {
-    long heldUp = budget.heldUpMillis(now);
-    if (heldUp > 0) {
-      recovery.heldUp(now - heldUp, demand.normalRate() * heldUp / 1000, now);
+    if (!recovering) {
+      recovering = true;
+      faultBegan = endsAt = now;
+      callsSinceFault = 0;
+      advance(now);
+      ceiling.empty();
     }
+    disturbed = true;
+    faultBegan = Math.min(faultBegan, now - faultMillis);
+    settlesAt = now + SETTLED_MILLIS;
+    endsAt = Math.max(endsAt, now + Math.min(forMillis, LONGEST_RECOVERY_MILLIS));
+  }
+
+  /** Brings the room for calls up to date. */
+  void advance(long now) {
+    double rate = normal.atLeast(share);
+    ceiling.advance(now, rate * factor());
+    double perMilli = FAILED_RETRIES * rate / 1000;
+    failures = Math.min(failures + perMilli * (now - advancedAt), perMilli * HOLD_UP_MILLIS);
+    advancedAt = now;
+  }
+
+  /** {@code backlog} says whether calls that are due have been kept waiting. */
+  void tick(boolean backlog, long now) {
+    heldUp(ceiling.overdueMillis(now), now);
+    disturbed |= recovering;
     if (now >= secondEnd) {
-      secondEnd = endOfSecond(now);
-      recovery.secondEnded(now, backlogMillis > 1000 || refusedAt > now - 1000);
-      // Calls that the service is not answering don't show what it normally takes.
-      boolean justBlocked = blockedAt > now - 1000 && blockedSince > now - Recovery.MILLIS;
-      if (!recovery.afterOutage() && !justBlocked) {
-        demand.measure(now, recovery.active() || backlogMillis > HOLD_UP_MILLIS);
-      }
+      endSecond(backlog, now);
     }
-    budget.advance(now, demand.safeRate(share));
-    recovery.advance(now, backlogMillis > 0 || !budget.hasRoomForNew(newCalls));
+    settlesAt = backlog ? now + SETTLED_MILLIS : settlesAt;
+    if (recovering && (now >= Math.min(endsAt, settlesAt) || !applies())) {
+      if (afterOutage) {
+        // What it has held back of a burst drains by the demand since the outage began.
+        normal.raiseForBacklog(1000.0 * callsSinceFault / (now - faultBegan));
+      }
+      recovering = afterOutage = false;
+    }
+    advance(now);
   }
 
-  private static long endOfSecond(long now) {
-    return (Math.floorDiv(now, 1000) + 1) * 1000;
+  private void endSecond(boolean backlog, long now) {
+    // An outage lasts until clients find their way back, which a load balancer can put off.
+    boolean away = afterOutage && starvedMillis > 0 && starvedMillis < LONGEST_RECOVERY_MILLIS / 2;
+    boolean starved = (serviceFull || away) && calls < STARVED * normal.perSecond();
+    starvedMillis = starved ? starvedMillis + 1000 : 0;
+    if (starved) {
+      fault(starvedMillis, now);
+    }
+    normal.secondEnded(calls, !disturbed || !applies(), backlog);
+    ceiling.secondEnded();
+    secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
+    calls = 0;
+    disturbed = serviceFull = false;
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.core.call;
 import dev.skald.core.state.Key;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether one shard's backlog for a service leaves room for a new saga. By Little's law, a
@@ -35,6 +36,11 @@ final class ServiceAdmission {
 
   private static final double LEAST_RATE = 0.1;
 
+  private static final int REFUSALS_KEPT = 1 << 17;
+
+  /** A client that stays away for longer has waited by its own choice. */
+  private static final long REFUSALS_KEPT_MILLIS = 10_000;
+
   private final ServiceQueue calls;
   private final double declaredRate;
   private double expectedRate;
@@ -44,13 +50,18 @@ final class ServiceAdmission {
   /** The whole deadline of the oldest held-back step, taken as typical of the rest. */
   private long heldDeadlineMillis = Long.MAX_VALUE;
 
-  /** The least time left to a step whose retry waits for the budget. */
+  /** The least time left to a step whose retry waits for the pace. */
   private long retryLeftMillis = Long.MAX_VALUE;
 
   private long retriesSeenAt;
 
   /** The attempts of this second that shortened a queue. */
   private int drained;
+
+  /** A cache of the hashes of the sagas that were lately refused, or null if none was. */
+  private int @Nullable [] refusals;
+
+  private long refusedAt;
 
   /** {@code declaredRate} is the shard's share of the service's limit a second, or 0. */
   ServiceAdmission(ServiceQueue calls, double declaredRate, double pace, long now) {
@@ -62,6 +73,16 @@ final class ServiceAdmission {
 
   void ended(boolean firstAttempt, boolean answered) {
     drained += firstAttempt || answered ? 1 : 0;
+  }
+
+  void refused(int saga, long now) {
+    refusals = refusals == null ? new int[REFUSALS_KEPT] : refusals;
+    refusals[saga & (REFUSALS_KEPT - 1)] = saga;
+    refusedAt = now;
+  }
+
+  boolean wasRefused(int saga) {
+    return refusals != null && refusals[saga & (REFUSALS_KEPT - 1)] == saga;
   }
 
   /** {@code congested} says whether a call waits because its own action is failing or slow. */
@@ -84,9 +105,10 @@ final class ServiceAdmission {
     if (newSecond) {
       double least = Math.max(LEAST_RATE, drained);
       measuredRate = Math.max(least, DECAY * measuredRate);
-      expectedRate =
-          Math.max(least, hasBacklog() ? DECAY * expectedRate : Math.max(pace, declaredRate));
+      boolean waiting = oldest != null || hasBacklog();
+      expectedRate = Math.max(least, waiting ? DECAY * expectedRate : Math.max(pace, declaredRate));
       drained = 0;
+      refusals = now - refusedAt > REFUSALS_KEPT_MILLIS ? null : refusals;
       secondEnd = now + 1000;
     }
   }
@@ -105,9 +127,9 @@ final class ServiceAdmission {
     return retryLeftMillis != Long.MAX_VALUE;
   }
 
-  /** Whether held-back steps need most of the rate to meet their deadlines. */
+  /** Whether held-back steps need most of what new calls leave, to meet their deadlines. */
   boolean pressed(int inFlight) {
-    return hasBacklog() && !admits(Long.MAX_VALUE, inFlight, Place.AHEAD);
+    return hasBacklog() && !admits(Long.MAX_VALUE, inFlight, Place.RETURNING);
   }
 
   boolean hasBacklog() {

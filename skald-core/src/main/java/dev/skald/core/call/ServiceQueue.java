@@ -37,6 +37,10 @@ final class ServiceQueue implements Row {
   /** A new call that has waited this long spills. */
   private static final long RESIDENT_WAIT_MILLIS = 1000;
 
+  // A call that has failed this often, or for this long, waits apart from those that have not.
+  private static final int CHRONIC_FAILURES = 6;
+  private static final long CHRONIC_MILLIS = 10_000;
+
   /** The queues in which a step that was never sent can be. */
   private static final List<CallQueue> DROPPABLE =
       List.of(CallQueue.NEW, CallQueue.HELD_STEPS, CallQueue.RETRIES, CallQueue.FAILING);
@@ -69,12 +73,10 @@ final class ServiceQueue implements Row {
    */
   private @Nullable Key uncounted;
 
-  private Pacer.State pace = new Pacer.State(0, 0);
+  private int normalRate;
 
-  /** Stores the missing calls as the time by which the normal rate would bring as many, or 0. */
-  private long madeUpAt;
-
-  private boolean paceSaved;
+  /** When the pacer's recovery ends, or 0 if there is none. It is odd after an outage. */
+  private long recoveredAt;
 
   /** The rows that are not parked. */
   private int rowsToTry;
@@ -114,9 +116,17 @@ final class ServiceQueue implements Row {
 
   private CallLine lineFor(CallQueue kind, Call call) {
     int action = actions.indexOf(call.action());
-    boolean shared = kind == CallQueue.NEW || kind == CallQueue.PARKED || action < 0;
-    return line(
-        shared ? kind.ordinal() : CallLine.idOf(kind, action, call.purpose() == Call.Purpose.UNDO));
+    if (kind == CallQueue.NEW || kind == CallQueue.PARKED || action < 0) {
+      return line(kind.ordinal());
+    }
+    int id = CallLine.idOf(kind, action, call.purpose() == Call.Purpose.UNDO);
+    return line(kind == CallQueue.FAILING && isChronic(call.history()) ? CallLine.chronic(id) : id);
+  }
+
+  /** A call that has never reached its service has no date, so its failures must tell. */
+  private boolean isChronic(History history) {
+    return history.failures() >= CHRONIC_FAILURES
+        || (history.inDoubt() && context.passed() - history.firstAt() >= CHRONIC_MILLIS);
   }
 
   /** That queue's lines. The caller may reorder them. */
@@ -127,12 +137,9 @@ final class ServiceQueue implements Row {
   private ServiceQueue restore(Input in) {
     long savedRate = in.varlong();
     long savedHashes = in.varlong();
-    madeUpAt = in.varlong();
+    recoveredAt = in.varlong();
     // After a split, the totals are those of both halves.
-    int normalRate = (int) Math.ceil((double) savedRate * hashes() / savedHashes);
-    long lastBatchAt = context.now() - context.time.idleMillis();
-    long missingMillis = Math.max(0, madeUpAt - lastBatchAt);
-    pace = new Pacer.State(normalRate, (int) (normalRate * (missingMillis / 1000.0)));
+    normalRate = (int) Math.ceil((double) savedRate * hashes() / savedHashes);
     if (savedHashes != hashes()) {
       uncounted = firstRow();
     }
@@ -171,7 +178,7 @@ final class ServiceQueue implements Row {
   public void writeTo(Output out) {
     // Partial counts are saved as those of a shard twice the size, so that no leader trusts them.
     long scale = isCounting() ? 2 : 1;
-    out.varint(scale * pace.normalRate()).varint(scale * hashes()).varint(madeUpAt);
+    out.varint(scale * normalRate).varint(scale * hashes()).varint(recoveredAt);
     for (CallLine line : lines.values()) {
       if (line.id < KINDS.length) {
         out.varint(line.count);
@@ -181,26 +188,24 @@ final class ServiceQueue implements Row {
     }
   }
 
-  Pacer.State pace() {
-    return pace;
+  /** The pacer's state as of the last leader's last batch. */
+  Pacer.State inheritedPace() {
+    long lastBatchAt = context.now() - context.time.idleMillis();
+    return new Pacer.State(normalRate, Math.max(0, recoveredAt - lastBatchAt), afterOutage());
   }
 
-  /** Saves the state with the next change of a queue, or at once if it is {@code urgent}. */
-  void setPace(Pacer.State state, boolean urgent) {
-    pace = state;
-    madeUpAt =
-        state.missing() == 0
-            ? 0
-            : context.passed() + 1000L * state.missing() / Math.max(1, state.normalRate());
-    paceSaved = false;
-    if (urgent) {
-      savePace();
-    }
+  private boolean afterOutage() {
+    return (recoveredAt & 1) != 0;
   }
 
-  private void savePace() {
-    if (!paceSaved) {
-      paceSaved = true;
+  /** Saves the state, if it has changed enough to matter. So an idle shard writes nothing. */
+  void savePace(Pacer.State state) {
+    long end = state.recoveryMillis() == 0 ? 0 : context.passed() + state.recoveryMillis();
+    if (Math.abs(state.normalRate() - normalRate) > normalRate / 64
+        || Math.abs(end - recoveredAt) > 1000
+        || state.afterOutage() != afterOutage()) {
+      normalRate = state.normalRate();
+      recoveredAt = (end & ~1L) | (state.afterOutage() ? 1 : 0);
       context.rows.put(key, this);
     }
   }
@@ -306,7 +311,6 @@ final class ServiceQueue implements Row {
   }
 
   void addNew(long due, Call call) {
-    savePace();
     adopt(resident.add(name, CallQueue.NEW, due, call));
   }
 
@@ -319,7 +323,6 @@ final class ServiceQueue implements Row {
   }
 
   private void release(Slot slot) {
-    savePace();
     residents[slot.queue.ordinal()]--;
     if (slot.queue == CallQueue.NEW) {
       fresh.remove(slot);

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Throttle {
   /** Each new call earns held-back calls this part of a turn, so that they never starve. */
-  static final double HELD_SHARE = 0.2;
+  private static final double HELD_SHARE = 0.2;
 
   // The first size of the window for an action's new calls, and for each line of the other queues.
   private static final int NEW_WINDOW = 512;
   private static final int HELD_WINDOW = 64;
 
   private static final long PROBE_MILLIS = 100;
+
+  /** How often it looks for a backlog while no call is held back. */
+  private static final long REVIEW_MILLIS = 20;
 
   private static final CallQueue[] HELD = {
     CallQueue.UNDOS,
@@ -61,16 +64,13 @@ final class Throttle {
   private int inFlight;
   private int stepsInARow;
   private double turnsOwed;
-  private long advancedAt = Long.MIN_VALUE;
+  private long nextReview = Long.MIN_VALUE;
 
   /** When a new call was last held back, on the loop's clock. */
   private long heldBackAt = Long.MIN_VALUE;
 
-  /** When no action's window was last seen congested, on the loop's clock. */
-  private long flowedAt;
-
-  /** What is saved of the pacer's state, even if no queue changes again. */
-  private Pacer.State saved;
+  /** Whether a saga has been refused since the last tick. */
+  private boolean refused;
 
   Throttle(Context context, String service, ResidentCalls resident) {
     this.context = context;
@@ -90,9 +90,7 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
-    flowedAt = now;
-    saved = calls.pace();
-    pacer = new Pacer(saved, context.time.idleMillis(), share, permits != null, now);
+    pacer = new Pacer(calls.inheritedPace(), context.time.idleMillis(), share, permits != null, now);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
 
@@ -104,7 +102,7 @@ final class Throttle {
     return inFlight;
   }
 
-  /** Whether calls may be waiting for the budget. */
+  /** Whether calls may be waiting for the pace. */
   boolean paced() {
     return pacer.recovering() || (pacer.applies() && backlogMillis() > Pacer.HOLD_UP_MILLIS);
   }
@@ -134,15 +132,10 @@ final class Throttle {
 
   /** Counts a call that has not been tried, and says whether it is new rather than held back. */
   private boolean arrived(Call call, long age, long now) {
-    Window window = windowOf(call);
-    if (window.congested(now)) {
-      pacer.blocked(now);
-      if (window.failing(now)) {
-        pacer.failing(now, now);
-      }
+    if (windowOf(call).congested(now) || wasRefused(call.owner().hash())) {
       return false;
     }
-    return !pacer.arrived(call, age, now)
+    return pacer.arrived(age, now)
         && !pacer.overflows(calls.size(CallQueue.NEW) + 1)
         // Under a declared limit there is always something to wait for, and purchases come first.
         && (permits == null || call.purpose() != Call.Purpose.UNDO);
@@ -163,13 +156,13 @@ final class Throttle {
     }
     long now = context.loop.millis();
     ServiceAdmission.Place place;
-    if (pacer.wasRefused(saga, now)) {
+    if (wasRefused(saga)) {
       place = ServiceAdmission.Place.RETURNING;
     } else if (congested(now)
         || pacer.overflows(calls.size(CallQueue.NEW) + 1)
         || (permits != null && heldBackAt > now - 1000)) {
       place = ServiceAdmission.Place.BEHIND;
-    } else if (permits != null || stepsAwaitBudget(now)) {
+    } else if (permits != null || stepsAwaitPace(now)) {
       place = ServiceAdmission.Place.AHEAD;
     } else {
       place = ServiceAdmission.Place.FREE;
@@ -177,8 +170,8 @@ final class Throttle {
     return admission.admits(deadlineMillis, inFlight, place);
   }
 
-  /** Whether a held-back step would go now, were it not for the budget. */
-  private boolean stepsAwaitBudget(long now) {
+  /** Whether a held-back step would go now, were it not for the pace. */
+  private boolean stepsAwaitPace(long now) {
     return admission.retriesWait()
         || (pacer.applies()
             && calls.lines(CallQueue.HELD_STEPS).stream()
@@ -186,11 +179,12 @@ final class Throttle {
   }
 
   void refused(int saga) {
-    long now = context.loop.millis();
-    pacer.refused(saga, congested(now), now);
-    if (actionWindows.values().stream().anyMatch(each -> each.troubled(now) && each.failing(now))) {
-      pacer.failing(now, now);
-    }
+    refused = true;
+    admission.refused(saga, context.loop.millis());
+  }
+
+  private boolean wasRefused(int saga) {
+    return admission.wasRefused(saga) && pacer.applies();
   }
 
   private boolean congested(long now) {
@@ -199,8 +193,11 @@ final class Throttle {
 
   /** Begins a round of choices, and says whether it may have any to make. */
   boolean advance(Calls.Listener listener, long now) {
-    if (now != advancedAt || calls.hasRowsToTry() || pacer.recovering()) {
-      advancedAt = now;
+    if (calls.hasRowsToTry() || pacer.recovering()) {
+      pacer.advance(now);
+    }
+    if (now >= nextReview || calls.hasRowsToTry()) {
+      nextReview = now + REVIEW_MILLIS;
       review(listener, now);
     }
     return calls.hasAnyToTry() || calls.hasRows(CallQueue.PARKED) || permits != null;
@@ -208,18 +205,13 @@ final class Throttle {
 
   private void review(Calls.Listener listener, long now) {
     calls.spillWaiting();
-    pacer.advance(now, backlogMillis(), calls.size(CallQueue.NEW));
-    // Until this is saved, a next leader would take an idle shard's silence for an outage.
-    if (saved.normalRate() > 0 && pacer.idle()) {
-      savePace(now);
-    }
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
     admission.setRetryLeft(reviewRetries(now, millisLeft), now);
   }
 
   /**
-   * Gives the least time left to a step whose retry waits for the budget. A retry that waits for
+   * Gives the least time left to a step whose retry waits for the pace. A retry that waits for
    * its window does not count, since refusing other sagas would not help it. One that is too late
    * to save its saga joins the undos, where it holds up no step that is still in time.
    */
@@ -260,7 +252,7 @@ final class Throttle {
     if ((permits != null && !permits.any()) || !pacer.hasRoomForNew()) {
       return null;
     }
-    // New calls that are not paced may take the whole budget, so they leave turns even beyond it.
+    // New calls that are not paced may take the whole pace, so they leave turns even beyond it.
     boolean owed = turnsOwed >= 1;
     boolean heldMayGo =
         pacer.hasRoomForHeld() ? fresh == null || owed : owed && !pacer.recovering();
@@ -306,7 +298,7 @@ final class Throttle {
       for (int at = 0; at < lines.size(); at++) {
         CallLine line = lines.get(at);
         Key row = calls.firstDue(line);
-        if (row != null && windowOf(line).room(now) > 0) {
+        if (row != null && windowOf(line).room(now) > 0 && mayRisk(queue, windowOf(line))) {
           lines.add(lines.remove(at));
           Slot slot = calls.slotOf(row);
           return new Choice(this, queue, slot, calls.get(slot), windowOf(line));
@@ -314,6 +306,10 @@ final class Throttle {
       }
     }
     return null;
+  }
+
+  private boolean mayRisk(CallQueue queue, Window window) {
+    return queue.holdsOnlyUntried() || pacer.hasRoomForRetry(window.failingShare());
   }
 
   private Window windowOf(CallLine line) {
@@ -352,14 +348,17 @@ final class Throttle {
     inFlight++;
     flight.window.began(flight.markedAt, flight.weight);
     turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
-    pacer.budget.marked(flight.markedAt);
+    pacer.ceiling.marked(flight.markedAt);
+    if (!flight.untried) {
+      pacer.retried(flight.window.failingShare());
+    }
     if (permits != null) {
       permits.use(flight);
     }
   }
 
   void launched(InFlightCall flight) {
-    pacer.budget.launched(flight.markedAt, flight.launchedAt());
+    pacer.ceiling.launched(flight.markedAt, flight.launchedAt());
   }
 
   void ended(InFlightCall flight, Ending ending, long now) {
@@ -371,26 +370,21 @@ final class Throttle {
     }
   }
 
-  /** Saves what the next leader must know. An idle shard's rate falls to 0, and then it rests. */
-  void tick() {
-    long now = context.loop.millis();
-    actionWindows.values().forEach(window -> pacer.overdue(window.overdue(now), now));
-    if (actionWindows.values().stream().noneMatch(window -> window.congested(now))) {
-      flowedAt = now;
-    } else if (actionWindows.values().stream()
-        .anyMatch(each -> each.congested(now) && each.failing(now))) {
-      pacer.failing(flowedAt, now);
+  /** {@code silenceMillis} is the longest that another shard has left messages unconfirmed. */
+  void tick(long silenceMillis, long now) {
+    for (Window window : actionWindows.values()) {
+      pacer.overdue(window.overdue(now));
+      if (refused ? window.troubled(now) : window.congested(now)) {
+        pacer.serviceFull();
+      }
     }
-    savePace(now);
-  }
-
-  private void savePace(long now) {
-    Pacer.State state = pacer.state(now - flowedAt);
-    int rate = saved.normalRate();
-    boolean changed =
-        Math.abs(state.normalRate() - rate) > rate / 32
-            || Math.abs(state.missing() - saved.missing()) > rate;
-    saved = changed ? state : saved;
-    calls.setPace(state, changed);
+    long backlogMillis = backlogMillis();
+    if (refused) {
+      pacer.refused(backlogMillis, admission.retriesWait(), now);
+    }
+    pacer.silence(silenceMillis, now);
+    pacer.tick(backlogMillis > Pacer.HOLD_UP_MILLIS, now);
+    calls.savePace(pacer.state(now));
+    refused = false;
   }
 }

@@ -36,9 +36,11 @@ final class Window {
   private long sumOfStarts;
   private long lastStart;
   private long lastSample;
-  private long lastFailure = Long.MIN_VALUE;
   private int samples;
   private double usualMillis = 1000;
+
+  /** A bit for each of the latest attempts, which is set if it failed. */
+  private int failures;
 
   /** While it is closed, it lets a call through every {@code probeMillis}. */
   Window(int initial, long probeMillis) {
@@ -78,9 +80,9 @@ final class Window {
     return !closed() && room(now) > 0;
   }
 
-  /** Whether failures have narrowed it, and the last is recent. One that is unused stays narrow. */
-  boolean failing(long now) {
-    return limit < initial && lastFailure > now - Recovery.MILLIS;
+  /** The part of its latest attempts that failed. */
+  double failingShare() {
+    return (double) Integer.bitCount(failures) / Integer.SIZE;
   }
 
   boolean troubled(long now) {
@@ -103,8 +105,9 @@ final class Window {
   }
 
   void ended(long began, long now, int weight, Ending ending) {
+    failures <<= 1;
     if (ending instanceof Ending.Failed failed) {
-      lastFailure = now;
+      failures |= 1;
       narrow(failed.cause() == Ending.Cause.OVERLOAD ? OVERLOAD_COST : FAILURE_COST);
     } else {
       if (limit < initial || (limit < HEADROOM * inFlight && !isSlow(now - began))) {

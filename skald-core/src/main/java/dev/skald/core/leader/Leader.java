@@ -261,7 +261,7 @@ public final class Leader {
     outbox.tick();
     inbox.tick();
     objects.tick(inbox.excessMillis() > 0);
-    calls.tick();
+    calls.tick(outbox.silenceMillis());
     sagas.tick();
     buildChange.tick();
     dispatcher.callRelease.tick();

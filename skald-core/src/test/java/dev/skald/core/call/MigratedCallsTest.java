@@ -40,7 +40,7 @@ class MigratedCallsTest {
     assertThat(call.idempotencyKey()).isEqualTo("%08x0000000000000abc-2", OWNER.hash());
     assertThat(call.history().inDoubt()).isTrue();
     assertThat(queue.size(CallQueue.RETRIES)).isEqualTo(1);
-    assertThat(queue.pace().normalRate()).isEqualTo(40);
+    assertThat(queue.inheritedPace().normalRate()).isEqualTo(40);
   }
 
   @Test

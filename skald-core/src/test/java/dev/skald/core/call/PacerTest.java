@@ -2,84 +2,132 @@ package dev.skald.core.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.channel.StepKey;
-import dev.skald.core.identity.CallKey;
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
-  private static final long NOW = 100_000;
+  private static final int RATE = 5000;
+  private static final int TICK_MILLIS = 20;
 
-  @Test
-  void afterAnOutageAStartThatWasRefusedWaitsBehindNewOnes() {
-    Pacer pacer = afterAGapOf(5000);
-    pacer.refused(charge("again").owner().hash(), false, NOW);
+  private long now = 100_000;
+  private boolean backlog = true;
+  private Pacer pacer = afterAGapOf(0);
 
-    assertThat(pacer.arrived(charge("again"), 0, NOW)).as("held back").isTrue();
-    assertThat(pacer.arrived(charge("new"), 0, NOW)).as("held back").isFalse();
+  @ParameterizedTest
+  @CsvSource({
+    "250, 0, 1.5",
+    "1000, 6000, 1.5",
+    "2900, 13600, 1.5",
+    "6000, 14000, 2",
+    "3600000, 60000, 2"
+  })
+  void aFaultsLengthSetsItsRecoveryAndCeiling(long gap, long recoveryMillis, double ceiling) {
+    pacer = afterAGapOf(gap);
+
+    assertThat(pacer.pace()).isBetween(0.93 * ceiling * RATE, ceiling * RATE);
+    assertThat(recoverAt(RATE, () -> {})).isEqualTo(recoveryMillis);
   }
 
   @Test
-  void aRushDoesNotLengthenTheWaitForClientsThatStayAway() {
-    Pacer pacer = afterAGapOf(5000);
-    for (int i = 0; i < 100_000; i++) {
-      pacer.arrived(charge("rush" + i), 0, NOW);
-    }
-    assertThat(pacer.recovering()).isTrue();
+  void aBurstEndsTheRecoveryFromAShortFaultButNotFromAnOutage() {
+    pacer = afterAGapOf(1000);
+    assertThat(recoverAt(3 * RATE, () -> {})).isBetween(500L, 700L);
 
-    for (long now = NOW; now < NOW + 30_000 + Recovery.MILLIS + 5000; now += 100) {
-      pacer.advance(now, 0, 0);
-    }
-    assertThat(pacer.recovering()).isFalse();
+    pacer = afterAGapOf(3000);
+    assertThat(recoverAt(3 * RATE, () -> {})).isEqualTo(8000);
   }
 
   @Test
-  void aBacklogThatNeverEndsDoesNotKeepNewCallsPaced() {
-    Pacer pacer = afterAGapOf(20_000);
-    long now = NOW;
-    for (; now < NOW + 600_000 && pacer.recovering(); now += 2) {
-      pacer.arrived(charge("steady" + now), 0, now);
-      pacer.advance(now, 5000, 0);
-    }
-    assertThat(now - NOW).isBetween(30_000L, 1000L * Recovery.MOST_SECONDS + 1000);
+  void anOutageLastsUntilItsClientsAreBackButNotForEver() {
+    pacer = afterAGapOf(3000);
+    run(10_000, 0);
+    assertThat(recoverAt(RATE, () -> {})).isEqualTo(28_000);
+
+    pacer = afterAGapOf(3000);
+    assertThat(recoverAt(RATE / 2, () -> {})).isLessThanOrEqualTo(90_000);
   }
 
   @Test
-  void aServiceThatStaysSlowDoesNotKeepNewCallsPaced() {
-    Pacer pacer = afterAGapOf(20_000);
-    for (long now = NOW; now <= NOW + 1000L * Recovery.MOST_SECONDS; now += 100) {
-      pacer.overdue(1000, now);
-      pacer.advance(now, 5000, 0);
+  void aBacklogThatPacingMadeDoesNotProlongIt() {
+    pacer = afterAGapOf(3000);
+    long backlogBegan = now + 100;
+    run(1000, 10 * RATE);
+
+    assertThat(recoverAt(RATE, () -> pacer.refused(now - backlogBegan, false, now)))
+        .isEqualTo(7000);
+  }
+
+  @Test
+  void aRecoveryEndsOnceNoCallHasWaitedForTenSeconds() {
+    pacer = afterAGapOf(600_000);
+    run(15_000, RATE);
+    backlog = false;
+
+    assertThat(recoverAt(RATE, () -> {})).isEqualTo(10_000);
+  }
+
+  @Test
+  void aNextLeaderOnlyFinishesTheRecovery() {
+    pacer = afterAGapOf(6000);
+    run(10_000, RATE);
+    pacer = new Pacer(pacer.state(now), 30, 1, false, now);
+
+    assertThat(pacer.pace()).isGreaterThan(1.8 * RATE);
+    assertThat(recoverAt(RATE, () -> {})).isEqualTo(4000);
+  }
+
+  @Test
+  void aShardThatStaysSilentPacesNoNewCallUntilItAnswers() {
+    for (long silence = 0; silence <= 2000; silence += TICK_MILLIS) {
+      pacer.silence(silence, now);
+      run(TICK_MILLIS, RATE / 2);
+      assertThat(pacer.recovering()).isFalse();
     }
-    assertThat(pacer.recovering()).isFalse();
+    pacer.silence(0, now);
+
+    assertThat(pacer.state(now)).isEqualTo(new Pacer.State(RATE, 10_000, false));
+  }
+
+  @Test
+  void aLateCallIsHeldBackOnlyIfAFaultDelayedIt() {
+    assertThat(pacer.arrived(5000, now)).as("new").isTrue();
+
+    pacer = afterAGapOf(1000);
+    run(20_000, RATE);
+    assertThat(pacer.arrived(5000, now)).as("new").isTrue();
+    assertThat(pacer.arrived(21_000, now)).as("new").isFalse();
   }
 
   @Test
   void aQuietShardsPaceIsAboveItsNormalRate() {
     for (int rate = 3; rate < 30; rate++) {
-      Pacer pacer = new Pacer(new Pacer.State(rate, 0), 3000, 0.1, false, NOW);
-      assertThat(pacer.budget.pace()).isGreaterThan(1.2 * rate);
+      pacer = new Pacer(new Pacer.State(rate, 0, false), 1000, 0.1, false, now);
+      assertThat(pacer.pace()).isGreaterThan(1.3 * rate);
     }
   }
 
-  private static Pacer afterAGapOf(long millis) {
-    return new Pacer(new Pacer.State(500, 0), millis, 1, false, NOW);
+  private Pacer afterAGapOf(long millis) {
+    return new Pacer(new Pacer.State(RATE, 0, false), millis, 1, false, now);
   }
 
-  private static Call charge(String saga) {
-    return new Call(
-        new Address("checkout", saga),
-        new StepKey(1, 0),
-        Call.Purpose.STEP,
-        "charge",
-        Bytes.EMPTY,
-        Bytes.EMPTY,
-        null,
-        "",
-        History.NONE,
-        new CallKey(0, 0, 0, CallKey.Status.SOLE),
-        0,
-        null);
+  /** Gives the time for which the recovery goes on while calls come at that rate. */
+  private long recoverAt(int rate, Runnable eachTick) {
+    long from = now;
+    while (pacer.recovering() && now - from < 600_000) {
+      eachTick.run();
+      run(TICK_MILLIS, rate);
+    }
+    return now - from;
+  }
+
+  private void run(long millis, int rate) {
+    for (long end = now + millis; now < end; ) {
+      now += TICK_MILLIS;
+      for (int i = 0; i < rate * TICK_MILLIS / 1000; i++) {
+        pacer.arrived(0, now);
+      }
+      pacer.tick(backlog, now);
+    }
   }
 }

@@ -51,7 +51,7 @@ class ServiceQueueTest {
     assertThat(next.isCounting()).isFalse();
     assertThat(next.size(CallQueue.NEW)).isEqualTo(own.size());
     assertThat(next.size(CallQueue.RETRIES)).isZero();
-    assertThat(next.pace().normalRate()).isEqualTo(RATE / 2);
+    assertThat(next.inheritedPace().normalRate()).isEqualTo(RATE / 2);
   }
 
   private void inherit() {

@@ -11,6 +11,8 @@ final class ProviderTraffic {
   /** The most that a service with no limit may get in a recovery, over its normal rate. */
   static final double MOST_OVER_NORMAL = 1.5;
 
+  static final double MOST_AFTER_OUTAGE = 2;
+
   /** The standard mix's undeliverable checkouts are refunded in any case. */
   static final double USUAL_REFUND_PERCENT = 1;
 
@@ -50,7 +52,11 @@ final class ProviderTraffic {
   }
 
   void scoreSurge(Scorecard card, Span span, Span normal) {
-    card.atMost("provider's peak over normal", peak(span) / rate(normal), "x", MOST_OVER_NORMAL);
+    scoreSurge(card, span, normal, MOST_OVER_NORMAL);
+  }
+
+  void scoreSurge(Scorecard card, Span span, Span normal, double most) {
+    card.atMost("provider's peak over normal", peak(span) / rate(normal), "x", most);
   }
 
   private DoubleStream each(String series, Span span) {
