@@ -90,7 +90,7 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
-    pacer = new Pacer(calls.inheritedPace(), context.time.idleMillis(), share, permits != null, now);
+    pacer = new Pacer(calls.inheritedPace(), context.time.idleMillis(), share, true, now);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
 
@@ -122,6 +122,11 @@ final class Throttle {
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age, long now) {
+    long putOff = Lateness.putOffMillis(age, context.loop.random());
+    if (putOff > 0 && permits == null) {
+      calls.add(CallQueue.heldBack(call), context.passed() + putOff, call);
+      return context.passed() + putOff;
+    }
     if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
