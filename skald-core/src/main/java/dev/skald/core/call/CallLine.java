@@ -3,9 +3,9 @@ package dev.skald.core.call;
 import dev.skald.core.state.DueQueue;
 
 /**
- * One part of a {@link CallQueue}. Each action's held-back calls have a line of
- * their own, and so do its undos. Then calls that keep failing are in the way of no other action's.
- * Those that have failed for long have a further line, to be out of the way of their own action's.
+ * One part of a {@link CallQueue}. Each action's held-back calls have a line of their own, and so
+ * do its undos. Then calls that keep failing are in the way of no other action's. Those that have
+ * failed for long have a further line, to be out of the way of their own action's.
  *
  * <p>A row names its line in one byte: the queue in the low bits, and above them a number. Line 0
  * takes any call. Nothing depends on which line a call is in, so builds may number them

@@ -135,10 +135,6 @@ public final class Calls implements CallIntake {
   private void spillWhile(Predicate<Slot> oldestSpills) {
     while (!resident.isEmpty() && oldestSpills.test(resident.oldest())) {
       Slot oldest = resident.oldest();
-      if (oldest.number <= lastInherited && oldest.queue != CallQueue.NEW) {
-        long late = context.passed() - oldest.due;
-        oldest.due += late + Lateness.putOffMillis(late, context.loop.random());
-      }
       service(oldest.service).calls.spill(oldest);
     }
     anyInherited = !resident.isEmpty() && resident.oldest().number <= lastInherited;

@@ -5,8 +5,8 @@ package dev.skald.core.call;
  *
  * <p>Retries and held-back calls get only the room that new calls leave under a {@link Ceiling},
  * which is a multiple of the {@link NormalRate}. Clients that waited out a fault look new, so a
- * fault is followed by a <em>recovery</em>, of a multiple of its length, in which new calls keep under the
- * ceiling too. Those that find no room are held back, so that newer ones pass them.
+ * fault is followed by a <em>recovery</em>, of a multiple of its length, in which new calls keep
+ * under the ceiling too. Those that find no room are held back, so that newer ones pass them.
  */
 final class Pacer {
   /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */

@@ -90,7 +90,8 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
-    pacer = new Pacer(calls.inheritedPace(), context.time.idleMillis(), share, true, now);
+    pacer =
+        new Pacer(calls.inheritedPace(), context.time.idleMillis(), share, permits != null, now);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
 
@@ -122,11 +123,6 @@ final class Throttle {
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age, long now) {
-    long putOff = Lateness.putOffMillis(age, context.loop.random());
-    if (putOff > 0 && permits == null) {
-      calls.add(CallQueue.heldBack(call), context.passed() + putOff, call);
-      return context.passed() + putOff;
-    }
     if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
@@ -216,9 +212,9 @@ final class Throttle {
   }
 
   /**
-   * Gives the least time left to a step whose retry waits for the pace. A retry that waits for
-   * its window does not count, since refusing other sagas would not help it. One that is too late
-   * to save its saga joins the undos, where it holds up no step that is still in time.
+   * Gives the least time left to a step whose retry waits for the pace. A retry that waits for its
+   * window does not count, since refusing other sagas would not help it. One that is too late to
+   * save its saga joins the undos, where it holds up no step that is still in time.
    */
   private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
     long least = Long.MAX_VALUE;

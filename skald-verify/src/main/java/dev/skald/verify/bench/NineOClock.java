@@ -119,7 +119,11 @@ public final class NineOClock extends Scenario {
             double first = fired.finishedWaitMillis(instant, 0) / 1000 - (from - due);
             card.figure("from the first firing to the last", last - first, "s");
             new ProviderTraffic(trial)
-                .scoreSurge(card, new Span(due, recovery.to()), new Span(due - 6, due - 3), ProviderTraffic.MOST_AFTER_OUTAGE);
+                .scoreSurge(
+                    card,
+                    new Span(due, recovery.to()),
+                    new Span(due - 6, due - 3),
+                    ProviderTraffic.MOST_AFTER_OUTAGE);
             scoreOutage(card, trial.timeline().series(SENT_IN_OUTAGE), new Span(start, span.to()));
           }
           Usage usage = trial.usage();
