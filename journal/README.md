@@ -56,6 +56,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Moving a replica](moving-replicas.md) | Ending one group and starting another keeps the restart guard sure of whom to ask. |
 | [Splitting a shard](splitting.md) | Both halves can start from hard links to the same files, so nothing is copied. |
 | [Placing keys by prefix](prefixes.md) | An address that carries its own placement needs no application to find its shard. |
+| [Placement](placement.md) | Shards keep to trios of nodes, in which spares may stand in, and move by weights that seldom change. |
 | [The directory](directory.md) | As a table in the first shard, it needs no replication of its own. |
 | [Founding in containers](founding-by-command.md) | A new cluster needs a one-off command, because empty volumes may also mean lost data. |
 | [Histories](histories.md) | Terms and epochs mean nothing across two pasts, so each disk and frame must name its own. |
