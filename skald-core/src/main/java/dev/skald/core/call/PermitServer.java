@@ -148,9 +148,7 @@ final class PermitServer {
     if (now >= opensAt) {
       serveLine(now);
       if (line.wanted() == 0) {
-        // Spare permits are what no call waits for. Half stay here for those who ask next.
-        owedAnswer.forEach(
-            each -> grant(each, Math.clamp(each.ample - each.granted, 0, room(now) / 2)));
+        shareSpare(now);
       }
     }
     for (Holder holder : owedAnswer) {
@@ -174,10 +172,19 @@ final class PermitServer {
     }
   }
 
+  /** Spare permits are those that no call waits for. No node gets more than an equal share. */
+  private void shareSpare(long now) {
+    for (Holder holder : owedAnswer) {
+      long share = (room(now) + mayDepart) / holders.size();
+      long most = Math.min(holder.ample, holder.departed + holder.unused + share);
+      grant(holder, Math.clamp(most - holder.granted, 0, room(now) / 2));
+    }
+  }
+
   /** How many more permits both limits allow. */
   private long room(long now) {
-    long byRate = rate == 0 ? Long.MAX_VALUE : (long) Math.ceil(rate) - counted(now);
-    long atOnce = service.maxInFlight() == 0 ? Long.MAX_VALUE : service.maxInFlight() - inFlight;
+    long byRate = rate == 0 ? Integer.MAX_VALUE : (long) Math.ceil(rate) - counted(now);
+    long atOnce = service.maxInFlight() == 0 ? Integer.MAX_VALUE : service.maxInFlight() - inFlight;
     return Math.max(0, Math.min(byRate, atOnce));
   }
 

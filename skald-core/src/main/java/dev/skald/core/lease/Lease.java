@@ -23,6 +23,12 @@ public final class Lease {
   /** All nodes together send no more reports than this, beyond their renewals. */
   private static final int REPORTS_PER_MILLI = 4;
 
+  /**
+   * A node may be this many reports ahead of its share, for calls that wait and permits that are
+   * free.
+   */
+  private static final int REPORTS_AHEAD = 3;
+
   /** One shard's leader's share. */
   public static final class Claim extends Line.Member {
     private final Loop loop;
@@ -44,6 +50,9 @@ public final class Lease {
   private int holders = 1;
   private long endsAt;
 
+  /** When the reports so far will be within this node's share. */
+  private long evenAt;
+
   /** Grows whenever the lease runs out. A permit that has been taken is known by its term. */
   private long term = NONE + 1;
 
@@ -58,6 +67,7 @@ public final class Lease {
     this.service = service;
     this.server = server;
     departures = new Departures(now);
+    evenAt = now;
     reported = new PermitReport(run, now - MILLIS, 0, 0, 0, 0, List.of(), 0, 0, 0);
   }
 
@@ -183,7 +193,7 @@ public final class Lease {
     expire(now);
     want(claim, newCalls, heldCalls);
     int enough = enoughSpare(now);
-    if (!server.hasMoved(now) && !isDue(now - reported.sentAt(), enough)) {
+    if (!server.hasMoved(now) && !isDue(now, enough)) {
       return;
     }
     drop(Math.max(0, spare - enough));
@@ -200,6 +210,7 @@ public final class Lease {
             line.wanted(),
             line.urgent(),
             enough - spare);
+    evenAt = Math.clamp(evenAt, now, now + REPORTS_AHEAD * gapMillis()) + gapMillis();
     server.send(reported, claim.loop, claim.shard);
   }
 
@@ -213,11 +224,16 @@ public final class Lease {
         (int) (rate / 10.0 + 2.5 * Math.sqrt(rate)), scarcest(service) / (2 * holders + 8));
   }
 
-  private boolean isDue(long sinceLast, int enough) {
+  private long gapMillis() {
+    return holders / REPORTS_PER_MILLI;
+  }
+
+  private boolean isDue(long now, int enough) {
+    long sinceLast = now - reported.sentAt();
     if (sinceLast >= RENEW_MILLIS) {
       return reported.ended() < received || reported.wanted() > 0 || line.wanted() > 0;
     }
-    if (sinceLast < holders / REPORTS_PER_MILLI) {
+    if (now < evenAt - REPORTS_AHEAD * gapMillis()) {
       return false;
     }
     // A node that has its place in the server's line speaks again only if its need has doubled.
@@ -225,6 +241,7 @@ public final class Lease {
     return line.wanted() > 2 * Math.max(0, reported.wanted() - come)
         || line.urgent() > 2 * Math.max(0, reported.urgent() - come)
         || (spare < enough / 3
+            && now >= evenAt
             && departed > reported.departed()
             && sinceLast >= Leaders.TICK_MILLIS)
         || (service.maxInFlight() > 0

@@ -49,6 +49,17 @@ class LeaseTest {
   }
 
   @Test
+  void oneOf600NodesAsksAtOnceAFewTimesAndThenKeepsToItsShareOfReports() {
+    for (int now = 0; now < 3000; now++) {
+      lease.receive(new Grant(0, now, now, 600), now);
+      lease.take(claim, now);
+      lease.report(claim, 1, 0, now);
+      lease.report(claim, 0, 0, now);
+      assertThat(loop.sent).hasSize(Math.min(now + 1, 4 + now / 150));
+    }
+  }
+
+  @Test
   void aGrantCountsOnceAndOnlyForTheRunThatAsked() {
     grant(0, 1, 0);
     grant(0, 1, 1);
