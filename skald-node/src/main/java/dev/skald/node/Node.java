@@ -5,7 +5,6 @@ import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.host.Host;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Observer;
-import dev.skald.core.rehearsal.Rehearsal;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
@@ -26,6 +25,7 @@ import dev.skald.node.peer.Transport;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
+import dev.skald.node.warmup.WarmUp;
 import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
@@ -64,9 +64,6 @@ final class Node {
 
   private static final int EXIT_BROKEN = 70;
 
-  /** Enough for the quick compiler, and too few to mislead the optimising one. */
-  private static final int REHEARSED_SAGAS = 1500;
-
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
 
   /** How long it serves after it has begun to fail its health check, so that clients can leave. */
@@ -88,6 +85,7 @@ final class Node {
   final Backups backups;
   final HttpServer server;
   final URI uri;
+  private final WarmUp warmUp;
   private volatile boolean stopping;
 
   /** Adds to the front of {@code cleanUp} how to stop each part, even if a later one fails. */
@@ -177,11 +175,15 @@ final class Node {
             HttpServer.Limits.of(
                 http.maxConnections(), config.memory().requests(), http.idleTimeout()));
 
+    warmUp = new WarmUp(host);
+    cleanUp.push(warmUp::close);
+
     // Each start is queued before any loop runs, so that no frame comes ahead of it.
     var starts = reactors.stream().map(r -> r.submit(host.worker(r.index())::start)).toList();
     reactors.forEach(r -> loops.get(r.index()).start(host.worker(r.index())));
     starts.forEach(Future::syncUninterruptibly);
     uri = listen(transport);
+    warmUp.start();
     cleanUp.push(keepHouse(peerTls.expires(), views.cluster)::shutdownNow);
     addMeters(transport.counters(), peerTls.expires());
     metrics.gauge("skald.erased.before.seconds", () -> storage.erasedBefore() / 1000);
@@ -196,20 +198,15 @@ final class Node {
         config.memory().total() >> 20);
     if (alone(config)) {
       LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
-    } else {
-      Thread.ofPlatform()
-          .daemon()
-          .name("skald-rehearsal")
-          .start(() -> Rehearsal.run(REHEARSED_SAGAS));
     }
   }
 
   boolean healthy() {
-    return !stopping && guard.clients().readable() && host.healthy();
+    return !stopping && guard.clients().readable() && host.healthy() && warmUp.takesClients();
   }
 
   boolean steady() {
-    return !stopping && host.steady();
+    return !stopping && host.steady() && warmUp.takesClients();
   }
 
   int abandonedThreads() {

@@ -9,6 +9,7 @@ import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.FileTable;
 import dev.skald.node.setup.ClusterSetup;
 import dev.skald.node.storage.StorageException;
+import dev.skald.node.warmup.OptimisingCompiler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -102,6 +103,7 @@ public final class Skald implements AutoCloseable {
     if (Thread.getDefaultUncaughtExceptionHandler() == null) {
       Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);
     }
+    OptimisingCompiler.lowerPrioritySoon();
     FileTable.growSoon();
     if (System.getProperty(MANIFEST_PROPERTY) == null) {
       HeapToucher.touchSoon();

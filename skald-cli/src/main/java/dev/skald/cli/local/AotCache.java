@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.config.ConfigException;
 import dev.skald.node.storage.Folders;
 import dev.skald.node.training.Training;
 import java.io.File;
@@ -31,6 +32,11 @@ final class AotCache {
 
   /** Without this the JVM would crash on a damaged cache, instead of doing without it. */
   private static final String VERIFY = "-XX:+VerifySharedSpaces";
+
+  /** Has the JVM compile a trained method before it is first called. See {@code WarmUp}. */
+  static final String EAGER = "-XX:+AOTCompileEagerly";
+
+  static final String UNLOCK = "-XX:+UnlockExperimentalVMOptions";
 
   /** With these flags, the JVM would ignore our cache or refuse to start. */
   private static final Pattern CONFLICT =
@@ -105,7 +111,7 @@ final class AotCache {
         deleteOld();
       }
       return file;
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException | ConfigException e) {
       doWithout(e);
       return Optional.empty();
     }
@@ -113,13 +119,17 @@ final class AotCache {
 
   /** Takes our cache out of a command, as is necessary when its class path changes. */
   static List<String> without(List<String> command) {
-    return command.stream()
-        .filter(word -> !word.equals(VERIFY) && !(word.startsWith(USE) && word.endsWith(SUFFIX)))
-        .toList();
+    List<String> rest = new ArrayList<>(command);
+    if (rest.removeIf(word -> word.startsWith(USE) && word.endsWith(SUFFIX))) {
+      // Ours come last, and the user's own flags may need to be unlocked too.
+      List<String> ours = rest.contains(EAGER) ? List.of(VERIFY, UNLOCK, EAGER) : List.of(VERIFY);
+      ours.forEach(rest.reversed()::remove);
+    }
+    return rest;
   }
 
   private static List<String> with(List<String> command, Path file) {
-    return JavaCommand.withFlags(command, List.of(USE + file, VERIFY));
+    return JavaCommand.withFlags(command, List.of(USE + file, VERIFY, UNLOCK, EAGER));
   }
 
   private void doWithout(Exception cause) {
@@ -146,6 +156,7 @@ final class AotCache {
     Path work = Files.createTempDirectory(folder, "training");
     try {
       say.accept("Training the JVM, so that nodes start fast. This is done once for each build.");
+      Training.prepare(work);
       Path made = work.resolve("made.aot");
       Path log = work.resolve("training.log");
       // JDK 25.0.3 checks a cache against the jars only if it read a class from one of them while

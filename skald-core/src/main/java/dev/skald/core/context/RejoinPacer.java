@@ -2,7 +2,8 @@ package dev.skald.core.context;
 
 /**
  * Paces a node's return to full work: its replicas take snapshots one at a time, and only once all
- * are level do they claim their leaderships, slowly at first. Any thread may use it.
+ * are level, and its code is warm, do they claim their leaderships, slowly at first. Any thread may
+ * use it.
  */
 public final class RejoinPacer {
   /** A transfer that stalls gives up its turn after this long. */
@@ -20,6 +21,16 @@ public final class RejoinPacer {
   private long nextClaim = Long.MIN_VALUE;
   private long claimGap = FIRST_CLAIM_GAP_MILLIS;
   private boolean hasClaimed;
+  private volatile boolean cold;
+
+  /** Says whether the node's code is still being compiled. Call it first before any loop runs. */
+  public void setCold(boolean cold) {
+    this.cold = cold;
+  }
+
+  public boolean cold() {
+    return cold;
+  }
 
   /** Takes or keeps the node's turn at fetching a snapshot, unless another shard has it. */
   public synchronized boolean mayFetch(int shard, long now) {
@@ -44,7 +55,7 @@ public final class RejoinPacer {
 
   /** Takes the node's turn at claiming a leadership, if one is due. */
   public synchronized boolean mayClaim(long now) {
-    if (now < nextClaim) {
+    if (cold || now < nextClaim) {
       return false;
     }
     nextClaim = now + claimGap;

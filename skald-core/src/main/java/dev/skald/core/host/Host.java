@@ -150,6 +150,10 @@ public final class Host {
     return workers.get(loopOf(env.topology().shardOf(shard).slot()));
   }
 
+  public RejoinPacer rejoinPacer() {
+    return env.rejoinPacer();
+  }
+
   public NodeHealth health() {
     return health;
   }

@@ -83,7 +83,7 @@ final class ElectionTimer {
 
   /** This replica's place in the order of preference, leaving out the leader being replaced. */
   private int turn() {
-    if (context.reluctant) {
+    if (context.wouldRatherFollow()) {
       return context.spec.nodes().size();
     }
     int place = context.spec.nodes().indexOf(context.node);

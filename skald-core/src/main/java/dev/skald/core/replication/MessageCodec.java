@@ -101,7 +101,8 @@ final class MessageCodec {
       case Report m ->
           put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last())
               .varint(m.excluded() + 1)
-              .bool(m.sound());
+              .bool(m.sound())
+              .bool(m.warm());
       case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
       case Seek m -> start(out, Kind.SEEK).varint(m.member());
       case Found m -> start(out, Kind.FOUND).varint(m.member());
@@ -129,7 +130,8 @@ final class MessageCodec {
           case TIMEOUT_NOW -> new TimeoutNow(term(in), position(in));
           case STEPPED_DOWN -> new SteppedDown(term(in));
           case PROBE -> new Probe(in.i64());
-          case REPORT -> new Report(in.i64(), term(in), position(in), in.varint() - 1, in.bool());
+          case REPORT ->
+              new Report(in.i64(), term(in), position(in), in.varint() - 1, in.bool(), in.bool());
           case LAGGING -> new Lagging(term(in), in.bool());
           case SEEK -> new Seek(in.varint());
           case FOUND -> new Found(in.varint());

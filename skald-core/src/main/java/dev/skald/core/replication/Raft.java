@@ -403,7 +403,7 @@ final class Raft {
     if (!electable()) {
       return Readiness.FOLLOWING;
     }
-    return context.reluctant ? Readiness.RELUCTANT : Readiness.WILLING;
+    return context.wouldRatherFollow() ? Readiness.RELUCTANT : Readiness.WILLING;
   }
 
   private AppendEntries withoutEntries(AppendEntries request) {

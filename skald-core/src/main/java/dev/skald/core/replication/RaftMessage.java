@@ -75,8 +75,9 @@ sealed interface RaftMessage {
    *
    * @param excluded the member that the sender's log proves to be left out, or nobody
    * @param sound whether the sender has read its log, and is not rebuilding
+   * @param warm see {@link Replica.Owner#cold}
    */
-  record Report(long nonce, int term, Position last, int excluded, boolean sound)
+  record Report(long nonce, int term, Position last, int excluded, boolean sound, boolean warm)
       implements RaftMessage {}
 
   /** The leader has a snapshot to be pulled. Ids grow through its term. */

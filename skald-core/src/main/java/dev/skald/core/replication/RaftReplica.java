@@ -140,6 +140,7 @@ public final class RaftReplica implements Replica {
       }
     } else if (message instanceof Report report) {
       guard.take(node, report);
+      context.warmPeer |= report.warm();
     } else if (raft != null) {
       dispatch(raft, node, message);
     }

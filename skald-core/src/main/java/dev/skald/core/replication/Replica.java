@@ -47,6 +47,11 @@ public interface Replica {
     /** Whether to take no more entries for now, because applied ones are not yet checkpointed. */
     boolean backlogged();
 
+    /** Whether its node is still warming up. It is then reluctant to lead, if a peer is warm. */
+    default boolean cold() {
+      return false;
+    }
+
     /** Whether to begin fetching a snapshot now. If not, it is offered again. */
     boolean mayFetch();
 

@@ -22,6 +22,9 @@ final class ReplicaContext {
   /** See {@link Replica#setReluctant}. */
   boolean reluctant;
 
+  /** Whether a peer was warm when this replica started. */
+  boolean warmPeer;
+
   private final Replica.Owner owner;
   private final Consumer<BrokenInvariantException> onBroken;
 
@@ -54,6 +57,14 @@ final class ReplicaContext {
   /** As operators count nodes. */
   static String name(int node) {
     return "n" + (node + 1);
+  }
+
+  boolean cold() {
+    return owner.cold();
+  }
+
+  boolean wouldRatherFollow() {
+    return reluctant || (cold() && warmPeer);
   }
 
   long now() {

@@ -136,7 +136,8 @@ final class Startup {
 
   private Report report(Probe probe, RaftLog log) {
     int term = Math.max(context.log.term(), log.last().term());
-    return new Report(probe.nonce(), term, log.last(), log.inSync.provenOut(), sound());
+    return new Report(
+        probe.nonce(), term, log.last(), log.inSync.provenOut(), sound(), !context.cold());
   }
 
   /**
@@ -146,6 +147,6 @@ final class Startup {
     Position stored = context.store.position();
     int term = Math.max(context.log.term(), stored.term());
     Position last = new Position(term, Math.max(context.log.lastIndex(), stored.index()));
-    return new Report(probe.nonce(), term, last, Replica.NOBODY, false);
+    return new Report(probe.nonce(), term, last, Replica.NOBODY, false, !context.cold());
   }
 }

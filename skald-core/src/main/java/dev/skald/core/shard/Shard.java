@@ -406,6 +406,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean cold() {
+    return env.rejoinPacer().cold();
+  }
+
+  @Override
   public boolean mayFetch() {
     return env.rejoinPacer().mayFetch(spec.id(), loop.millis());
   }
@@ -466,7 +471,7 @@ final class Shard implements Replica.Owner {
     // Once it has rejoined, a later exclusion does not count: that ends when its peers hear it.
     rejoined |= level;
     boolean led = replica.leader() != Replica.NOBODY;
-    boolean comparable = level && led && !leads() && !replica.behind();
+    boolean comparable = level && led && !leads() && !replica.behind() && !cold();
     return new ReplicaHealth(
         spec,
         rejoined

@@ -120,7 +120,13 @@ class CodecTest {
       case 6 -> new SteppedDown(term(any));
       case 7 -> new Probe(any.anyLong());
       case 8 ->
-          new Report(any.anyLong(), term(any), position(any), any.between(-1, 999), any.flag());
+          new Report(
+              any.anyLong(),
+              term(any),
+              position(any),
+              any.between(-1, 999),
+              any.flag(),
+              any.flag());
       case 9 -> new RaftMessage.Lagging(term(any), any.flag());
       case 10 -> new Offer(term(any), number(any), position(any), any.list(0, 3, () -> part(any)));
       case 11 -> pull(any);

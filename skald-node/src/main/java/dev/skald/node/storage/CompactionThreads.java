@@ -4,8 +4,6 @@ import com.sun.jna.Function;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Platform;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
 import org.slf4j.LoggerFactory;
@@ -18,7 +16,6 @@ final class CompactionThreads {
   /** The most compactions that one store runs at once. RocksDB adds threads if there are fewer. */
   static final int FOR_A_STORE = 3;
 
-  private static final Path THREADS = Path.of("/proc/self/task");
   private static final String NAME = "rocksdb:low";
   private static final int SCHED_IDLE = 5;
 
@@ -31,22 +28,12 @@ final class CompactionThreads {
       Function setClass =
           Function.getFunction(
               Platform.C_LIBRARY_NAME, "sched_setscheduler", Function.THROW_LAST_ERROR);
-      for (String thread : Folders.names(THREADS)) {
-        if (compacts(thread)) {
-          setClass.invokeInt(new Object[] {Integer.valueOf(thread), SCHED_IDLE, new int[] {0}});
-        }
+      for (int thread : NativeThreads.named(NAME)) {
+        setClass.invokeInt(new Object[] {thread, SCHED_IDLE, new int[] {0}});
       }
     } catch (IOException | LastErrorException | LinkageError e) {
       LoggerFactory.getLogger(CompactionThreads.class)
           .warn("Compaction can't have a low priority, and may slow requests: {}", e.toString());
-    }
-  }
-
-  private static boolean compacts(String thread) {
-    try {
-      return Files.readString(THREADS.resolve(thread).resolve("comm")).startsWith(NAME);
-    } catch (IOException ended) {
-      return false;
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Runs three nodes in this process, on loopback, and puts them under load while one of them
@@ -35,7 +36,15 @@ public final class Training {
 
   private Training() {}
 
-  /** The one argument is an empty folder for the cluster, which the caller deletes. */
+  /**
+   * Writes the cluster into an empty folder. Call it in another process than the training: making
+   * certificates loads signed jars, which every node would then verify as it starts.
+   */
+  public static void prepare(Path dir) {
+    ClusterSetup.onLoopback(NODES, 0).set("memory", "768MiB").set("loops", "2").write(dir);
+  }
+
+  /** The one argument is the prepared folder, which the caller deletes. */
   public static void main(String[] args) {
     System.setProperty("io.netty.leakDetection.level", "disabled"); // As in a real node.
     try {
@@ -51,29 +60,29 @@ public final class Training {
   static Map<String, Long> run(Path dir, int requests, Duration timeout, List<Skald> nodes)
       throws IOException, InterruptedException {
     try (CourierServer courier = new CourierServer()) {
-      ClusterSetup.Cluster cluster =
-          ClusterSetup.onLoopback(NODES, 0).set("memory", "768MiB").set("loops", "2").write(dir);
-      Deque<Socket> ports = moveToFreePorts(cluster);
-      for (ClusterSetup.Node node : cluster.nodes()) {
+      List<Path> configs =
+          IntStream.range(0, NODES).mapToObj(i -> ClusterSetup.configFile(dir, i)).toList();
+      Deque<Socket> ports = moveToFreePorts(configs);
+      for (Path config : configs) {
         ports.remove().close();
         ports.remove().close();
-        nodes.add(start(node, courier));
+        nodes.add(start(config, courier));
       }
       await(timeout, () -> nodes.stream().allMatch(Skald::healthy));
       List<URI> addresses = nodes.stream().map(Skald::uri).toList();
-      try (Visitors visitors = new Visitors(addresses, cluster.token())) {
+      try (Visitors visitors = new Visitors(addresses, nodes.getFirst().token())) {
         // The restart comes early, because a method's profile is complete once it is compiled.
         await(timeout, () -> visitors.answered() >= requests / 20);
         nodes.removeLast().close();
-        nodes.add(start(cluster.nodes().getLast(), courier));
+        nodes.add(start(configs.getLast(), courier));
         await(timeout, () -> nodes.getLast().healthy() && visitors.answered() >= requests);
         return visitors.answers();
       }
     }
   }
 
-  private static Skald start(ClusterSetup.Node node, CourierServer courier) {
-    return Skald.start(NodeConfig.loadOwn(node.config()), Library.app(courier.address()));
+  private static Skald start(Path config, CourierServer courier) {
+    return Skald.start(NodeConfig.loadOwn(config), Library.app(courier.address()));
   }
 
   private static void await(Duration timeout, BooleanSupplier condition)
@@ -88,17 +97,17 @@ public final class Training {
    * Moves the cluster to ports that the system hands out. Returns the sockets that hold them
    * meanwhile, two for each node in turn.
    */
-  private static Deque<Socket> moveToFreePorts(ClusterSetup.Cluster cluster) throws IOException {
+  private static Deque<Socket> moveToFreePorts(List<Path> configs) throws IOException {
     Deque<Socket> holders = new ArrayDeque<>();
-    for (ClusterSetup.Node owner : cluster.nodes()) {
+    for (var owner : NodeConfig.load(configs.getFirst()).nodes()) {
       for (int port : List.of(owner.http().getPort(), owner.http().getPort() + 1)) {
         Socket holder = new Socket();
         holder.bind(new InetSocketAddress(owner.http().getHost(), 0));
         holders.add(holder);
-        for (ClusterSetup.Node node : cluster.nodes()) {
-          String text = Files.readString(node.config());
+        for (Path config : configs) {
+          String text = Files.readString(config);
           Files.writeString(
-              node.config(), text.replace(":" + port + '"', ":" + holder.getLocalPort() + '"'));
+              config, text.replace(":" + port + '"', ":" + holder.getLocalPort() + '"'));
         }
       }
     }

@@ -14,6 +14,7 @@ class TrainingTest {
   /** If its requests were turned away, the JVM would learn nothing and nobody would notice. */
   @Test
   void everyKindOfRequestIsServed(@TempDir Path dir) throws Exception {
+    Training.prepare(dir);
     List<Skald> nodes = new ArrayList<>();
     try {
       assertThat(Training.run(dir, 1500, Duration.ofMinutes(1), nodes))
