@@ -19,7 +19,6 @@ public final class Floods {
   private final Sockets sockets;
   private final int seconds;
   private final int bulk;
-  private double capacity;
   private long ids;
   private boolean missed;
 
@@ -33,6 +32,7 @@ public final class Floods {
     List<Integer> ports = Arrays.stream(args[0].split(",")).map(Integer::valueOf).toList();
     Sockets sockets = new Sockets(ports, Integer.parseInt(args[1]));
     Floods floods = new Floods(sockets, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    floods.run(WARM_UP_SECONDS, floods.checkouts().from(1000));
     for (String scenario : Arrays.copyOfRange(args, 4, args.length)) {
       System.out.println(scenario);
       floods.play(scenario);
@@ -42,7 +42,12 @@ public final class Floods {
 
   private void play(String scenario) throws IOException {
     switch (scenario) {
-      case "checkouts" -> overload(this::checkouts, capacity());
+      case "checkouts" -> {
+        // One core can't send five times what three can take.
+        forEachNode("taskset -apc ${NODE_CORES%%,*} $pid");
+        overload(this::checkouts, capacity());
+        forEachNode("taskset -apc $core $pid");
+      }
       case "batches" -> overload(this::batches, capacityOf(batches().from(24), 15));
       case "customer" -> unfair(capacity(), checkouts(TOKEN, () -> "greedy"));
       case "token" -> unfair(capacity(), checkouts(OTHER_TOKEN, this::anyKey));
@@ -53,7 +58,7 @@ public final class Floods {
   }
 
   private double capacity() throws IOException {
-    return capacity = capacityOf(checkouts().from(1000), capacity == 0 ? WARM_UP_SECONDS : 1);
+    return capacityOf(checkouts().from(1000), 2);
   }
 
   private double capacityOf(Stream flatOut, int warmUpSeconds) throws IOException {
@@ -67,8 +72,8 @@ public final class Floods {
 
   private void overload(Supplier<Stream> kind, double most) throws IOException {
     Stream flood = kind.get().at(OVERLOAD * most);
-    run(3, flood);
-    report("the flood's first 3 s", flood, true);
+    run(seconds, flood);
+    report("while the code that refuses is compiled", flood, true);
     run(seconds, flood);
     double share = flood.finishedPerSecond() / most;
     report("%.0f%% of capacity".formatted(100 * share), flood, share >= 0.8);
@@ -108,9 +113,9 @@ public final class Floods {
     report("checkouts before", live, true);
     if (kind.equals("time-outs")) {
       drain();
-      signalNodes("-STOP");
+      forEachNode("kill -STOP $pid");
       runUntil(() -> System.currentTimeMillis() >= planned + Shop.TIME_OUT.toMillis() - 4000);
-      signalNodes("-CONT");
+      forEachNode("kill -CONT $pid");
       live.at(most / 3);
     }
     long dueAt = System.currentTimeMillis();
@@ -131,8 +136,9 @@ public final class Floods {
     report("the bulk", "%,d of %,d in %.1f s".formatted(ended, pieces, took), ended == pieces);
   }
 
-  private static void signalNodes(String signal) throws IOException {
-    new ProcessBuilder("sh", "-c", "kill " + signal + " $NODE_PIDS").start().onExit().join();
+  private static void forEachNode(String command) throws IOException {
+    String script = "for node in $NODES; do pid=${node%:*} core=${node#*:}; " + command + "; done";
+    new ProcessBuilder("sh", "-c", script).start().onExit().join();
   }
 
   private void readTally(String kind, long[] count) {

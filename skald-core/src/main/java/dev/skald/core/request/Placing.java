@@ -43,13 +43,13 @@ public final class Placing {
       case Request.Call r ->
           new Request.Call(
               to, r.handler(), r.body(), r.idempotencyKey(), r.after(), r.trace(), r.caller());
-      case Request.Read unused -> new Request.Read(to);
+      case Request.Read r -> new Request.Read(to, r.caller());
       case Request.Journal r -> new Request.Journal(to, r.cursor(), r.limit());
       case Request.StalledCalls r -> new Request.StalledCalls(to, r.cursor(), r.limit());
       case Request.Choices r -> new Request.Choices(to, r.callKey());
       case Request.Start r ->
           new Request.Start(to, r.body(), r.waitMillis(), r.trace(), r.caller());
-      case Request.Inspect r -> new Request.Inspect(to, r.waitMillis());
+      case Request.Inspect r -> new Request.Inspect(to, r.waitMillis(), r.caller());
       case Request.Signal r ->
           new Request.Signal(to, r.name(), r.body(), r.caller(), r.mayBeEarly());
       case Request.Cancel r -> new Request.Cancel(to, r.caller(), r.operator());

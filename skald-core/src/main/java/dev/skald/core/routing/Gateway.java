@@ -120,7 +120,7 @@ public final class Gateway {
       Catalog catalog,
       Settings settings) {
     heldAnswers = new HeldAnswers(catalog, settings);
-    holds = new Holds(catalog);
+    holds = new Holds(loop, catalog);
     this.loop = loop;
     retentionMillis = settings.retention().toMillis();
     tickedAt = resumedAt = staleUntil = loop.millis();
@@ -143,7 +143,7 @@ public final class Gateway {
     long now = loop.millis();
     if (requests.size() == 1 && faultIn(requests.getFirst()) == null) {
       ShardSpec shard = clusterMap.topology().shardOf(requests.getFirst().hash());
-      if (holds.refuses(shard.id(), requests.getFirst(), now)) {
+      if (holds.refuses(shard.id(), requests.getFirst())) {
         done.accept(List.of(Response.CROWDED));
         return;
       }
@@ -180,16 +180,7 @@ public final class Gateway {
    * three quarters of them to be refused.
    */
   public boolean refusesBatch(List<Request.Call> first) {
-    if (holds.isEmpty()) {
-      return false;
-    }
-    long now = loop.millis();
-    Topology topology = clusterMap.topology();
-    long held =
-        first.stream()
-            .filter(call -> holds.refusesInBatch(topology.shardOf(call.hash()).id(), call, now))
-            .count();
-    return 4 * held >= 3L * first.size();
+    return holds.refusesMostOf(first, clusterMap.topology());
   }
 
   /** A group that finds no room for its answers is refused before it has run. */
@@ -429,7 +420,6 @@ public final class Gateway {
       sweep(now);
     }
     heldAnswers.reservations.tick(now);
-    holds.forgetEnded(now);
     for (Destination destination : destinations.values()) {
       if (!destination.held.isEmpty() && !destination.inquiring) {
         inquire(destination);

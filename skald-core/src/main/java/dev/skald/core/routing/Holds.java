@@ -1,69 +1,71 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Loop;
+import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * What crowded leaders have asked one gateway to refuse for them. A hold is for one queue of one
  * shard, and for one token or one of its keys. It lasts only until that queue has room again.
+ *
+ * <p>A timer ends it, and so only between rounds. A flooded loop can spend longer than a hold in
+ * reading its sockets, and hears nothing from leaders until it has finished.
  */
 final class Holds {
-  private record Queue(int shard, boolean starts, String token) {
-    Queue(int shard, Request request) {
-      this(shard, request instanceof Request.Start, request.caller());
+  private static final long EVERY_KEY = Long.MAX_VALUE;
+
+  private record Held(int shard, boolean starts, String token, long key) {
+    Held(int shard, Request request, long key) {
+      this(shard, request instanceof Request.Start, request.caller(), key);
     }
   }
 
-  /** When the holds on one token end. */
-  private static final class Ends {
-    long ofToken = Long.MIN_VALUE;
-    final Map<Long, Long> byKey = new HashMap<>();
-
-    boolean holds(long key, long now) {
-      return now < byKey.getOrDefault(key, Long.MIN_VALUE);
-    }
-  }
-
-  private final Map<Queue, Ends> all = new HashMap<>();
+  private final Set<Held> all = new HashSet<>();
+  private final Loop loop;
   private final Catalog catalog;
 
-  Holds(Catalog catalog) {
+  Holds(Loop loop, Catalog catalog) {
+    this.loop = loop;
     this.catalog = catalog;
   }
 
-  boolean isEmpty() {
-    return all.isEmpty();
-  }
-
-  /** It counts from when the group was sent, since the next request will take as long to arrive. */
+  /** Up to half of it is left for the round trip, so that the queue does not run dry. */
   void add(RequestGroup refused, RequestFrames.Hold hold) {
-    Ends ends =
-        all.computeIfAbsent(
-            new Queue(refused.shard(), refused.requests.getFirst()), any -> new Ends());
-    long end = refused.sentAt + hold.millis();
-    if (hold.wholeToken()) {
-      ends.ofToken = Math.max(ends.ofToken, end);
-    } else {
-      ends.byKey.merge(Share.of(refused.requests, catalog).key(), end, Math::max);
+    if (hold.millis() == 0) {
+      return;
+    }
+    long key = hold.wholeToken() ? EVERY_KEY : Share.of(refused.requests, catalog).key();
+    Held held = new Held(refused.shard(), refused.requests.getFirst(), key);
+    if (all.add(held)) {
+      long roundTrip = loop.millis() - refused.sentAt;
+      loop.schedule(Math.max(hold.millis() - roundTrip, hold.millis() / 2), () -> all.remove(held));
     }
   }
 
-  boolean refuses(int shard, Request request, long now) {
-    Ends ends = all.isEmpty() || request.isControl() ? null : all.get(new Queue(shard, request));
-    return ends != null
-        && (now < ends.ofToken
-            || (!ends.byKey.isEmpty() && ends.holds(Share.keyOf(request, catalog), now)));
+  boolean refuses(int shard, Request request) {
+    return !all.isEmpty()
+        && !request.isControl()
+        && (all.contains(new Held(shard, request, EVERY_KEY))
+            || all.contains(new Held(shard, request, Share.keyOf(request, catalog))));
   }
 
-  boolean refusesInBatch(int shard, Request call, long now) {
-    Ends ends = all.get(new Queue(shard, call));
-    return ends != null && (ends.holds(Share.BATCHES, now) || refuses(shard, call, now));
-  }
-
-  void forgetEnded(long now) {
-    all.values().forEach(ends -> ends.byKey.values().removeIf(end -> end <= now));
-    all.values().removeIf(ends -> ends.ofToken <= now && ends.byKey.isEmpty());
+  /** Whether three quarters of these calls, which begin a batch, would be refused. */
+  boolean refusesMostOf(List<Request.Call> calls, Topology topology) {
+    if (all.isEmpty()) {
+      return false;
+    }
+    int refused = 0;
+    for (Request call : Placing.place(List.copyOf(calls), catalog)) {
+      int shard = topology.shardOf(call.hash()).id();
+      if (all.contains(new Held(shard, call, Share.BATCHES)) || refuses(shard, call)) {
+        refused++;
+      }
+    }
+    return 4 * refused >= 3 * calls.size();
   }
 }
