@@ -42,12 +42,7 @@ public final class Floods {
 
   private void play(String scenario) throws IOException {
     switch (scenario) {
-      case "checkouts" -> {
-        // One core can't send five times what three can take.
-        forEachNode("taskset -apc ${NODE_CORES%%,*} $pid");
-        overload(this::checkouts, capacity());
-        forEachNode("taskset -apc $core $pid");
-      }
+      case "checkouts" -> overload(this::checkouts, capacity());
       case "batches" -> overload(this::batches, capacityOf(batches().from(24), 15));
       case "customer" -> unfair(capacity(), checkouts(TOKEN, () -> "greedy"));
       case "token" -> unfair(capacity(), checkouts(OTHER_TOKEN, this::anyKey));
@@ -113,9 +108,9 @@ public final class Floods {
     report("checkouts before", live, true);
     if (kind.equals("time-outs")) {
       drain();
-      forEachNode("kill -STOP $pid");
+      signalNodes("-STOP");
       runUntil(() -> System.currentTimeMillis() >= planned + Shop.TIME_OUT.toMillis() - 4000);
-      forEachNode("kill -CONT $pid");
+      signalNodes("-CONT");
       live.at(most / 3);
     }
     long dueAt = System.currentTimeMillis();
@@ -136,9 +131,8 @@ public final class Floods {
     report("the bulk", "%,d of %,d in %.1f s".formatted(ended, pieces, took), ended == pieces);
   }
 
-  private static void forEachNode(String command) throws IOException {
-    String script = "for node in $NODES; do pid=${node%:*} core=${node#*:}; " + command + "; done";
-    new ProcessBuilder("sh", "-c", script).start().onExit().join();
+  private static void signalNodes(String signal) throws IOException {
+    new ProcessBuilder("sh", "-c", "kill " + signal + " $NODE_PIDS").start().onExit().join();
   }
 
   private void readTally(String kind, long[] count) {

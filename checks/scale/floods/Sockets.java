@@ -19,7 +19,6 @@ import java.util.function.Consumer;
  * to send five times what the nodes can take from one core, so it parses next to nothing.
  */
 final class Sockets {
-  private static final int MOST_CONNECTIONS = 9000;
   private static final String LENGTH = "ength: ";
   private static final String CHARGED =
       "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: 10\r\n\r\n{\"id\":\"c\"}";
@@ -82,10 +81,6 @@ final class Sockets {
   /** How many requests await their answers. */
   int open() {
     return open;
-  }
-
-  boolean full() {
-    return open >= MOST_CONNECTIONS;
   }
 
   /** Sends a request to the next node, and passes on the whole text of the answer. */

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 
 /** Requests of one kind, each sent once, at a rate or from so many clients. */
 final class Stream {
+  private static final int MOST_OPEN = 9000;
   private static final String DONE = "{\"status\":200";
 
   private final Supplier<String> requests;
@@ -19,6 +20,7 @@ final class Stream {
   private long countedTo;
   private long answered;
   private long finished;
+  private String lastRefusal = "";
 
   /** Each request is a batch if {@code callsEach} is more than 1. */
   Stream(int callsEach, Supplier<String> requests) {
@@ -26,7 +28,7 @@ final class Stream {
     this.requests = requests;
   }
 
-  /** Sends so many calls a second, however they are answered. */
+  /** Sends so many calls a second, or as many as its connections can carry. */
   Stream at(double callsPerSecond) {
     rate = callsPerSecond / callsEach;
     nextAt = System.nanoTime();
@@ -41,25 +43,26 @@ final class Stream {
 
   void sendDue(Sockets sockets, long now) throws IOException {
     countedTo = now;
-    for (int burst = 0; burst < 256 && !sockets.full(); burst++) {
+    for (int burst = 0; burst < 256 && open < MOST_OPEN; burst++) {
       if (rate > 0 ? nextAt > now : open >= clients) {
         return;
       }
-      long due = rate > 0 ? (long) nextAt : now;
       nextAt += 1e9 / rate;
       open++;
-      sockets.send(requests.get(), answer -> count(answer, due));
+      sockets.send(requests.get(), answer -> count(answer, now));
     }
   }
 
-  private void count(String answer, long due) {
+  private void count(String answer, long sentAt) {
     open--;
     answered += callsEach;
     int done = callsEach > 1 ? doneIn(answer) : answer.startsWith("HTTP/1.1 20") ? 1 : 0;
     finished += done;
     if (done > 0) {
-      waits.add((System.nanoTime() - due) / 1_000_000);
-    } else if (!answer.contains("429") && !answer.contains("503")) {
+      waits.add((System.nanoTime() - sentAt) / 1_000_000);
+    } else if (answer.contains("429") || answer.contains("503")) {
+      lastRefusal = answer;
+    } else {
       throw new IllegalStateException(answer);
     }
   }
@@ -76,6 +79,7 @@ final class Stream {
     countedFrom = now;
     answered = finished = 0;
     waits.clear();
+    lastRefusal = "";
   }
 
   long finished() {
@@ -93,12 +97,13 @@ final class Stream {
   @Override
   public String toString() {
     Collections.sort(waits);
-    return "%,.0f answered and %,.0f finished a second, %.1f%% refused, p50 %d ms, p99 %d ms"
+    return "%,.0f answered and %,.0f finished a second, %.1f%% refused, p50 %d ms, p99 %d ms%s"
         .formatted(
             answered * 1e9 / (countedTo - countedFrom),
             finishedPerSecond(),
             100 * refusedShare(),
             waits.isEmpty() ? -1 : waits.get(waits.size() / 2),
-            waits.isEmpty() ? -1 : waits.get(waits.size() * 99 / 100));
+            waits.isEmpty() ? -1 : waits.get(waits.size() * 99 / 100),
+            lastRefusal.replaceAll("(?s).*\"detail\":\"([^\"]*).*", " ($1)"));
   }
 }

@@ -28,13 +28,11 @@ final class Admission {
   private final Set<Address> heavy = new HashSet<>();
   private long heavyWaitedAt;
   private final List<RequestQueue> all;
-  private final Inbox inbox;
 
   /** What the queues of new work may hold together. Control may hold a quarter as much again. */
   private final long maxBytes;
 
-  Admission(Context context, Dispatcher dispatcher, ObjectEngine objects, Inbox inbox) {
-    this.inbox = inbox;
+  Admission(Context context, Dispatcher dispatcher, ObjectEngine objects) {
     // The checkpoint size stands in for this replica's share of the node's memory.
     maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
     control = new RequestQueue(context, dispatcher, objects, false, 0);
@@ -53,11 +51,6 @@ final class Admission {
             ? control.bytes() > maxBytes / 4
             : queue.hasWork() && starts.bytes() + calls.bytes() + heavyCalls.bytes() > maxBytes;
     queue.add(caller, requests, bytes, full);
-  }
-
-  /** Every saga needs its own shard's inbox, so starts wait while that is congested. */
-  boolean anyToStart() {
-    return starts.hasWork() && inbox.excessMillis() == 0;
   }
 
   private RequestQueue queueForCalls(List<Request> requests) {

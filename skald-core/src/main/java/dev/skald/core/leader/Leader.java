@@ -70,7 +70,7 @@ public final class Leader {
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
     inbox.warmWith(dispatcher::warm);
-    admission = new Admission(context, dispatcher, objects, inbox);
+    admission = new Admission(context, dispatcher, objects);
     cutRequests = new CutRequests(context);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);
@@ -88,7 +88,7 @@ public final class Leader {
                 () -> objects.runSlowTurns(dispatcher::retry)),
             requests(WorkClass.NEW, admission.calls),
             requests(WorkClass.NEW, admission.heavyCalls),
-            task(WorkClass.NEW, admission::anyToStart, admission.starts::drain),
+            requests(WorkClass.NEW, admission.starts),
             task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
             task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
             task(WorkClass.BACKGROUND, census::isDue, census::countPage),

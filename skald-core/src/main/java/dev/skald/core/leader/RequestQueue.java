@@ -149,10 +149,11 @@ final class RequestQueue {
   private long waitingBytes;
   private int waitingRequests;
 
-  /** What has been admitted, from the first refusal until the congestion ends. */
+  /** What has been admitted, for as long as the queue has lately had no room. */
   private final Shares<Group> shares = new Shares<>();
 
   private boolean sharing;
+  private long crowdedAt;
 
   /**
    * A queue that never {@code sheds} takes all that it is given, however long that must wait. Its
@@ -179,6 +180,7 @@ final class RequestQueue {
       }
       return;
     }
+    crowdedAt = group.arrivedAt;
     if (!sharing) {
       sharing = true;
       waiting.stream().filter(each -> each.place == null).forEach(this::givePlace);
@@ -253,8 +255,8 @@ final class RequestQueue {
   /** Measures the delay, and refuses what has waited so long that its caller will soon give up. */
   void tick(long now) {
     congestion.observe(now, delayMillis(now));
-    sharing &= congestion.congested();
-    shares.forgetBefore(now - Congestion.LIMIT_MILLIS);
+    sharing &= now - crowdedAt < Shares.MEMORY_MILLIS;
+    shares.forgetOld(now);
     for (Iterator<Group> each = waiting.iterator(); sheds && each.hasNext(); ) {
       Group group = each.next();
       if (now - group.arrivedAt <= Congestion.LIMIT_MILLIS) {

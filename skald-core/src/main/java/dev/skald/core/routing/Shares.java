@@ -1,5 +1,6 @@
 package dev.skald.core.routing;
 
+import dev.skald.core.scheduler.Congestion;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * When that has no room, it says whose place a newcomer may take.
  */
 public final class Shares<T> {
+  /** An admission counts for this long, which outlasts any wait in a queue, and any hold. */
+  public static final long MEMORY_MILLIS = 2 * Congestion.LIMIT_MILLIS;
+
   /** One admission. */
   public static final class Place<T> {
     /** The work, for as long as it can still be refused. */
@@ -97,8 +101,8 @@ public final class Shares<T> {
     }
   }
 
-  public void forgetBefore(long time) {
-    while (!byAge.isEmpty() && byAge.element().at < time) {
+  public void forgetOld(long now) {
+    while (!byAge.isEmpty() && now - byAge.element().at > MEMORY_MILLIS) {
       Place<T> place = byAge.remove();
       if (place.requests > 0) {
         shrink(place, place.requests).removeFirst();

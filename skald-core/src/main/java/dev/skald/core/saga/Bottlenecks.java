@@ -8,9 +8,6 @@ import java.util.Map;
 
 /** Shares out the shards and services that have lately been behind, among starts that need them. */
 final class Bottlenecks {
-  /** It outlasts the longest hold that a shard can ask for. */
-  private static final long MEMORY_MILLIS = 2 * Congestion.LIMIT_MILLIS;
-
   private static final class Bottleneck {
     final Shares<Void> shares = new Shares<>();
     long behindAt;
@@ -43,7 +40,7 @@ final class Bottlenecks {
   }
 
   void tick(long now) {
-    all.values().removeIf(each -> now - each.behindAt > MEMORY_MILLIS);
-    all.values().forEach(each -> each.shares.forgetBefore(now - MEMORY_MILLIS));
+    all.values().removeIf(each -> now - each.behindAt > Shares.MEMORY_MILLIS);
+    all.values().forEach(each -> each.shares.forgetOld(now));
   }
 }

@@ -21,13 +21,13 @@ public final class Congestion {
   /** The delay is sampled this often, and the rate of service is an average over as long. */
   private static final long SAMPLE_MILLIS = 200;
 
-  /** Congestion begins after this many rises in a row, and ends after as many calm samples. */
+  /** Congestion begins after this many rises, and ends after as many calm samples. */
   private static final int SAMPLES = 3;
 
   private boolean congested;
   private long sampledAt;
   private long sampledDelay;
-  private int rises;
+  private double rises;
   private long troubledAt;
 
   private long observedAt;
@@ -83,7 +83,8 @@ public final class Congestion {
     }
     troubledAt = now;
     if (now - sampledAt >= SAMPLE_MILLIS) {
-      rises = delayMillis >= sampledDelay ? rises + 1 : 0;
+      // A fall counts for less, or a queue that is as long as its clients are many would stand.
+      rises = delayMillis >= sampledDelay ? rises + 1 : Math.max(0, rises - 0.25);
       sampledAt = now;
       sampledDelay = delayMillis;
     }

@@ -6,11 +6,11 @@ package dev.skald.core.scheduler;
  */
 public enum WorkClass {
   /** Undos, steps' replies and calls' outcomes, which let held stock and waiting clients go. */
-  URGENT(16),
+  URGENT(64),
   /** Operators' commands, cancels and signals. */
-  CONTROL(8),
+  CONTROL(32),
   /** The rest of what has been accepted: steps, events and sagas' deadlines. */
-  RUNNING(8),
+  RUNNING(32),
   /** Clients' requests, which can still be refused. */
   NEW(2),
   /** Schedules that have fallen due. */

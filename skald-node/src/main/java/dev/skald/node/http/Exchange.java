@@ -281,7 +281,11 @@ final class Exchange implements Consumer<Answer>, Runnable {
     account(answer.body().length - held);
     unwritten = answer;
     client.unwrittenBytes += answer.body().length;
-    connections.loop.atEndOfRound(this);
+    if (answer.status() == 429) {
+      connections.loop.inSpareTime(this); // Its connection brings nothing more until then.
+    } else {
+      connections.loop.atEndOfRound(this);
+    }
   }
 
   /** Writes the answer. */

@@ -62,6 +62,12 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   /** A longer queue of them shrinks by one part in this many each round. */
   private static final int CLOSING_ROUNDS = 8;
 
+  /** While work is waiting, tasks that can wait lengthen a round by one part in this many. */
+  private static final int PARTS_FOR_SPARE_TASKS = 12;
+
+  /** Otherwise they get this long. */
+  private static final long SPARE_NANOS = 1_000_000;
+
   /** Once work takes this long, what is ready goes out ahead of it, though that costs writes. */
   private static final long LONG_WORK_NANOS = 200_000;
 
@@ -69,6 +75,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private final Consumer<Throwable> fatal;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> closingTasks = new ArrayDeque<>();
+  private final Queue<Runnable> spareTasks = new ArrayDeque<>();
   private final List<Reactor> toWake = new ArrayList<>();
   private final Promise<Void> terminated = new DefaultPromise<>(GlobalEventExecutor.INSTANCE);
   private final Polling polling = new Polling();
@@ -133,6 +140,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
    */
   public void atEndOfRound(Runnable task) {
     closingTasks.add(task);
+  }
+
+  /** The same, but such tasks get only a small share of the loop while its job has work left. */
+  public void inSpareTime(Runnable task) {
+    spareTasks.add(task);
   }
 
   /** Runs a task after a delay. Unlike Netty's timers, it does not swallow a failure. */
@@ -236,10 +248,14 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
       flush(job);
     }
     long began = System.nanoTime();
-    moreWork = job.work();
+    boolean workLeft = job.work();
     recentWorkNanos = Math.max(System.nanoTime() - began, recentWorkNanos - recentWorkNanos / 8);
-    moreWork |= flush(job);
-    moreWork |= runClosingTasks();
+    moreWork = flush(job);
+    workLeft |= runClosingTasks();
+    if (!spareTasks.isEmpty()) {
+      runSpareTasks(workLeft, now);
+    }
+    moreWork |= workLeft || !spareTasks.isEmpty();
   }
 
   /** Returns whether any task ran. */
@@ -258,6 +274,14 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
       task.run();
     }
     return !closingTasks.isEmpty();
+  }
+
+  private void runSpareTasks(boolean workLeft, long polledAt) {
+    long began = getCurrentTimeNanos();
+    long end = began + (workLeft ? (began - polledAt) / PARTS_FOR_SPARE_TASKS : SPARE_NANOS);
+    do {
+      spareTasks.remove().run();
+    } while (!spareTasks.isEmpty() && getCurrentTimeNanos() < end);
   }
 
   private boolean runTasks() {
