@@ -106,13 +106,6 @@ public final class Floods {
     Stream live = checkouts().at(most / 3);
     runUntil(() -> System.currentTimeMillis() >= planned, live);
     report("checkouts before", live, true);
-    if (kind.equals("time-outs")) {
-      drain();
-      signalNodes("-STOP");
-      runUntil(() -> System.currentTimeMillis() >= planned + Shop.TIME_OUT.toMillis() - 4000);
-      signalNodes("-CONT");
-      live.at(most / 3);
-    }
     long dueAt = System.currentTimeMillis();
     long[] done = {0};
     long[] askAt = {0};
@@ -129,10 +122,6 @@ public final class Floods {
     double took = (System.currentTimeMillis() - dueAt) / 1000.0;
     long ended = done[0] * Shop.GROUP;
     report("the bulk", "%,d of %,d in %.1f s".formatted(ended, pieces, took), ended == pieces);
-  }
-
-  private static void signalNodes(String signal) throws IOException {
-    new ProcessBuilder("sh", "-c", "kill " + signal + " $NODE_PIDS").start().onExit().join();
   }
 
   private void readTally(String kind, long[] count) {

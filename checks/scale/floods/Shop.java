@@ -1,3 +1,4 @@
+import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Saga;
@@ -8,13 +9,17 @@ import dev.skald.tidewell.Tidewell;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Tidewell, with four kinds of bulk work. One piece in a thousand reports its end to a tally. */
 public final class Shop {
   static final int GROUP = 1000;
-  static final Duration TIME_OUT = Duration.ofSeconds(60);
 
-  private static final Saga<Piece, Void> LAPSES = holdFor("lapses", TIME_OUT);
+  /** A plan for each length of wait, so that sagas which start apart can time out together. */
+  private static final List<Saga<Piece, Void>> LAPSES =
+      IntStream.range(1, 300).mapToObj(n -> holdFor("lapses" + n, Duration.ofSeconds(n))).toList();
+
   private static final Saga<Piece, Void> WAITS = holdFor("waits", Duration.ofHours(1));
 
   private static Saga<Piece, Void> holdFor(String name, Duration timeOut) {
@@ -46,10 +51,11 @@ public final class Shop {
     @Exposed
     public record Prepare(String kind, int first, long dueAt) implements Event<Counter> {
       public Counter apply(Counter counter, Turn<Counter> turn) {
+        int seconds = (int) (dueAt - turn.now().toEpochMilli()) / 1000;
         for (int i = first; i < first + GROUP; i++) {
           Piece piece = new Piece(kind, i);
           switch (kind) {
-            case "time-outs" -> turn.start(LAPSES, "s" + i, piece);
+            case "time-outs" -> turn.start(LAPSES.get(seconds), "s" + i, piece);
             case "signals" -> turn.start(WAITS, "s" + i, piece);
             case "schedules" -> turn.send(new Remind(piece, dueAt), piece.key());
             default -> {}
@@ -116,9 +122,7 @@ public final class Shop {
 
   public static void main(String[] args) {
     URI provider = URI.create(System.getProperty("provider"));
-    Skald.run(
-        args,
-        config ->
-            Tidewell.app(provider).object("counter", new Counter(0)).saga(LAPSES).saga(WAITS));
+    App app = Tidewell.app(provider).object("counter", new Counter(0)).saga(WAITS);
+    Skald.run(args, config -> LAPSES.stream().reduce(app, App::saga, (one, other) -> other));
   }
 }

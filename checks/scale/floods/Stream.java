@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** Requests of one kind, each sent once, at a rate or from so many clients. */
 final class Stream {
-  private static final int MOST_OPEN = 9000;
+  private static final int MOST_OPEN = 8000;
   private static final String DONE = "{\"status\":200";
 
   private final Supplier<String> requests;

@@ -30,7 +30,7 @@ class LateMessagesTest {
         stage -> {
           String sender = stage.keyOn(0, "relay");
           String hearer = stage.keyOn(1, "relay");
-          Network.Trap held = stage.trap(0, 1, Lane.ORDINARY);
+          Network.Trap held = stage.trap(0, 1, Lane.EVENTS);
           stage.call("relay", sender, new Relay.Emit(hearer, 1, Flaw.NONE, 0));
           stage.call("relay", sender, new Relay.Emit(hearer, 1, Flaw.NONE, 0));
           assertThat(stage.time.runUntil(() -> held.caught().size() == 2 * attempt, 1000)).isTrue();
@@ -53,7 +53,7 @@ class LateMessagesTest {
         stage -> {
           String id = stage.keyOn(0, "trip");
           String account = stage.keyOn(1, "account");
-          Network.Trap steps = stage.trap(0, 1, Lane.ORDINARY);
+          Network.Trap steps = stage.trap(0, 1, Lane.STEPS);
           stage.startTrip(id, account);
           assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
 
@@ -118,7 +118,7 @@ class LateMessagesTest {
           String id = stage.keyOn(0, "checkout");
           String sku = stage.keyOn(0, "stock");
           String customer = stage.keyOn(1, "wallet");
-          Network.Trap debits = stage.trap(0, 1, Lane.ORDINARY);
+          Network.Trap debits = stage.trap(0, 1, Lane.STEPS);
           stage.start(Checkout.SAGA, id, stage.cart(sku, customer, 0));
 
           assertThat(stage.awaitEnd(Checkout.SAGA, id)).isEqualTo("compensated");

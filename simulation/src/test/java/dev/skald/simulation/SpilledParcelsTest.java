@@ -67,7 +67,7 @@ class SpilledParcelsTest {
           String sender = stage.keyOn(0, "relay");
           String silent = stage.keyOn(1, "relay");
           String prompt = stage.keyOn(2, "relay");
-          Network.Trap lost = stage.trap(0, 1, Lane.ORDINARY);
+          Network.Trap lost = stage.trap(0, 1, Lane.EVENTS);
           for (int i = 1; i <= 200; i++) {
             int padding = i % 7 == 0 ? 2000 : 0;
             stage.client.askOk(emit(stage, sender, silent, padding));

@@ -47,7 +47,7 @@ class SplitTest {
         (stage, splits) -> {
           String id = keyIn(stage, 3, "trip");
           String account = keyIn(stage, 7, "account");
-          Network.Trap steps = stage.trap(0, 1, Lane.ORDINARY);
+          Network.Trap steps = stage.trap(0, 1, Lane.STEPS);
           stage.startTrip(id, account);
           assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("compensated");
           split(stage, splits, 3, 7);
@@ -166,10 +166,10 @@ class SplitTest {
         stage -> {
           List<String> senders = keysIn(stage, 0, 1, "relay");
           List<String> hearers = keysIn(stage, 4, 8, "relay");
-          Network.Trap toWhole = stage.trap(0, 1, Lane.ORDINARY);
+          Network.Trap toWhole = stage.trap(0, 1, Lane.EVENTS);
           emit(stage, senders, hearers);
           split(stage, 1, 7);
-          Network.Trap toUpper = stage.trap(0, 2, Lane.ORDINARY);
+          Network.Trap toUpper = stage.trap(0, 2, Lane.EVENTS);
           toWhole.open();
           stage.await(() -> !toUpper.caught().isEmpty());
           emit(stage, senders, hearers);
@@ -428,7 +428,7 @@ class SplitTest {
         frame ->
             frame.kind() == Frames.Kind.PARCEL
                 && Bytes.getInt(frame.bytes(), 5) == 0
-                && frame.bytes()[9] == Lane.ORDINARY.ordinal());
+                && frame.bytes()[9] != Lane.URGENT.ordinal());
   }
 
   private static void emit(Stage stage, List<String> senders, List<String> hearers) {

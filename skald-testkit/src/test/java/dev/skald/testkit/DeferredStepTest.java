@@ -44,7 +44,7 @@ class DeferredStepTest {
             .trap(
                 frame ->
                     frame.kind() == Frames.Kind.PARCEL
-                        && frame.bytes()[LANE_AT] == Lane.ORDINARY.ordinal());
+                        && frame.bytes()[LANE_AT] == Lane.STEPS.ordinal());
     ask(Request.retry("buy", saga));
     assertThat(ordinary.caught()).isNotEmpty();
     install(1, newer);

@@ -21,6 +21,12 @@ final class Channel {
   /** The shard's own inbox drops a parcel too, if it is full or the parcel must follow others. */
   private static final long OWN_RESEND_MILLIS = 400;
 
+  // Bulk work waits while it has a window's worth unconfirmed. The window grows while the receiver
+  // is prompt, so that live messages never find much bulk ahead of them.
+  private static final int LEAST_BULK_WINDOW = 1 << 10;
+  private static final int MOST_BULK_WINDOW = 1 << 20;
+  private static final int PROMPT_MILLIS = 10;
+
   final Backlog backlog;
 
   /**
@@ -75,6 +81,14 @@ final class Channel {
   /** Until when the receiver wants no new work, by its latest receipt. */
   private long heldUntil = Long.MIN_VALUE;
 
+  // How much of the backlog bulk work has sent, at the most, and the parcel after the last of that.
+  private long bulkBytes;
+  private long bulkBefore;
+  private int bulkWindow = LEAST_BULK_WINDOW;
+
+  /** The bytes of live work's messages that the receiver has yet to be told of. */
+  private long liveBytes;
+
   /** The parcels of {@code backlog} before number {@code committed} may be sent at once. */
   Channel(
       BatchContext context, Leaders leaders, Backlogs backlogs, Backlog backlog, long committed) {
@@ -99,6 +113,10 @@ final class Channel {
     return backlog.spec.end();
   }
 
+  boolean carriesEvents() {
+    return backlog.spec.lane() == Lane.EVENTS;
+  }
+
   long committed() {
     return committed;
   }
@@ -120,8 +138,15 @@ final class Channel {
     filledBytes = 0;
   }
 
-  void append(Envelope message) {
-    filledBytes += backlogs.append(backlog, message);
+  void append(Envelope message, boolean bulk) {
+    int bytes = backlogs.append(backlog, message);
+    filledBytes += bytes;
+    if (bulk) {
+      bulkBytes += bytes;
+      bulkBefore = backlog.next;
+    } else {
+      liveBytes += bytes;
+    }
     if (!circular && message.awaited()) {
       due = backlog.next;
       urgent = message instanceof Envelope.Undo ? due : urgent;
@@ -169,7 +194,7 @@ final class Channel {
     byte[] parcel = copyOf(number);
     fillingBatch = NO_BATCH;
     noteSent(parcel.length);
-    inbox.receiveOwn(backlog.spec, number, new Input(parcel));
+    inbox.receiveOwn(backlog.spec, number, takeLiveBytes(), new Input(parcel));
   }
 
   /** Sends what is due and fits, with the receipts that {@code inbox} owes to its receiver. */
@@ -186,7 +211,8 @@ final class Channel {
           .u8(spec.lane().ordinal())
           .varint(context.cuts.stamp())
           .varint(number)
-          .varint(sent.size());
+          .varint(sent.size())
+          .varint(takeLiveBytes());
       spec.restarts().writeTo(head);
       if (number == 0) {
         spec.predecessor().writeTo(head);
@@ -205,6 +231,12 @@ final class Channel {
     }
   }
 
+  private long takeLiveBytes() {
+    long bytes = liveBytes;
+    liveBytes = 0;
+    return bytes;
+  }
+
   private void noteSent(int bytes) {
     sent.add(bytes);
     sentBytes += bytes;
@@ -218,8 +250,12 @@ final class Channel {
     heldUntil = hold == 0 ? Long.MIN_VALUE : context.loop.millis() + hold;
     if (receipt.handled() > backlog.confirmed && receipt.handled() <= sendable()) {
       confirm(receipt.handled());
+      confirmBulk(receipt.delayMillis() <= PROMPT_MILLIS);
       window = Math.min(receipt.window(), 2 * window);
       fresh = true;
+      answeredBy = node;
+    } else if (receipt.queued() && carriesEvents()) {
+      fresh = true; // They may be bulk work, which a sound leader can leave waiting for long.
       answeredBy = node;
     }
     if (receipt.resendFrom() >= 0) {
@@ -244,6 +280,15 @@ final class Channel {
     backlogs.confirm(backlog, handled, bytes);
   }
 
+  private void confirmBulk(boolean promptly) {
+    if (!promptly || bulkBytes == 0) {
+      bulkWindow = Math.max(LEAST_BULK_WINDOW, bulkWindow / 2);
+    } else if (hasEnoughBulk()) {
+      bulkWindow = Math.min(MOST_BULK_WINDOW, bulkWindow + bulkWindow / 2);
+    }
+    bulkBytes = backlog.confirmed >= bulkBefore ? 0 : Math.min(bulkBytes, backlog.bytes);
+  }
+
   private boolean anotherNeeds(long number) {
     return backlog.spec.shared().contains(number)
         && backlogs.all().stream()
@@ -259,6 +304,15 @@ final class Channel {
 
   boolean held(long now) {
     return now < heldUntil;
+  }
+
+  long bulkBytes() {
+    return bulkBytes;
+  }
+
+  /** Whether its receiver has all the bulk work that it can take, until the next receipt. */
+  boolean hasEnoughBulk() {
+    return bulkBytes > bulkWindow;
   }
 
   /** How long it has been owed a receipt. */

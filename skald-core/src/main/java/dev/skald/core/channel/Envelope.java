@@ -26,7 +26,7 @@ public sealed interface Envelope {
             || this instanceof Waiting
             || this instanceof Congested
         ? Lane.URGENT
-        : Lane.ORDINARY;
+        : this instanceof Step || this instanceof FreeKey ? Lane.STEPS : Lane.EVENTS;
   }
 
   /** Whether anybody waits for it. If not, it hurries no commit, and leaves with other messages. */

@@ -19,12 +19,17 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A shard's incoming parcels. Each channel's high-water mark moves in the same batch as the effects
  * that it counts, which is what makes a repeated parcel harmless.
+ *
+ * <p>Events from live work and from bulk work share a lane, since one sender may do both and its
+ * order must hold. So each parcel says how many bytes live work has sent, and that many of the
+ * lane's bytes are handled as live work, whichever they are.
  */
 public final class Inbox {
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
@@ -75,6 +80,9 @@ public final class Inbox {
 
     int unconfirmedBytes;
 
+    /** The longest that one of its parcels has taken, since the last receipt. */
+    long delayMillis;
+
     /** The tick at which its receipt leaves alone, if it is owed one. */
     long receiptDue = NEVER;
 
@@ -112,9 +120,9 @@ public final class Inbox {
       return arrivals.isEmpty() ? 0 : now - arrivals.element().at();
     }
 
-    long excessMillis() {
+    long excessMillis(long queued) {
       return congestion.congested()
-          ? congestion.excessMillis(bytes, delayMillis(context.loop.millis()))
+          ? congestion.excessMillis(queued, delayMillis(context.loop.millis()))
           : 0;
     }
   }
@@ -130,8 +138,10 @@ public final class Inbox {
 
   private final Source[] own;
   private final Queue[] queues;
+  private final Queue events;
   private final List<Source> owed = new ArrayList<>();
   private long ticks;
+  private long liveEventBytes;
 
   /**
    * {@code receipts} takes each receipt for what this shard has sent, and the node that gave it.
@@ -141,7 +151,8 @@ public final class Inbox {
     this.receipts = receipts;
     marks = context.resident(Resident.Kind.INBOX_MARKS, Marks::new);
     own = sourcesOf(context.shard.id());
-    queues = new Queue[] {new Queue(), new Queue()};
+    queues = new Queue[] {new Queue(), new Queue(), new Queue()};
+    events = queues[Lane.EVENTS.ordinal()];
   }
 
   /**
@@ -153,6 +164,7 @@ public final class Inbox {
     long stamp = frame.varlong();
     long number = frame.varlong();
     long confirmed = number - frame.varint();
+    long liveBytes = frame.varlong();
     Restarts restarts = Restarts.read(frame);
     Predecessor first = number == 0 ? Predecessor.read(frame) : Predecessor.NONE;
     List<Receipt> riding = frame.list(Receipt::read);
@@ -161,6 +173,7 @@ public final class Inbox {
     }
     Source source = source(shard, lane);
     source.node = node;
+    noteLive(lane, liveBytes);
     if (context.cuts.admits(stamp)) {
       queue(source, number, confirmed, restarts, first, frame);
     } else {
@@ -223,9 +236,14 @@ public final class Inbox {
     return OVERTAKING_OVERHEAD + parcel.remaining();
   }
 
-  void receiveOwn(ChannelSpec channel, long number, Input messages) {
+  void receiveOwn(ChannelSpec channel, long number, long liveBytes, Input messages) {
+    noteLive(channel.lane(), liveBytes);
     Predecessor first = number == 0 ? channel.predecessor() : Predecessor.NONE;
     queue(own[channel.lane().ordinal()], number, 0, channel.restarts(), first, messages);
+  }
+
+  private void noteLive(Lane lane, long bytes) {
+    liveEventBytes += lane == Lane.EVENTS ? bytes : 0;
   }
 
   private void queue(
@@ -312,7 +330,7 @@ public final class Inbox {
   private Source[] sourcesOf(int shard) {
     Source[] lanes = sources.get(shard);
     if (lanes == null) {
-      lanes = new Source[] {new Source(shard, Lane.URGENT), new Source(shard, Lane.ORDINARY)};
+      lanes = Stream.of(Lane.values()).map(lane -> new Source(shard, lane)).toArray(Source[]::new);
       sources.put(shard, lanes);
     }
     return lanes;
@@ -322,10 +340,22 @@ public final class Inbox {
     return queues[lane.ordinal()].ready();
   }
 
+  public boolean hasLiveEvents() {
+    return liveEventBytes > 0 && events.ready();
+  }
+
   /** Hands over a lane's messages, while there is room. */
   public void drain(Lane lane, Consumer<Envelope> handler) {
-    Queue queue = queues[lane.ordinal()];
-    boolean room = true;
+    drain(queues[lane.ordinal()], false, handler);
+  }
+
+  /** The same, for only as many events as live work has sent. */
+  public void drainLiveEvents(Consumer<Envelope> handler) {
+    drain(events, true, handler);
+  }
+
+  private void drain(Queue queue, boolean onlyLive, Consumer<Envelope> handler) {
+    boolean room = !onlyLive || liveEventBytes > 0;
     while (room && queue.ready()) {
       Arrival arrival = queue.arrivals.element();
       Source source = arrival.source();
@@ -343,7 +373,8 @@ public final class Inbox {
           return;
         }
         queue.congestion.served(messages.position() - at);
-        room = context.hasRoom();
+        liveEventBytes -= onlyLive ? Math.min(liveEventBytes, messages.position() - at) : 0;
+        room = context.hasRoom() && (!onlyLive || liveEventBytes > 0);
       }
       Marks.Mark mark = source.mark;
       if (messages.remaining() > 0) {
@@ -351,6 +382,7 @@ public final class Inbox {
       } else {
         queue.arrivals.remove();
         queue.bytes -= arrival.size();
+        source.delayMillis = Math.max(source.delayMillis, context.slice.millis() - arrival.at());
         marks.move(mark, mark.era, mark.handled + 1, 0);
         confirmOnceCommitted(source, mark.handled, arrival.size());
       }
@@ -440,6 +472,8 @@ public final class Inbox {
 
   private Receipt takeReceipt(Source source) {
     long resendFrom = source.tooEarly >= source.expected ? source.expected : -1;
+    long delayMillis = source.delayMillis;
+    source.delayMillis = 0;
     source.tooEarly = -1;
     source.unconfirmedBytes = 0;
     source.receiptDue = NEVER;
@@ -451,21 +485,33 @@ public final class Inbox {
         source.committed,
         resendFrom,
         queues[source.lane.ordinal()].bytes < WIDE_WINDOW ? WIDE_WINDOW : NARROW_WINDOW,
-        (int) excessMillis());
+        (int) excessMillis(),
+        (int) delayMillis,
+        source.expected > source.mark.handled);
   }
 
-  /** For how long no new work should come this way, or 0 unless the inbox is congested. */
+  /** For how long no new work should come this way, or 0 unless live work congests it. */
   public long excessMillis() {
-    return Math.max(queues[0].excessMillis(), queues[1].excessMillis());
+    long most = 0;
+    for (Queue queue : queues) {
+      long live = queue.equals(events) ? Math.min(queue.bytes, liveEventBytes) : queue.bytes;
+      most = Math.max(most, queue.excessMillis(live));
+    }
+    return most;
+  }
+
+  /** Whether events of any kind come faster than they are handled. */
+  public boolean eventsPileUp() {
+    return events.excessMillis(events.bytes) > 0;
   }
 
   /** The longest that any message now queued has waited. */
   public long delayMillis(long now) {
-    return Math.max(queues[0].delayMillis(now), queues[1].delayMillis(now));
+    return Stream.of(queues).mapToLong(queue -> queue.delayMillis(now)).max().orElseThrow();
   }
 
   public long queuedBytes() {
-    return queues[0].bytes + queues[1].bytes;
+    return Stream.of(queues).mapToLong(queue -> queue.bytes).sum();
   }
 
   public void tick() {

@@ -6,8 +6,10 @@ import dev.skald.core.wire.Input;
 public enum Lane {
   /** Undos and steps' replies, which go ahead of new work. */
   URGENT,
-  /** Everything else. */
-  ORDINARY;
+  /** What handlers send, and callbacks. Bulk work may pile up here. */
+  EVENTS,
+  /** Sagas' steps, and the releases of their keys. */
+  STEPS;
 
   private static final Lane[] ALL = values();
 

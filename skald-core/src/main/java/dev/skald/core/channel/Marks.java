@@ -14,6 +14,7 @@ import java.util.TreeMap;
 public final class Marks extends Resident {
   private static final int MOVED = 1;
   private static final int RECORD_BYTES = 12;
+  private static final int LANES = Lane.values().length;
 
   /** Only {@link Marks} changes it. */
   public static final class Mark {
@@ -39,7 +40,7 @@ public final class Marks extends Resident {
 
   /** The mark of the channel from the shard {@code source}. */
   public Mark of(int source, Lane lane) {
-    return all.computeIfAbsent(2 * source + lane.ordinal(), Mark::new);
+    return all.computeIfAbsent(LANES * source + lane.ordinal(), Mark::new);
   }
 
   public void move(Mark mark, int era, long handled, int handledBytes) {

@@ -50,7 +50,7 @@ public final class Outbox {
   private final Supplier<Topology> topology;
 
   private final Backlogs backlogs;
-  private final Routes[] routes = {new Routes(), new Routes()};
+  private final Routes[] routes = {new Routes(), new Routes(), new Routes()};
 
   /** For each lane, the channel back to this shard. */
   private final @Nullable Channel[] own = new Channel[routes.length];
@@ -64,6 +64,7 @@ public final class Outbox {
   private final Output frameHead = new Output(128);
   private final Map<Address, Long> congestedObjects = new HashMap<>();
   private long backlogBytes;
+  private long bulkBytes;
   private long silenceMillis;
   private long heldUntil = Long.MIN_VALUE;
   private boolean anyHeld;
@@ -125,8 +126,12 @@ public final class Outbox {
   }
 
   public void post(Envelope message) {
+    post(message, message.lane(), false);
+  }
+
+  /** A message is bulk work if it is {@code oneOfMany} from its turn, or if bulk work sends it. */
+  public void post(Envelope message, Lane lane, boolean oneOfMany) {
     int hash = message.destination();
-    Lane lane = message.lane();
     Channel channel = routes[lane.ordinal()].carrying(hash);
     if (channel == null) {
       channel = openFor(hash, lane);
@@ -136,7 +141,11 @@ public final class Outbox {
       noteBusy(channel);
       sendOnceCommitted(channel);
     }
-    channel.append(message);
+    boolean fromBulk = context.slice.isBulk();
+    channel.append(message, oneOfMany || fromBulk);
+    if (fromBulk && stopsBulk(channel, true)) {
+      context.slice.cutShort();
+    }
   }
 
   private void sendOnceCommitted(Channel channel) {
@@ -204,7 +213,7 @@ public final class Outbox {
     if (ownHops == 0) {
       return;
     }
-    if (ownWaits(Lane.URGENT) || ownWaits(Lane.ORDINARY)) {
+    if (ownWaits(Lane.URGENT) || ownWaits(Lane.STEPS) || ownWaits(Lane.EVENTS)) {
       context.batch.await();
     } else {
       ownHops = 0;
@@ -259,17 +268,41 @@ public final class Outbox {
     congestedObjects.put(notice.object(), context.loop.millis() + CONGESTED_OBJECT_MILLIS);
   }
 
-  /** Whether that object or its shard has more than it can take, so new work should be refused. */
-  public boolean congested(Address to) {
+  /**
+   * Whether that object or its shard has more than it can take, so that new work which would send
+   * to it should be refused. A backlog of bulk work counts only against more {@code bulk}.
+   */
+  public boolean congested(Address to, Lane lane, boolean bulk) {
     if (overQuota(to)) {
       return true;
     }
     if (!anyHeld && backlogBytes <= MAX_BACKLOG_BYTES) {
       return false;
     }
-    Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
+    Channel channel = routes[lane.ordinal()].carrying(to.hash());
     return channel != null
-        && (channel.backlog.bytes > MAX_BACKLOG_BYTES || channel.held(context.loop.millis()));
+        && (channel.backlog.bytes - (bulk ? 0 : channel.bulkBytes()) > MAX_BACKLOG_BYTES
+            || channel.held(context.loop.millis()));
+  }
+
+  /**
+   * Whether bulk work may go on, since no shard that is up has enough of it. Work that {@code
+   * takesEvents} from this shard's inbox waits for no shard to take events, or two could each wait
+   * for the other.
+   */
+  public boolean hasRoomForBulk(boolean takesEvents) {
+    for (int i = 0; i < busy.size(); i++) {
+      if (stopsBulk(busy.get(i), takesEvents)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean stopsBulk(Channel channel, boolean takesEvents) {
+    return channel.hasEnoughBulk()
+        && !(takesEvents && channel.carriesEvents())
+        && channel.silenceMillis(context.loop.millis()) <= OUTAGE_MILLIS;
   }
 
   /** Whether that object has said that it has too many parked events. */
@@ -283,7 +316,7 @@ public final class Outbox {
 
   /** Whether that object's shard seems to be down. */
   public boolean silent(Address to) {
-    Channel channel = routes[Lane.ORDINARY.ordinal()].carrying(to.hash());
+    Channel channel = routes[Lane.STEPS.ordinal()].carrying(to.hash());
     return channel != null && channel.silenceMillis(context.loop.millis()) > OUTAGE_MILLIS;
   }
 
@@ -291,7 +324,7 @@ public final class Outbox {
   public boolean anyBehind() {
     return anyHeld
         || silenceMillis > OUTAGE_MILLIS
-        || backlogBytes > MAX_BACKLOG_BYTES
+        || backlogBytes - bulkBytes > MAX_BACKLOG_BYTES
         || !congestedObjects.isEmpty();
   }
 
@@ -331,7 +364,7 @@ public final class Outbox {
   }
 
   public boolean full() {
-    return backlogBytes > FULL_BYTES;
+    return backlogBytes - bulkBytes > FULL_BYTES;
   }
 
   /** As of the last tick. */
@@ -339,14 +372,14 @@ public final class Outbox {
     return backlogBytes;
   }
 
-  /** The longest that any channel had been owed a receipt, as of the last tick. */
+  /** The longest that a step, an undo or a reply had been owed a receipt, as of the last tick. */
   public long silenceMillis() {
     return silenceMillis;
   }
 
   public void tick() {
     long now = context.loop.millis();
-    backlogBytes = silenceMillis = 0;
+    backlogBytes = bulkBytes = silenceMillis = 0;
     anyHeld = now < heldUntil;
     for (Channel channel : busy) {
       channel.tick(now);
@@ -355,7 +388,10 @@ public final class Outbox {
         channel.spill();
       }
       backlogBytes += channel.backlog.bytes;
-      silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
+      bulkBytes += channel.bulkBytes();
+      if (!channel.carriesEvents()) {
+        silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
+      }
       channel.busy = channel.backlog.bytes > 0;
     }
     busy.removeIf(channel -> !channel.busy);

@@ -13,6 +13,8 @@ import dev.skald.core.wire.Output;
  * @param resendFrom the parcel that it is missing, or -1
  * @param window how many bytes may be on their way
  * @param holdMillis for how long the sender should refuse new work that needs the receiver
+ * @param delayMillis the longest that a parcel took from its arrival, since the last receipt
+ * @param queued whether it holds parcels that it has yet to handle
  */
 public record Receipt(
     int destination,
@@ -22,7 +24,9 @@ public record Receipt(
     long handled,
     long resendFrom,
     int window,
-    int holdMillis) {
+    int holdMillis,
+    int delayMillis,
+    boolean queued) {
   public Receipt {
     if (end <= destination) {
       throw new MalformedException("a receipt is for no range");
@@ -38,7 +42,9 @@ public record Receipt(
         in.varlong(),
         in.varlong() - 1,
         in.varint(),
-        in.varint());
+        in.varint(),
+        in.varint(),
+        in.bool());
   }
 
   Output writeTo(Output out) {
@@ -49,6 +55,8 @@ public record Receipt(
         .varint(handled)
         .varint(resendFrom + 1)
         .varint(window)
-        .varint(holdMillis);
+        .varint(holdMillis)
+        .varint(delayMillis)
+        .bool(queued);
   }
 }

@@ -18,6 +18,9 @@ public final class OpenBatch {
   /** New work stops here, so that an undo finds room even while commits are slow. */
   private static final int NEW_WORK_BYTES = MAX_BYTES / 2;
 
+  /** Bulk work stops here, so that new work finds room too. */
+  private static final int BULK_BYTES = NEW_WORK_BYTES / 2;
+
   /**
    * While turns are waiting for the loop, a batch stays open for up to this long. A busy loop would
    * otherwise make many small commits, just when it can least afford them.
@@ -71,8 +74,9 @@ public final class OpenBatch {
   }
 
   public boolean hasRoomFor(WorkClass work) {
-    return rows.weightBesideHeaviest() < (work.addsWork() ? NEW_WORK_BYTES : MAX_BYTES)
-        && hasRoomForAnswers();
+    int most =
+        work == WorkClass.BULK ? BULK_BYTES : work == WorkClass.NEW ? NEW_WORK_BYTES : MAX_BYTES;
+    return rows.weightBesideHeaviest() < most && hasRoomForAnswers();
   }
 
   public boolean isEmpty() {
@@ -92,7 +96,8 @@ public final class OpenBatch {
     if (!hasRoomFor(WorkClass.NEW)) {
       return true;
     }
-    return (awaited || (stale && !isEmpty())) && !(turnsWait && ageNanos() < FILL_NANOS);
+    return (awaited || (stale && !isEmpty()) || !hasRoomFor(WorkClass.BULK))
+        && !(turnsWait && ageNanos() < FILL_NANOS);
   }
 
   /** How long it has been open. Under load, that is the wait for the commit before it. */

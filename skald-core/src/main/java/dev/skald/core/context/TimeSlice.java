@@ -46,6 +46,20 @@ public final class TimeSlice {
     return ranOut;
   }
 
+  /** The loop's time as it was last read, which is at the end of each turn. */
+  public long millis() {
+    return Math.floorDiv(reading, 1_000_000);
+  }
+
+  /** Stops its work after the present turn. */
+  public void cutShort() {
+    end = reading;
+  }
+
+  public boolean isBulk() {
+    return workClass == WorkClass.BULK;
+  }
+
   WorkClass workClass() {
     return workClass;
   }

@@ -1,6 +1,5 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.channel.Inbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;

@@ -46,6 +46,7 @@ public final class Leader {
   private final SagaEngine sagas;
   private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
+  private final Consumer<Envelope> handler;
   private final Admission admission;
   private final CutRequests cutRequests;
   private final StalledCensus census;
@@ -74,14 +75,16 @@ public final class Leader {
     cutRequests = new CutRequests(context);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);
+    handler = dispatcher::handle;
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
             task(WorkClass.URGENT, calls::hasOutcomes, () -> calls.settle(dispatcher.callOwners)),
             requests(WorkClass.CONTROL, admission.control),
             task(WorkClass.RUNNING, dispatcher.retries::hasWork, dispatcher.retries::run),
-            task(WorkClass.RUNNING, sagas::anyDue, sagas::runDue),
-            messages(WorkClass.RUNNING, Lane.ORDINARY),
+            task(WorkClass.RUNNING, sagas::anyDeadlineDue, sagas::runDeadlines),
+            messages(WorkClass.RUNNING, Lane.STEPS),
+            task(WorkClass.RUNNING, this::hasLiveEvents, this::deliverLiveEvents),
             task(
                 WorkClass.NEW,
                 objects::anySlowTurnReady,
@@ -89,15 +92,17 @@ public final class Leader {
             requests(WorkClass.NEW, admission.calls),
             requests(WorkClass.NEW, admission.heavyCalls),
             requests(WorkClass.NEW, admission.starts),
-            task(WorkClass.SCHEDULED, objects::anyScheduleDue, objects::fireSchedules),
-            task(WorkClass.BACKGROUND, objects::anyEventDue, objects::runParkedEvents),
-            task(WorkClass.BACKGROUND, census::isDue, census::countPage),
-            task(WorkClass.BACKGROUND, sagas.counts()::isCounting, sagas.counts()::countPage),
-            task(WorkClass.BACKGROUND, context.rows::anyToExplore, context.rows::explore),
-            task(WorkClass.BACKGROUND, calls::isCounting, calls::countPage),
-            task(WorkClass.BACKGROUND, sagas.redactor()::hasWork, sagas.redactor()::run),
-            task(WorkClass.BACKGROUND, objects::anyToPurge, objects::purge),
-            task(WorkClass.BACKGROUND, cleanup::hasWork, cleanup::run));
+            task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
+            bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
+            bulkThatSends(objects::anyScheduleDue, objects::fireSchedules),
+            bulkThatSends(objects::anyEventDue, objects::runParkedEvents),
+            task(WorkClass.BULK, census::isDue, census::countPage),
+            task(WorkClass.BULK, sagas.counts()::isCounting, sagas.counts()::countPage),
+            task(WorkClass.BULK, context.rows::anyToExplore, context.rows::explore),
+            task(WorkClass.BULK, calls::isCounting, calls::countPage),
+            task(WorkClass.BULK, sagas.redactor()::hasWork, sagas.redactor()::run),
+            task(WorkClass.BULK, objects::anyToPurge, objects::purge),
+            task(WorkClass.BULK, cleanup::hasWork, cleanup::run));
 
     buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
@@ -110,8 +115,11 @@ public final class Leader {
     return task(workClass, queue::hasWork, queue::drain);
   }
 
+  private Task bulkThatSends(BooleanSupplier hasWork, Runnable work) {
+    return task(WorkClass.BULK, () -> hasWork.getAsBoolean() && outbox.hasRoomForBulk(false), work);
+  }
+
   private Task messages(WorkClass workClass, Lane lane) {
-    Consumer<Envelope> handler = dispatcher::handle;
     return task(
         workClass,
         () -> inbox.hasWork(lane) || outbox.hasOwn(lane),
@@ -119,6 +127,19 @@ public final class Leader {
           outbox.handOwnTo(inbox, lane);
           inbox.drain(lane, handler);
         });
+  }
+
+  private boolean hasLiveEvents() {
+    return inbox.hasLiveEvents() || outbox.hasOwn(Lane.EVENTS);
+  }
+
+  private void deliverLiveEvents() {
+    outbox.handOwnTo(inbox, Lane.EVENTS);
+    inbox.drainLiveEvents(handler);
+  }
+
+  private boolean hasBulkEvents() {
+    return inbox.hasWork(Lane.EVENTS) && !inbox.hasLiveEvents() && outbox.hasRoomForBulk(true);
   }
 
   public void receiveRequests(RequestFrames.Caller caller, Input frame) {
@@ -188,7 +209,7 @@ public final class Leader {
     context.slice.begin(WorkClass.RUNNING, now, now + share);
 
     calls.dispatch(dispatcher.callOwners);
-    return context.slice.ranOut() || anyReady(work -> !work.deferrable());
+    return context.slice.ranOut() || anyReady(work -> work != WorkClass.BULK);
   }
 
   private boolean anyReady(Predicate<WorkClass> which) {
@@ -260,7 +281,7 @@ public final class Leader {
     context.pauses.all().forEach(context.counters::paused);
     outbox.tick();
     inbox.tick();
-    objects.tick(inbox.excessMillis() > 0);
+    objects.tick(inbox.eventsPileUp());
     calls.tick(outbox.silenceMillis());
     sagas.tick();
     buildChange.tick();

@@ -38,8 +38,11 @@ final class RequestQueue {
   /** A gateway that has been asked to refuse requests tries again at least this often. */
   private static final long LONGEST_HOLD_MILLIS = 100;
 
-  /** A newcomer may take the place of a request that has run, and so add this much to the wait. */
-  private static final long MOST_OVERBOOKED_MILLIS = 500;
+  /**
+   * Once the queue has no room, the senders that have had most wait no longer than this, and nobody
+   * joins it who would.
+   */
+  private static final long CROWDED_LIMIT_MILLIS = 500;
 
   private static final Response SLOW =
       Response.problem(ResultCode.BUSY, "too many calls are waiting for a slow handler");
@@ -190,7 +193,7 @@ final class RequestQueue {
     Group displaced = place == null ? null : place.holder;
     boolean fits =
         displaced == null
-            ? !full && excess <= MOST_OVERBOOKED_MILLIS
+            ? !full && excess <= CROWDED_LIMIT_MILLIS
             : !full || displaced.bytes >= group.bytes;
     if (place == null || !fits) {
       turnAway(group, excess, shares.owesNothingTo(share.token()));
@@ -259,14 +262,19 @@ final class RequestQueue {
     shares.forgetOld(now);
     for (Iterator<Group> each = waiting.iterator(); sheds && each.hasNext(); ) {
       Group group = each.next();
-      if (now - group.arrivedAt <= Congestion.LIMIT_MILLIS) {
+      long waited = now - group.arrivedAt;
+      if (waited <= (sharing ? CROWDED_LIMIT_MILLIS : Congestion.LIMIT_MILLIS)) {
         return;
       }
-      if (group.next == 0) {
+      if (group.next == 0 && (waited > Congestion.LIMIT_MILLIS || !isOwedAPlace(group))) {
         each.remove();
         withdraw(group);
       }
     }
+  }
+
+  private boolean isOwedAPlace(Group group) {
+    return shares.owedTo(Share.of(group.requests, context.catalog), 0) != null;
   }
 
   boolean hasWork() {

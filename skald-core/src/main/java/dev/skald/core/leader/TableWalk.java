@@ -40,7 +40,7 @@ final class TableWalk {
     }
     KeyPage page = source.page(from, end, rowsAtOnce);
     for (Key key : page.keys()) {
-      if (!context.batch.hasRoomFor(WorkClass.BACKGROUND)) {
+      if (!context.batch.hasRoomFor(WorkClass.BULK)) {
         return false;
       }
       visitor.accept(key);

@@ -7,6 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.CodeName;
@@ -25,6 +26,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Bytes;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * nothing; {@link #apply} carries out all that it asked for, and can't fail.
  */
 final class Turns {
+  /** The messages of a turn that sends more than this are bulk work. */
+  private static final int MOST_LIVE_MESSAGES = 32;
+
   /** Calls a handler. A {@link Reply} carries a result; anything else is the new state. */
   interface Invocation {
     Object invoke(Object state, BufferedTurn turn) throws Refusal, Failure;
@@ -152,11 +157,18 @@ final class Turns {
   /** Whether the turn sends to an object or a shard that is too far behind. */
   boolean sendsToCongested(Done done) {
     for (Effect effect : done.turn().effects()) {
-      if (effect instanceof Effect.Post post && outbox.congested(post.to())) {
+      if (effect instanceof Effect.Post post
+          && outbox.congested(post.to(), Lane.EVENTS, fansOut(done))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean fansOut(Done done) {
+    List<Effect> effects = done.turn().effects();
+    return effects.size() > MOST_LIVE_MESSAGES
+        && effects.stream().filter(Effect.Post.class::isInstance).count() > MOST_LIVE_MESSAGES;
   }
 
   void apply(ObjectRow object, Done done, Entry entry) {
@@ -167,9 +179,10 @@ final class Turns {
   void apply(ObjectRow object, Done done, Entry entry, String trace) {
     slow.changed(object.address);
     boolean deletes = done.turn().deletes();
+    boolean fansOut = fansOut(done);
     for (Effect effect : done.turn().effects()) {
       if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {
-        carryOut(object, effect, trace);
+        carryOut(object, effect, trace, fansOut);
       }
     }
     if (deletes) {
@@ -187,9 +200,9 @@ final class Turns {
     object.save(context.rows);
   }
 
-  private void carryOut(ObjectRow object, Effect effect, String trace) {
+  private void carryOut(ObjectRow object, Effect effect, String trace, boolean fansOut) {
     switch (effect) {
-      case Effect.Post post -> outbox.post(post.envelope());
+      case Effect.Post post -> outbox.post(post.envelope(), Lane.EVENTS, fansOut);
       case Effect.Invoke invoke ->
           calls.add(invoke.service(), callOf(object.address, invoke).traced(trace), context.now());
       case Effect.SetSchedule set -> {

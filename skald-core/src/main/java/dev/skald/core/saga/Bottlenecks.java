@@ -2,7 +2,6 @@ package dev.skald.core.saga;
 
 import dev.skald.core.routing.Share;
 import dev.skald.core.routing.Shares;
-import dev.skald.core.scheduler.Congestion;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,6 +1,7 @@
 package dev.skald.core.saga;
 
 import dev.skald.core.call.CallIntake;
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
@@ -64,7 +65,9 @@ final class SagaAdmission {
         throw tooFarBehind(need);
       }
       Object name = call ? to.type() : outbox.shardOf(to);
-      if (call ? calls.admits(to.type(), saga.address.hash(), deadline) : !outbox.congested(to)) {
+      if (call
+          ? calls.admits(to.type(), saga.address.hash(), deadline)
+          : !outbox.congested(to, Lane.STEPS, false)) {
         withRoom.add(name);
       } else if (spared.add(name) && !bottlenecks.spares(name, share, now)) {
         throw tooFarBehind(need);

@@ -36,6 +36,7 @@ import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
@@ -461,15 +462,27 @@ public final class SagaEngine {
     }
   }
 
-  public boolean anyDue() {
-    return store.anyToSpill() || store.firstDue() != null;
+  public boolean anyDeadlineDue() {
+    return store.anyToSpill() || store.firstPastDeadline() != null;
   }
 
-  /** Acts on the deadlines and retries that have fallen due, while there is room. */
-  public void runDue() {
+  /** Acts on the deadlines of sagas that are under way, while there is room. */
+  public void runDeadlines() {
     store.spillIdle();
-    for (Address address; (address = store.firstDue()) != null && context.hasRoom(); ) {
+    wakeEach(store::firstPastDeadline);
+  }
 
+  public boolean anyTimerDue() {
+    return store.firstDue() != null;
+  }
+
+  /** Acts on time-outs, retries and any other deadlines, the oldest first, while there is room. */
+  public void runTimers() {
+    wakeEach(store::firstDue);
+  }
+
+  private void wakeEach(Supplier<@Nullable Address> due) {
+    for (Address address; (address = due.get()) != null && context.hasRoom(); ) {
       wake(running(address), false);
     }
   }

@@ -7,6 +7,7 @@ import dev.skald.api.Plan;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Counters;
@@ -240,10 +241,11 @@ final class SagaMachine {
     boolean undoable = saga.status == SagaRow.Status.RUNNING;
     if (!undoable) {
       // The refusal is recorded under the step's key, so that is freed first, on the same lane.
-      outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
+      send(saga, new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
     }
     SagaStore.Detail step = store.detail(saga, index);
-    outbox.post(
+    send(
+        saga,
         new Envelope.Step(
             saga.address,
             branch.target,
@@ -374,7 +376,8 @@ final class SagaMachine {
       saga.messageBytes += Planner.size(saga, piece);
       switch (branch.kind) {
         case OBJECT -> {
-          outbox.post(
+          send(
+              saga,
               new Envelope.Step(
                   saga.address,
                   branch.target,
@@ -492,6 +495,10 @@ final class SagaMachine {
     }
   }
 
+  private void send(SagaRow saga, Envelope message) {
+    outbox.post(message, saga.lane(), false);
+  }
+
   private void sendUndo(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.state = Branch.State.UNDOING;
@@ -503,7 +510,10 @@ final class SagaMachine {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
-        outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)));
+        // A callback may delete an object only once its key is free, so the two share a lane.
+        Lane lane =
+            saga.hasCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
+        outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)), lane, false);
       }
     }
   }

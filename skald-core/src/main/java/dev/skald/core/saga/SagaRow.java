@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.journal.Head;
@@ -43,7 +44,11 @@ final class SagaRow implements Row {
   // Added to the status, for the parts of a row that are left out because they are empty.
   private static final int NO_OUTCOME = 0x40;
   private static final int NO_RARITIES = 0x20;
-  private static final int STATUS_BITS = 0x1F;
+
+  /** Added to the status of a saga that {@link #predatesStepsLane}. */
+  private static final int BEFORE_STEPS_LANE = 0x10;
+
+  private static final int STATUS_BITS = 0x0F;
 
   static final int NOT_RESIDENT = -1;
 
@@ -124,6 +129,9 @@ final class SagaRow implements Row {
 
   /** Whether it is on the list of stalled work. */
   boolean listed;
+
+  /** Whether it began in formats 1 to 3, whose steps travelled with events. */
+  private boolean predatesStepsLane;
 
   boolean hasCallback;
   String trace = "";
@@ -246,6 +254,11 @@ final class SagaRow implements Row {
                     && !branch.stall.isEmpty());
   }
 
+  /** It never changes, since the release of a step's key must not overtake the step. */
+  Lane lane() {
+    return predatesStepsLane ? Lane.EVENTS : Lane.STEPS;
+  }
+
   StepKey keyOf(int branch) {
     return new StepKey(nonce, branch);
   }
@@ -299,6 +312,8 @@ final class SagaRow implements Row {
       throw new MalformedException("no saga has the status " + ordinal);
     }
     status = STATUSES[ordinal];
+    predatesStepsLane =
+        (tagged & OldSagaRow.LATER_FORMAT) == 0 || (tagged & BEFORE_STEPS_LANE) != 0;
     Input in =
         (tagged & OldSagaRow.LATER_FORMAT) != 0 ? stored : OldSagaRow.translate(ordinal, stored);
     digest = RequestDigest.read(in);
@@ -340,7 +355,11 @@ final class SagaRow implements Row {
     boolean outcome = hasOutcome();
     boolean rarities = wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0;
     int omitted = (outcome ? 0 : NO_OUTCOME) | (rarities ? 0 : NO_RARITIES);
-    out.u8(status.ordinal() | OldSagaRow.LATER_FORMAT | omitted);
+    out.u8(
+        status.ordinal()
+            | OldSagaRow.LATER_FORMAT
+            | omitted
+            | (predatesStepsLane ? BEFORE_STEPS_LANE : 0));
     journal.writeTo(digest.writeTo(out)).varint(startedAt).varint(phaseAt - startedAt);
     if (outcome) {
       writeOutcome(out);

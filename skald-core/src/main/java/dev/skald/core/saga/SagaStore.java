@@ -24,6 +24,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,13 @@ final class SagaStore {
   private final Journal journal;
   private final Redactor redactor;
   private final DueQueue timers;
+
+  /**
+   * The timers that this leader has set for sagas that wait for no signal. They need not queue
+   * behind a mass of time-outs.
+   */
+  private final TreeSet<Key> deadlines = new TreeSet<>();
+
   private final ResidentSagas resident;
   private final IdleSagas idle;
   private final Consumer<SagaRow> spilling;
@@ -221,11 +229,13 @@ final class SagaStore {
     long wake = saga.nextWake();
     if (wake != saga.wakeAt) {
       if (saga.wakeAt != 0) {
-        timers.remove(timerKey(saga));
+        Key timer = timerKey(saga);
+        timers.remove(timer);
+        deadlines.remove(timer);
       }
       saga.wakeAt = wake;
       if (wake != 0) {
-        timers.add(timerKey(saga), Row.Raw.EMPTY);
+        addTimer(saga);
       }
     }
     // A stalled call is listed by itself, with its key.
@@ -242,6 +252,16 @@ final class SagaStore {
     }
     saga.listed = !stalled.isEmpty();
     rows.put(saga.key(), saga);
+  }
+
+  private void addTimer(SagaRow saga) {
+    Key timer = timerKey(saga);
+    timers.add(timer, Row.Raw.EMPTY);
+    if (saga.wakeAt == saga.deadline()
+        && saga.awaitedStep() < 0
+        && deadlines.size() < context.settings.queueWindow()) {
+      deadlines.add(timer);
+    }
   }
 
   /** As {@link #save}, when nothing but its journal or the state of a sound branch has changed. */
@@ -356,6 +376,12 @@ final class SagaStore {
   @Nullable Address firstDue() {
     Key key = timers.firstDue(context.passed());
     return key == null ? null : Address.read(timers.rest(key));
+  }
+
+  @Nullable Address firstPastDeadline() {
+    return deadlines.isEmpty() || timers.due(deadlines.first()) > context.passed()
+        ? null
+        : Address.read(timers.rest(deadlines.first()));
   }
 
   long nextDue() {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * queueing. Each task is charged the time that it really took, so nothing here depends on what a
  * turn costs, or on how often a shard commits.
  *
+ * <p>Bulk work stands apart. It runs when nothing else is ready, or when it is owed its floor, and
+ * each of its tasks has at most one slice in a round.
+ *
  * <p>The loop works in rounds, and reads its sockets between them. A commit takes several rounds,
  * so a round's turns are cut off after a short time however much is waiting.
  */
@@ -26,6 +29,9 @@ public final class Scheduler {
    * that is slow, or flooded through its sockets, would hardly run any.
    */
   private static final int PARTS_OF_THE_GAP = 16;
+
+  /** Bulk work gets at least one part for every so many that live work takes. */
+  private static final int LIVE_PARTS = 19;
 
   /** A task in this round, and who must hear if its shard's store proves damaged. */
   private static final class Entry {
@@ -42,6 +48,8 @@ public final class Scheduler {
 
   private int offered;
   private long virtualTime;
+  private long bulkSlices;
+  private long owedToBulk;
   private long roundNanos = ROUND_NANOS;
   private long endedAt;
   private boolean workLeft;
@@ -113,15 +121,17 @@ public final class Scheduler {
       }
       if (!isReady(entry, task)) {
         // Nobody waits for such work, so what this round's turns give it is left to the next.
-        entry.task = task.workClass().deferrable() ? null : entry.task;
+        entry.task = task.isBulk() ? null : entry.task;
         continue;
       }
-      if (entry.hadSlice && task.workClass().deferrable()) {
+      if (entry.hadSlice && task.isBulk()) {
         workLeft = true;
         continue;
       }
-      // Time that a task had no use for is not saved up.
-      task.virtualTime = Math.max(task.virtualTime, virtualTime);
+      if (!task.isBulk()) {
+        // Time that a task had no use for is not saved up.
+        task.virtualTime = Math.max(task.virtualTime, virtualTime);
+      }
       if (bestTask == null || comesFirst(task, bestTask)) {
         best = entry;
         bestTask = task;
@@ -130,7 +140,10 @@ public final class Scheduler {
     return best;
   }
 
-  private static boolean comesFirst(Task task, Task other) {
+  private boolean comesFirst(Task task, Task other) {
+    if (task.isBulk() != other.isBulk()) {
+      return task.isBulk() == (owedToBulk >= 0);
+    }
     return task.virtualTime != other.virtualTime
         ? task.virtualTime < other.virtualTime
         : task.workClass().compareTo(other.workClass()) < 0;
@@ -152,15 +165,25 @@ public final class Scheduler {
       return began; // Its shard was withdrawn after it was chosen.
     }
     entry.hadSlice = true;
-    virtualTime = task.virtualTime;
     try {
       task.run(began, began + roundNanos / SLICES_PER_ROUND);
     } catch (DamagedException damage) {
       withdraw(entry, damage);
     }
     long ended = clock.getAsLong();
-    task.virtualTime += 1 + (ended - began) / task.workClass().weight;
+    charge(task, ended - began);
     return ended;
+  }
+
+  private void charge(Task task, long nanos) {
+    if (task.isBulk()) {
+      task.virtualTime = ++bulkSlices;
+      owedToBulk = owedToBulk >= 0 ? -nanos : owedToBulk; // Spare time is free.
+    } else {
+      virtualTime = task.virtualTime;
+      task.virtualTime += 1 + nanos / task.workClass().weight;
+      owedToBulk += nanos / LIVE_PARTS;
+    }
   }
 
   private void withdraw(Entry damaged, DamagedException damage) {

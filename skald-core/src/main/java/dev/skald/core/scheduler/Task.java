@@ -4,7 +4,10 @@ package dev.skald.core.scheduler;
 public abstract class Task {
   private final WorkClass workClass;
 
-  /** The time that it has used, divided by its weight. The task with the least runs next. */
+  /**
+   * The time that it has used, divided by its weight, or for bulk work its last turn. The task with
+   * the least runs next.
+   */
   long virtualTime;
 
   protected Task(WorkClass workClass) {
@@ -13,6 +16,10 @@ public abstract class Task {
 
   public final WorkClass workClass() {
     return workClass;
+  }
+
+  final boolean isBulk() {
+    return workClass == WorkClass.BULK;
   }
 
   /** Whether {@link #run} would do anything now. It is asked often, so it must be cheap. */

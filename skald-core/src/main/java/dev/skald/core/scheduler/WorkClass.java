@@ -6,31 +6,23 @@ package dev.skald.core.scheduler;
  */
 public enum WorkClass {
   /** Undos, steps' replies and calls' outcomes, which let held stock and waiting clients go. */
-  URGENT(64),
+  URGENT(32),
   /** Operators' commands, cancels and signals. */
-  CONTROL(32),
-  /** The rest of what has been accepted: steps, events and sagas' deadlines. */
-  RUNNING(32),
+  CONTROL(16),
+  /** The rest of what has been accepted: steps, live work's events and running sagas' deadlines. */
+  RUNNING(16),
   /** Clients' requests, which can still be refused. */
-  NEW(2),
-  /** Schedules that have fallen due. */
-  SCHEDULED(2),
-  /** Parked events, and the removal of rows that are no longer needed. */
-  BACKGROUND(1);
+  NEW(1),
+  /**
+   * What nobody is waiting for, and may come by the million: schedules, the time-outs of waits,
+   * parked events and the removal of rows. So are the messages that it sends, and those of a turn
+   * that sends many. It gets the time that the others leave, or else a floor.
+   */
+  BULK(1);
 
   final int weight;
 
   WorkClass(int weight) {
     this.weight = weight;
-  }
-
-  /** Whether no client waits for it, so that it should never make a round or a batch longer. */
-  public boolean deferrable() {
-    return this == SCHEDULED || this == BACKGROUND;
-  }
-
-  /** Whether it begins something, rather than bringing what has begun closer to its end. */
-  public boolean addsWork() {
-    return this == NEW || deferrable();
   }
 }

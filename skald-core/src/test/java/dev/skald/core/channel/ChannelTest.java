@@ -107,7 +107,7 @@ class ChannelTest {
     List<byte[]> parcels = commitEach(1, 2, 3);
     deliver(parcels);
     inbox.drain(
-        Lane.ORDINARY,
+        Lane.STEPS,
         message -> {
           throw new BadMessageException("it makes no sense");
         });
@@ -287,18 +287,35 @@ class ChannelTest {
   @Test
   void aReceiverThatFallsBehindHasItsSenderRefuseWorkUntilItCatchesUp() {
     for (int i = 0; i < 100; i++) {
-      assertThat(i > 10 || !outbox.congested(neighbour)).isTrue();
+      assertThat(i > 10 || !outbox.congested(neighbour, Lane.STEPS, false)).isTrue();
       List<byte[]> parcel = commitEach(i);
       deliver(parcel);
       deliver(parcel); // A repeat is answered with a receipt, though nothing has been handled.
       tick(20);
     }
-    assertThat(outbox.congested(neighbour)).isTrue();
+    assertThat(outbox.congested(neighbour, Lane.STEPS, false)).isTrue();
 
     assertThat(handle()).hasSize(100);
     to.commit(receiver);
     ticks(2);
-    assertThat(outbox.congested(neighbour)).isFalse();
+    assertThat(outbox.congested(neighbour, Lane.STEPS, false)).isFalse();
+  }
+
+  @Test
+  void bulkWorkWaitsForAsLongAsItsReceiverHoldsItButNotForOneThatIsDown() {
+    Envelope signal = new Envelope.Signal(neighbour, neighbour, 1, "go", new byte[4096], null);
+    outbox.post(signal, Lane.EVENTS, true);
+    commit();
+    for (int i = 0; i < 300; i++) {
+      deliver(from.sent);
+      from.sent.clear();
+      tick(20);
+      assertThat(outbox.hasRoomForBulk(false)).isFalse();
+    }
+    assertThat(outbox.hasRoomForBulk(true)).isTrue();
+
+    ticks(300);
+    assertThat(outbox.hasRoomForBulk(false)).isTrue();
   }
 
   private void post(int number) {
@@ -362,7 +379,7 @@ class ChannelTest {
   private List<Integer> handle() {
     List<Integer> numbers = new ArrayList<>();
     to.beginRound(receiver, 0);
-    inbox.drain(Lane.ORDINARY, message -> numbers.add(keyOf(message).branch()));
+    inbox.drain(Lane.STEPS, message -> numbers.add(keyOf(message).branch()));
     return numbers;
   }
 

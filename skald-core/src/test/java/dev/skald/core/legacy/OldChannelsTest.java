@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** Channels and messages as formats 1 to 3 stored them. */
 class OldChannelsTest {
-  private static final int LANE = Lane.ORDINARY.ordinal();
+  private static final int LANE = Lane.EVENTS.ordinal();
   private static final byte[] BODY = {'{', '}'};
 
   private final Topology topology = Topology.even(1, 2);
@@ -82,7 +82,7 @@ class OldChannelsTest {
     from.sent.forEach(parcel -> inbox.receive(0, body(parcel)));
     List<String> handled = new ArrayList<>();
     to.beginRound(receiver, 0);
-    inbox.drain(Lane.ORDINARY, event -> handled.add(((Envelope.Event) event).handler()));
+    inbox.drain(Lane.EVENTS, event -> handled.add(((Envelope.Event) event).handler()));
     assertThat(handled).containsExactly("c", "d", "e", "f");
 
     to.commit(receiver);

@@ -164,11 +164,11 @@ public class SagaEngineTest {
 
     electLeader();
     shard.beginRound(context, 29_000);
-    assertThat(sagas.anyDue()).isFalse();
+    assertThat(sagas.anyDeadlineDue()).isFalse();
     assertThat(sagas.nextDue()).isEqualTo(sagas.deadline(SAGA));
     shard.beginRound(context, 1000);
-    assertThat(sagas.anyDue()).isTrue();
-    sagas.runDue();
+    assertThat(sagas.anyDeadlineDue()).isTrue();
+    sagas.runDeadlines();
 
     assertThat(only(Envelope.Undo.class).to().key()).isEqualTo("2B");
   }
@@ -199,7 +199,7 @@ public class SagaEngineTest {
     sagas.status(SAGA, 60_000, 0, answers::add);
     shard.beginRound(context, 1000);
     sagas.tick();
-    sagas.runDue();
+    sagas.runDeadlines();
     assertThat(isSpilled()).isFalse();
 
     if (split) {
@@ -207,7 +207,7 @@ public class SagaEngineTest {
     } else {
       shard.beginRound(context, 1000);
       sagas.tick();
-      sagas.runDue();
+      sagas.runDeadlines();
     }
     shard.commit(context);
     assertThat(isSpilled()).isTrue();
@@ -271,7 +271,7 @@ public class SagaEngineTest {
     reply(out.key(), Kind.APPLIED);
     Envelope.Step back = only(Envelope.Step.class);
     shard.beginRound(context, 31_000);
-    sagas.runDue();
+    sagas.runDeadlines();
 
     assertThat(only(Envelope.Undo.class).key()).isEqualTo(back.key());
     reply(back.key(), Kind.APPLIED);

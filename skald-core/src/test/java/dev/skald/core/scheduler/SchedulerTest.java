@@ -52,12 +52,24 @@ class SchedulerTest {
     Turns undos = endless(WorkClass.URGENT, 10_000);
     Turns steps = endless(WorkClass.RUNNING, 10_000);
     Turns starts = endless(WorkClass.NEW, 10_000);
-    Turns parked = endless(WorkClass.BACKGROUND, 10_000);
+    Turns parked = endless(WorkClass.BULK, 10_000);
     rounds(1000, parked, starts, steps, undos);
 
     assertThat(undos.spent).isGreaterThan(steps.spent);
     assertThat(steps.spent).isGreaterThan(3 * starts.spent);
     assertThat(parked.spent).isGreaterThan(nanos / 50);
+  }
+
+  @Test
+  void allBulkWorkTogetherGetsATwentiethOfAFullLoop() {
+    Turns starts = endless(WorkClass.NEW, 10_000);
+    Turns timeOuts = endless(WorkClass.BULK, 10_000);
+    Turns schedules = endless(WorkClass.BULK, 10_000);
+
+    rounds(1000, timeOuts, schedules, starts);
+
+    assertThat(timeOuts.spent / (double) nanos).isCloseTo(0.025, within(0.002));
+    assertThat(schedules.spent / (double) nanos).isCloseTo(0.025, within(0.002));
   }
 
   @Test
@@ -79,7 +91,7 @@ class SchedulerTest {
   void workThatNobodyWaitsForMakesShorterRounds() {
     rounds(1, endless(WorkClass.NEW, 10_000));
     long usual = nanos;
-    rounds(1, endless(WorkClass.SCHEDULED, 10_000));
+    rounds(1, endless(WorkClass.BULK, 10_000));
 
     assertThat(nanos - usual).isLessThan(usual / 2);
   }

@@ -101,6 +101,18 @@ class ReactorTest {
   }
 
   @Test
+  void spareTasksHoldUpNoClosingTaskAndAllRunWithNothingElseToWakeTheLoop() {
+    loop.execute(
+        () -> {
+          for (int i = 0; i < 400; i++) {
+            loop.inSpareTime(() -> events.add("refusal"));
+          }
+          loop.atEndOfRound(() -> events.add("answer"));
+        });
+    eventually(() -> assertThat(events).hasSize(401).startsWith("answer"));
+  }
+
+  @Test
   void aBusyLoopSendsWhatIsReadyAheadOfItsWork() {
     try (TestLoops busy = new TestLoops(1)) {
       busy.first()
