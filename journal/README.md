@@ -75,6 +75,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [The bad days](bad-days.md) | A benchmark can flatter: ours would have passed a cluster that refused everything. |
 | [Admission by quotas](admission.md) | A collapse that a fast machine hides shows on one that is slowed on purpose. These rules were replaced. |
 | [Pacing by modes](pacing-by-modes.md) | Guessing at stalls took about forty constants. This design was replaced. |
+| [Leasing permits](leasing-permits.md) | Few frames, no waits and a full limit can't all be had, so bound the frames. |
 
 ## Storage
 

@@ -31,6 +31,9 @@ The directory keeps each type's first placement in its agreement, which every no
 node's first heartbeat, the upgrade check and a restore. It refuses for any type that the cluster has run, whether or not that has rows: a saga's used ids stay for ever, as
 hashes that don't show their type, so "has no data" can't be proved.
 
+That missed 0.1.0, which kept no list of types. An independent tester upgraded such a cluster to a build with a prefix, and the directory took that for the
+type's first placement, so its objects were out of reach for good. Now a build with any prefix stops before it would migrate a shard.
+
 ## Measured
 
 Simulated, one seed, half a second of load: `bin/simulate --peak 12 --round-trip 3000`, with and without `--prefixed`. Waits are beyond the provider's time.

@@ -30,11 +30,15 @@ public final class RestoreCheck {
   /** Reads one of the backup's shards. They may come in any order. */
   public void add(ShardSpec shard, Store store) {
     CommittedState state = new CommittedState(store);
+    Placements placements = Placements.of(build.parts());
+    if (shard.id() == 0 && Migration.isDue(state) && placements.byPrefix().containsValue(true)) {
+      unreadable.add(Migration.NO_PREFIXES);
+    }
     Migration.preview(state, shard);
     Rows rows = new Rows(state);
     Schema history = Builds.historyIn(rows);
     unreadable.addAll(history.unreadableBy(build.schema()));
-    unreadable.addAll(Builds.placementsIn(rows).changedBy(Placements.of(build.parts())));
+    unreadable.addAll(Builds.placementsIn(rows).changedBy(placements));
     changedCommands.addAll(history.commandsUnreadableBy(build.schema()));
     var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
     Needs.forEach(rows, needed::add);

@@ -181,7 +181,7 @@ public final class Worker {
 
   /** See {@link Gateway#refusesBatch}. */
   public boolean refusesBatch(List<Request.Call> first) {
-    return gateway().refusesBatch(first);
+    return gateway().refusesBatch(Placing.place(first, env.catalog()));
   }
 
   /** Made on first use, because only the loop's own thread may draw its random numbers. */

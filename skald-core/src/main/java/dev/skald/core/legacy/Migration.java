@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * away gets them like any others. Only the last batch bears the new format's number.
  */
 public final class Migration {
+  /** An earlier release may have left no list of its types, so any of a build's may have rows. */
+  public static final String NO_PREFIXES =
+      "It places keys by prefix, and an earlier release stored this data. Upgrade without placeByPrefix, and add new types with it afterwards.";
+
   private static final Key PROGRESS = Key.of(Table.MIGRATION.key());
 
   /** These keep a batch from holding up the loop's other shards. */

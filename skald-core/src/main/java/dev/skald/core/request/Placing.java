@@ -11,9 +11,10 @@ import java.util.List;
 public final class Placing {
   private Placing() {}
 
-  public static List<Request> place(List<Request> requests, Catalog catalog) {
+  @SuppressWarnings("unchecked") // A placed request is of the same record.
+  public static <R extends Request> List<R> place(List<R> requests, Catalog catalog) {
     return catalog.hasPrefixes()
-        ? requests.stream().map(request -> place(request, catalog)).toList()
+        ? requests.stream().map(request -> (R) place(request, catalog)).toList()
         : requests;
   }
 

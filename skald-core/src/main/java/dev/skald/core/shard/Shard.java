@@ -330,6 +330,9 @@ final class Shard implements Replica.Owner {
             () -> newSpeculation(term),
             () -> Migration.nextBatch(state, spec, loop));
     if (Migration.isDue(state)) {
+      if (env.catalog().hasPrefixes()) {
+        throw new IllegalStateException("This build can't run here. " + Migration.NO_PREFIXES);
+      }
       LOG.info(
           "Shard {} is migrating from an earlier release's format, and serves after that.",
           spec.id());
