@@ -18,7 +18,6 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.routing.Gateway;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.routing.Liveness;
 import dev.skald.core.shard.ShardRunner;
 import dev.skald.core.shard.Willingness;
 import dev.skald.core.wire.Input;
@@ -126,7 +125,7 @@ public final class Worker {
     switch (kind) {
       case RESPONSE -> gateway().receive(node, in);
       case RELAY -> router.receiveRelayed(node, in);
-      case PROBE -> router.receiveProbe(node, Liveness.DIRECT, in);
+      case PROBE -> router.receiveProbe(node, in);
       case RUNNER_QUESTION -> loop.send(node, RunnerInquiries.answer(env, in));
       case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
       case MAP_UPDATE -> hear(node, MapUpdate.read(in));

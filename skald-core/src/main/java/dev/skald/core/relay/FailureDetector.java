@@ -35,6 +35,9 @@ public final class FailureDetector {
   private static final long FORGET_MILLIS = 3000;
   private static final int MOST_RELAYS_TRIED = 8;
 
+  /** In place of a relay: as other frames go, which may be through the {@link Grid}. */
+  static final int USUAL_WAY = -2;
+
   /** Sends a ping to {@code node}, by way of {@code relay} or {@link Liveness#DIRECT}. */
   interface Pinger {
     void ping(int node, int relay);
@@ -190,7 +193,8 @@ public final class FailureDetector {
       return;
     }
     watch.sincePingMillis = 0;
-    pinger.ping(peer.node, Liveness.DIRECT);
+    boolean first = !relayed && watch.silentMillis < INDIRECT_MILLIS;
+    pinger.ping(peer.node, first ? USUAL_WAY : Liveness.DIRECT);
     if (silent && relayed) {
       pinger.ping(peer.node, peer.relay());
     }

@@ -71,7 +71,7 @@ public final class FrameRouter {
     this.owner = owner;
     liveness = detector.liveness();
     grid = detector.grid();
-    batcher = new WriteBatcher(loop);
+    batcher = new WriteBatcher(loop, owner::stamped);
     forLoops =
         new ArrayList<>(Stream.<List<Outgoing>>generate(ArrayList::new).limit(loops).toList());
   }
@@ -97,7 +97,8 @@ public final class FrameRouter {
       loop.send(node, owner.stamped(frame));
     } else {
       framesMade++;
-      int relay = frame.length < WriteBatcher.FULL_BYTES ? grid.relayTo(node) : Liveness.DIRECT;
+      int relay =
+          frame.length < WriteBatcher.FULL_BYTES ? grid.routes().relayTo(node) : Liveness.DIRECT;
       sendBy(relay, false, node, frame, priority);
     }
   }
@@ -112,7 +113,8 @@ public final class FrameRouter {
   }
 
   private void pass(int node, Relayed relayed) {
-    Priority priority = relayed.urgent() ? Priority.URGENT : Priority.IN_TURN;
+    Priority usual = relayed.detour() ? Priority.IN_TURN : Priority.GRID;
+    Priority priority = relayed.urgent() ? Priority.URGENT : usual;
     write(node, relayed.toFrame(writerFor(node)), priority);
   }
 
@@ -120,7 +122,7 @@ public final class FrameRouter {
     if (replicatedAt.containsKey(node)) {
       loop.send(node, owner.stamped(frame));
     } else if (writerFor(node) == index) {
-      batcher.add(node, owner.stamped(frame), priority);
+      batcher.add(node, frame, priority);
     } else {
       forLoops.get(writerFor(node)).add(new Outgoing(node, frame, priority));
     }
@@ -152,15 +154,39 @@ public final class FrameRouter {
     grid.report(framesMade, batcher.waitingPeers());
     framesMade = 0;
     if (index == 0) {
-      detector.tick((node, relay) -> probeBy(relay, node, Probe.PING, relay + 1L), this::overdue);
+      detector.tick(this::ping, this::overdue);
       grid.tick(forLoops.size(), this::probeAtOnce);
+    }
+    if (batcher.waitingPeers() >= Grid.LONG_LINE) {
+      divert(grid.routes());
+    }
+  }
+
+  /** Gives routes to the frames that joined the line before there were any. */
+  private void divert(Grid.Routes routes) {
+    batcher.divert(
+        node -> routes.relayTo(node) != Liveness.DIRECT,
+        (node, frame, priority) -> {
+          boolean relayable = Frames.kind(new Input(frame)).relayed();
+          if (relayable) {
+            sendBy(routes.relayTo(node), false, node, frame, priority);
+          }
+          return relayable;
+        });
+  }
+
+  private void ping(int node, int relay) {
+    if (relay == FailureDetector.USUAL_WAY) {
+      probeBy(grid.routes().relayTo(node), false, node, Probe.PING, Liveness.DIRECT + 1L);
+    } else {
+      probeBy(relay, true, node, Probe.PING, relay + 1L);
     }
   }
 
   /** Either end's grid may be losing the frames. */
   private void overdue(int node) {
     grid.bypass(node);
-    probeBy(Liveness.DIRECT, node, Probe.BYPASS, 0);
+    probeBy(Liveness.DIRECT, false, node, Probe.BYPASS, 0);
   }
 
   /** Notes a frame from {@code origin}, before it is handled. */
@@ -187,7 +213,7 @@ public final class FrameRouter {
     Frames.Kind kind = Frames.kind(in);
     if (kind == Frames.Kind.PROBE) {
       in.i32();
-      receiveProbe(relayed.origin(), lastRelay, in);
+      receiveProbe(relayed.origin(), lastRelay, relayed.detour(), in);
       return;
     }
     if (relayed.detour() && kind.isQuestion()) {
@@ -201,12 +227,16 @@ public final class FrameRouter {
     }
   }
 
-  /** Takes the rest of a probe that came from {@code origin} by way of {@code lastRelay}. */
-  public void receiveProbe(int origin, int lastRelay, Input frame) {
+  /** Takes the rest of a probe that came straight from {@code node}. */
+  public void receiveProbe(int node, Input frame) {
+    receiveProbe(node, Liveness.DIRECT, false, frame);
+  }
+
+  private void receiveProbe(int origin, int lastRelay, boolean detour, Input frame) {
     Probe probe = Probe.read(frame);
     long number = frame.varlong();
     switch (probe) {
-      case PING -> probeBy(lastRelay, origin, Probe.PONG, number);
+      case PING -> probeBy(lastRelay, detour, origin, Probe.PONG, number);
       case PONG -> detector.ponged(origin, (int) number - 1);
       case LEASE_REQUEST -> {
         if (willingToRelay) {
@@ -218,8 +248,8 @@ public final class FrameRouter {
     }
   }
 
-  private void probeBy(int relay, int node, Probe probe, long number) {
-    sendBy(relay, true, node, probe.toFrame(writerFor(node), number), Priority.URGENT);
+  private void probeBy(int relay, boolean detour, int node, Probe probe, long number) {
+    sendBy(relay, detour, node, probe.toFrame(writerFor(node), number), Priority.IN_TURN);
   }
 
   /** A lease must not wait in the very line that it is to shorten. */

@@ -47,6 +47,14 @@ final class Grid {
     void send(int node, Probe probe, long number);
   }
 
+  /** A relay is always reached directly. */
+  record Routes(int[] relays) {
+    /** The relay for {@code node}, or {@link Liveness#DIRECT}. */
+    int relayTo(int node) {
+      return node >= 0 && node < relays.length ? relays[node] : Liveness.DIRECT;
+    }
+  }
+
   private final int self;
   private final ClusterMap clusterMap;
   private final Liveness liveness;
@@ -60,8 +68,7 @@ final class Grid {
   private final AtomicLong frames = new AtomicLong();
   private volatile boolean crowded;
 
-  /** By node. */
-  private volatile int[] relays = NONE;
+  private volatile Routes routes = new Routes(NONE);
 
   /** The square, row by row. It is empty unless routes are in use. */
   private int[] members = NONE;
@@ -77,10 +84,9 @@ final class Grid {
     this.liveness = liveness;
   }
 
-  /** The relay for {@code node}, or {@link Liveness#DIRECT}. Any loop may ask. */
-  int relayTo(int node) {
-    int[] byNode = relays;
-    return node >= 0 && node < byNode.length ? byNode[node] : Liveness.DIRECT;
+  /** Any loop may ask. */
+  Routes routes() {
+    return routes;
   }
 
   /** Each loop tells, at each tick, how many frames it has made and how many peers wait. */
@@ -127,7 +133,7 @@ final class Grid {
     changed |= bypassed.values().removeIf(until -> until < ticks);
     if (changed) {
       changed = false;
-      relays = members.length == 0 ? NONE : chooseRelays();
+      routes = new Routes(members.length == 0 ? NONE : chooseRelays());
     }
   }
 

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Gathers one loop's frames for each peer, so that they share a write. A write costs far more than
@@ -25,13 +27,22 @@ final class WriteBatcher {
   /** A batch of this size is worth a write of its own, and so does not wait for the budget. */
   static final int FULL_BYTES = 32 << 10;
 
-  /** How soon a frame's batch leaves. No frame overtakes another for the same peer. */
+  /**
+   * Every batch stands in the first line, and also in that of each of its frames. The lines take
+   * turns, so a flood in one starves no other. No frame overtakes another for the same peer.
+   */
   enum Priority {
     IN_TURN,
-    /** Such batches get every second write, so a flood of them starves nobody. */
+    /** For the few links of the {@link Grid}, which must not wait for hundreds of lone frames. */
+    GRID,
     URGENT,
     /** Outside the budget, so only for frames that a timer limits. */
     AT_ONCE
+  }
+
+  /** Is offered a frame that waits, and returns true if it has sent it another way. */
+  interface Diversion {
+    boolean takes(int node, byte[] frame, Priority priority);
   }
 
   private static final class Batch {
@@ -45,20 +56,25 @@ final class WriteBatcher {
   }
 
   private final Loop loop;
+  private final UnaryOperator<byte[]> stamp;
   private final SequencedMap<Integer, Batch> waiting = new LinkedHashMap<>();
-
-  /** These are in {@link #waiting} too. */
   private final SequencedMap<Integer, Batch> urgent = new LinkedHashMap<>();
+
+  /** In the order of {@link Priority}. */
+  private final List<SequencedMap<Integer, Batch>> lines =
+      List.of(waiting, new LinkedHashMap<>(), urgent);
 
   /** The budget allows a write from this time on. */
   private long nextWriteNanos;
 
-  private boolean lastWasUrgent;
+  private int turn;
   private boolean alarmSet;
   private boolean overBudget;
   private long flushedAt;
 
-  WriteBatcher(Loop loop) {
+  /** {@code stamp} gives a frame as it leaves the node. */
+  WriteBatcher(Loop loop, UnaryOperator<byte[]> stamp) {
+    this.stamp = stamp;
     this.loop = loop;
     nextWriteNanos = loop.nanos() - BURST * NANOS_A_WRITE;
   }
@@ -69,13 +85,24 @@ final class WriteBatcher {
     batch.bytes += frame.length;
     if (priority == Priority.AT_ONCE || batch.bytes >= FULL_BYTES) {
       write(batch);
-    } else if (priority == Priority.URGENT) {
-      urgent.put(node, batch);
+    } else if (priority != Priority.IN_TURN) {
+      lines.get(priority.ordinal()).put(node, batch);
     }
   }
 
   int waitingPeers() {
     return waiting.size();
+  }
+
+  /** Offers the frames for some peers to {@code diversion}, which may add only for others. */
+  void divert(IntPredicate peers, Diversion diversion) {
+    for (Batch batch : waiting.values().stream().filter(each -> peers.test(each.node)).toList()) {
+      Priority priority = urgent.containsKey(batch.node) ? Priority.URGENT : Priority.IN_TURN;
+      batch.frames.removeIf(frame -> diversion.takes(batch.node, frame, priority));
+      if (batch.frames.isEmpty()) {
+        remove(batch);
+      }
+    }
   }
 
   /** Ends a round of the loop. What one round sends to one peer leaves in one write. */
@@ -90,8 +117,10 @@ final class WriteBatcher {
     flushedAt = now;
     long credit = Math.min(now - nextWriteNanos, BURST * NANOS_A_WRITE);
     for (; !waiting.isEmpty() && credit >= 0; credit -= NANOS_A_WRITE) {
-      lastWasUrgent = !lastWasUrgent && !urgent.isEmpty();
-      write((lastWasUrgent ? urgent : waiting).sequencedValues().getFirst());
+      do {
+        turn = (turn + 1) % lines.size();
+      } while (lines.get(turn).isEmpty());
+      write(lines.get(turn).sequencedValues().getFirst());
     }
     nextWriteNanos = now - credit;
     overBudget = !waiting.isEmpty();
@@ -102,8 +131,13 @@ final class WriteBatcher {
   }
 
   private void write(Batch batch) {
-    waiting.remove(batch.node);
-    urgent.remove(batch.node);
-    batch.frames.forEach(frame -> loop.send(batch.node, frame));
+    remove(batch);
+    batch.frames.forEach(frame -> loop.send(batch.node, stamp.apply(frame)));
+  }
+
+  private void remove(Batch batch) {
+    for (int line = 0; line < lines.size(); line++) {
+      lines.get(line).remove(batch.node);
+    }
   }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** Each test begins with a loop that has just spent what it had saved up. */
 class WriteBatcherTest {
   private final LoneShard loop = new LoneShard(Topology.even(1, 1).shards().getFirst());
-  private final WriteBatcher batcher = new WriteBatcher(loop);
+  private final WriteBatcher batcher = new WriteBatcher(loop, frame -> frame);
 
   @BeforeEach
   void aBurstLeavesAtOnce() {
@@ -42,6 +42,14 @@ class WriteBatcherTest {
     add(0, 100, Priority.IN_TURN);
     add(50, 100, Priority.URGENT);
     assertThat(writtenIn(2, 1)).containsExactly(50, 50, 0, 51, 51, 1, 52, 52);
+  }
+
+  @Test
+  void theGridsLinksWaitNeitherForLoneFramesNorForUrgentOnes() {
+    add(0, 100, Priority.IN_TURN);
+    add(100, 200, Priority.URGENT);
+    add(200, 202, Priority.GRID);
+    assertThat(writtenIn(2, 1)).containsExactly(200, 100, 0, 201, 101);
   }
 
   @Test
