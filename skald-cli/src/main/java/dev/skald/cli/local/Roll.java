@@ -82,23 +82,54 @@ final class Roll {
   List<String> run(List<String> nodes, Restarter restarter)
       throws IOException, InterruptedException {
     nodes.stream().filter(node -> !progress.isDone(node)).forEach(waiting::add);
+    revive(restarter);
     for (int size = 1; !waiting.isEmpty(); size = Math.clamp(2L * size, 1, largestWave)) {
       int most = size;
       await(nodes.size(), () -> plan(site.surveyAll(), most));
       if (wave.isEmpty()) {
         break;
       }
-      wave.forEach(waiting::remove);
-      say.accept("Restarting %s, with %d to follow.".formatted(names(wave), waiting.size()));
-      progress.begin(wave);
-      long began = site.millis();
-      restartWave(restarter);
-      await(wave.size(), () -> notBack(site.survey(wave), began));
-      progress.finish(wave);
-      site.sleep(waiting.isEmpty() ? 0 : WARM_UP_MILLIS);
+      runWave(restarter);
     }
     progress.discard();
     return List.copyOf(waiting);
+  }
+
+  /**
+   * Starts the nodes that an earlier run left stopped. That takes no copy from any shard, and may
+   * be what gives one its majority back, so it needs neither the planner nor the directory.
+   */
+  private void revive(Restarter restarter) throws IOException, InterruptedException {
+    wave = waiting.stream().filter(progress::isBegun).toList();
+    long certainAt = site.millis() + DOWN_MILLIS;
+    if (!wave.isEmpty()) {
+      await(wave.size(), () -> keepOnlyTheSilent(site.survey(wave), certainAt));
+    }
+    if (!wave.isEmpty()) {
+      runWave(restarter);
+    }
+  }
+
+  private Optional<String> keepOnlyTheSilent(Survey survey, long certainAt) {
+    wave =
+        wave.stream()
+            .filter(survey.nodes()::containsKey)
+            .filter(node -> survey.node(node).condition() == Condition.DOWN)
+            .toList();
+    return wave.isEmpty() || site.millis() >= certainAt
+        ? Optional.empty()
+        : Optional.of(survey.describe(wave.getFirst()));
+  }
+
+  private void runWave(Restarter restarter) throws IOException, InterruptedException {
+    wave.forEach(waiting::remove);
+    say.accept("Restarting %s, with %d to follow.".formatted(names(wave), waiting.size()));
+    progress.begin(wave);
+    long began = site.millis();
+    restartWave(restarter);
+    await(wave.size(), () -> notBack(site.survey(wave), began));
+    progress.finish(wave);
+    site.sleep(waiting.isEmpty() ? 0 : WARM_UP_MILLIS);
   }
 
   /** Sets the next wave, which is empty if only nodes that are down remain. */

@@ -113,6 +113,17 @@ class RollTest {
   }
 
   @Test
+  void nodesThatItLeftStoppedAreStartedThoughAPeerHasDiedSince() throws Exception {
+    model.layOut(6, "trios");
+    fresh().begin(List.of("n1", "n3"));
+    model.dead.addAll(List.of("n1", "n3", "n5"));
+
+    assertThatThrownBy(() -> roll(resumed(), 3)).hasMessageContaining("needs n4, since n5");
+    assertThat(model.dead).containsExactly("n5");
+    assertThat(model.sizes()).startsWith(2);
+  }
+
+  @Test
   void nodesThatDieSoonAfterTheirReturnStopIt() {
     model.layOut(600, "trios");
     model.lifeMillis = 20_000;
@@ -186,6 +197,7 @@ class RollTest {
 
     @Override
     public synchronized void restart(String node) {
+      boolean wasUp = up(node);
       if (restarted().size() >= brokenFrom) {
         dead.add(node);
       } else {
@@ -194,7 +206,7 @@ class RollTest {
       waves.computeIfAbsent(now, time -> new ArrayList<>()).add(node);
       backAt.put(node, now + RESTART_MILLIS);
       for (Set<String> group : groups) {
-        if (group.contains(node) && group.size() > 1) {
+        if (wasUp && group.contains(node) && group.size() > 1) {
           assertThat(group).filteredOn(this::up).hasSizeGreaterThan(group.size() / 2);
         }
       }
