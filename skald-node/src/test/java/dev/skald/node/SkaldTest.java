@@ -144,6 +144,9 @@ public class SkaldTest {
   void anEmbeddedNodeKeepsItsDataAndTakesUpNewTokens() throws Exception {
     try (Skald first = Skald.embedded(APP, dir, 0)) {
       assertThat(add(first, "a", 5)).isEqualTo(200);
+      String version = get(first, "/v1/routes").path("version").asString();
+      assertThat(get(first, "/v1/routes?known=" + version).has("shards")).isFalse();
+      assertThat(get(first, "/v1/routes?known=other").has("shards")).isTrue();
       assertThat(get(first, "/v1/routes").findValuesAsString("leader"))
           .containsOnly(first.uri().toString());
       assertThatThrownBy(() -> Skald.embedded(APP, dir, 0)).isInstanceOf(StorageException.class);
@@ -234,6 +237,9 @@ public class SkaldTest {
     for (Skald node : nodes) {
       eventually(() -> assertThat(add(node, "a", 1)).isEqualTo(200));
     }
+    assertThat(get(first, "/v1/admin/cluster?nodes=n2").path("nodes"))
+        .extracting(view -> view.path("name").asString())
+        .containsExactly("n2");
     assertThat(get(first, "/v1/admin/cluster").findValues("reachable"))
         .extracting(JsonNode::asBoolean)
         .containsExactly(true, true, true);

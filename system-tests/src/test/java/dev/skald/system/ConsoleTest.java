@@ -369,6 +369,21 @@ class ConsoleTest {
   }
 
   @Test
+  void aStuckDrainShowsWithItsReasonAndWhatIsLeft() {
+    page.route(
+        "**/v1/admin/nodes",
+        route -> {
+          JsonNode view = ((ObjectNode) Json.tree(route.fetch().body())).put("movesLeft", 9);
+          ((ObjectNode) view.at("/nodes/1")).put("state", "draining").put("waitsFor", "No room.");
+          route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
+        });
+    signIn("adminToken");
+
+    assertThat(part(".banner", "Rebalancing")).containsText("9 move(s)");
+    assertThat(part(".banner", "n2 is draining")).containsText("No room.");
+  }
+
+  @Test
   void aRecoveryShowsWithItsDeadlineAndTheCommandsThatEndIt() {
     page.route(
         "**/v1/admin/cluster*",

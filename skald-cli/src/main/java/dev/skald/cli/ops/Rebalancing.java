@@ -45,7 +45,7 @@ final class Rebalancing {
                   Text.of(node.path("name")),
                   Text.of(node.path("state")),
                   node.path("replicas").asInt(),
-                  waitsFor.isEmpty() ? "" : " It waits: " + waitsFor));
+                  waitsFor.isEmpty() ? "" : " It is waiting. " + waitsFor));
     }
   }
 }

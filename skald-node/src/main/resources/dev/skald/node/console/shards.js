@@ -45,7 +45,7 @@ export function rebalancingNotices({ directory }) {
     movesLeft + splitsLeft > 0 && el("p.banner.second", el("strong", "Rebalancing. "),
       `About ${count(movesLeft)} move(s) and ${count(splitsLeft)} split(s) are left, with ${count(orders.length)} under way.`),
     ...nodes.map(({ name, state, waitsFor }) =>
-      waitsFor && el("p.banner.warn", el("strong", `${name} is ${state}, but waits: `), waitsFor)),
+      waitsFor && el("p.banner.warn", el("strong", `${name} is ${state}, but has to wait. `), waitsFor)),
   ].filter(Boolean);
   return notices.length > 0 && el("div.stack", notices);
 }
