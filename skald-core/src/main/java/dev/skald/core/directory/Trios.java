@@ -89,7 +89,12 @@ final class Trios {
     if (state.clashes(trio) <= tolerance) {
       form(trio);
     } else if (spares.size() > SIZE * all.size()) {
-      tolerance = state.clashes(trio);
+      // The search is greedy, and must not undercut what an earlier plan has found.
+      tolerance =
+          existing.keySet().stream()
+              .filter(spares::containsAll)
+              .mapToInt(state::clashes)
+              .reduce(state.clashes(trio), Math::min);
       keepExisting();
     } else {
       return false;

@@ -10,7 +10,7 @@ import dev.skald.verify.trial.Verdict;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,7 +29,7 @@ public final class VerifyCommand extends Checking {
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
-      description = "In order, from: ${COMPLETION-CANDIDATES} (default: all, shuffled).")
+      description = "In order, from: ${COMPLETION-CANDIDATES} (default: all but zone, shuffled).")
   private List<Fault> faults = new ArrayList<>();
 
   @Option(names = "--rounds", description = "How often to go through the faults (default: 1).")
@@ -63,12 +63,16 @@ public final class VerifyCommand extends Checking {
     List<Fault> plan = new ArrayList<>();
     RandomGenerator random = new SplittableRandom(local.seed());
     for (int round = 0; round < rounds; round++) {
-      List<Fault> all = Arrays.asList(Fault.values());
+      List<Fault> all = new ArrayList<>(EnumSet.complementOf(EnumSet.of(Fault.ZONE)));
       Collections.shuffle(all, random);
       plan.addAll(faults.isEmpty() ? all : faults);
     }
     List<String> init = new ArrayList<>(List.of("--memory", memory));
     settings.forEach(setting -> init.addAll(List.of("--set", setting)));
+    if (faults.contains(Fault.ZONE)) {
+      require(nodes >= 6, "The zone fault needs --nodes of at least 6");
+      init.addAll(List.of("--zones", String.join(",", Fault.ZONES)));
+    }
     out.printf("%d nodes, %.0f checkouts a second, seed %d%n", nodes, rate, local.seed());
     FaultRun run = new FaultRun(plan, rate, faultSeconds, gapMillis, random.nextLong());
     ClusterSpec spec = local.spec(nodes, List.of(), true, init);

@@ -1,6 +1,8 @@
 package dev.skald.verify.cluster;
 
+import dev.skald.verify.http.Call;
 import dev.skald.verify.http.Pause;
+import java.util.List;
 import java.util.Locale;
 
 /** What can befall a local cluster. Each is within what the promises cover. */
@@ -29,7 +31,17 @@ public enum Fault {
    * Two nodes commit while the third is cut off. Then one of them stops, the other comes back
    * empty, and the cut heals. The two that are up must not serve the shorter history.
    */
-  SHORT_HISTORY;
+  SHORT_HISTORY,
+  /** The node's zone freezes. An operator has its copies rebuilt, and then one more node dies. */
+  ZONE;
+
+  /** For {@link #ZONE}, the nodes must have been dealt into these. */
+  public static final List<String> ZONES = List.of("a", "b", "c");
+
+  /** By then the directory, even under a new leader, knows who is silent. */
+  private static final double NOTICED_SECONDS = 8;
+
+  private static final double REBUILT_SECONDS = 600;
 
   /** As on the command line. */
   @Override
@@ -77,8 +89,27 @@ public enum Fault {
         cluster.network().heal();
         Pause.seconds(seconds);
       }
+      case ZONE -> {
+        for (int lost = node % ZONES.size(); lost < cluster.size(); lost += ZONES.size()) {
+          cluster.node(lost).pause();
+        }
+        Pause.seconds(NOTICED_SECONDS);
+        rebuild(cluster, next);
+        Pause.seconds(seconds);
+        cluster.node(next).kill();
+      }
     }
     Pause.seconds(this == RESTART || this == OLD_DISK || this == KILL_ALL ? 0 : seconds);
+  }
+
+  private static void rebuild(LocalCluster cluster, int survivor) {
+    cluster.skald("rebuild", List.of());
+    Call nodes = Call.get("/v1/admin/nodes");
+    if (!Pause.until(
+        REBUILT_SECONDS,
+        () -> cluster.admin().send(survivor, nodes).json().path("settled").asBoolean(false))) {
+      throw new IllegalStateException("The lost zone's copies were not rebuilt");
+    }
   }
 
   private static void isolate(LocalCluster cluster, int node, boolean inward, boolean outward) {
