@@ -33,6 +33,9 @@ Levelling lowers one sum of squares, of what nodes lead, what they hold and what
 shards astride two trios and brought them back, every 7 s. Each failover also forgot the measured load, which caused 92 orders among 60 nodes. And with 150 spares it guessed other trios
 from the map, which caused up to 900. I had wanted a planner with no state. It now stores three things: the weights, the trios, and the destinations of long moves.
 
+**Random clusters found a second endless loop**, in the 2,207th. The search for the best trio is greedy, and with machines that spanned zones, its result depended on where the shards were. So one plan
+allowed what the next repaired. A plan now never settles for less separation than an existing trio has. The next 2,500 clusters passed.
+
 ## Load
 
 Turns stand in for time, as [before](slow-hosts.md#load), since they cost a checkout nothing more. The planner's weights are frozen, and replaced only when one node has been out of bounds in four
