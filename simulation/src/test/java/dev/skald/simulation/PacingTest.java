@@ -269,6 +269,20 @@ class PacingTest {
     assertNormal(market);
   }
 
+  /** As when a host's death leaves the others busy. */
+  @Test
+  void commitsThatSlowDownInARecoveryHoldNoNewCallBack() {
+    Market market = warm(3, 1, DEADLINE, 0);
+    market.cluster.network().keepOrder();
+    long began = pauseAll(market, 400);
+    market.run(0.5);
+    market.cluster.network().setRoundTripMicros(120_000);
+    long slowed = market.run(4);
+
+    assertNoSurge(market, began);
+    assertThat(market.p99(slowed, slowed + 2000)).as("%s", market).isLessThan(800);
+  }
+
   @Test
   void quietShardsThatStallTogetherCauseNoSurge() {
     Market market = warm(3, 36, DEADLINE, 0);

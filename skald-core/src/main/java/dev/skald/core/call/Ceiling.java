@@ -1,9 +1,9 @@
 package dev.skald.core.call;
 
 /**
- * Keeps one shard's calls to one service under a number a second. A token bucket spreads them, and
- * a count of the last second bounds them however commits bunch them. A call reserves its room when
- * it is marked, and takes it when it leaves. Calls that are not paced take room too.
+ * Keeps one shard's calls to one service under a number a second. A token bucket spreads them as they
+ * are marked, and a count of the last second bounds them however commits then bunch them. Held-back
+ * calls pause to make up for any bunch that leaves, so that the count need not stop new ones.
  */
 final class Ceiling {
   // The parts of the ceiling that are used on average, and in any one second. The rest allows for
@@ -14,13 +14,16 @@ final class Ceiling {
   /** New calls come in clumps. The bucket holds this many seconds of calls, half of it for them. */
   private static final double BURST_SECONDS = 0.05;
 
-  /** Calls that were not paced are made up for, as far as this many seconds of the pace. */
+  /** A bunch is made up for, as far as this many seconds of the pace. */
   private static final double MOST_DEBT_SECONDS = 0.5;
 
   private final LastSecond lastSecond;
   private double perSecond;
   private double tokens;
   private long filledAt;
+
+  /** How many calls have left ahead of the pace. */
+  private double debt;
 
   /** The calls that are marked and have not left. */
   private int marked;
@@ -45,6 +48,7 @@ final class Ceiling {
   }
 
   void marked(long now) {
+    tokens--;
     if (marked++ == 0) {
       waitingSince = now;
     }
@@ -75,9 +79,9 @@ final class Ceiling {
   /** Brings the room up to date, under a ceiling of so many calls a second. */
   void advance(long now, double ceiling) {
     perSecond = ceiling;
-    double depth = 1 + pace() * (BURST_SECONDS + usualCommitMillis / 1000);
-    tokens += pace() * (now - filledAt) / 1000 - left;
-    tokens = Math.clamp(tokens, -pace() * MOST_DEBT_SECONDS, depth);
+    double earned = pace() * (now - filledAt) / 1000;
+    tokens = Math.clamp(tokens + earned, -chance(), 1 + pace() * BURST_SECONDS);
+    debt = Math.clamp(debt + left - earned, 0, 1 + pace() * MOST_DEBT_SECONDS);
     lastSecond.add(now, left);
     left = 0;
     filledAt = now;
@@ -94,15 +98,22 @@ final class Ceiling {
   }
 
   boolean hasRoomForNew() {
-    return hasRoom(0, PEAK * perSecond);
+    return hasRoom(-chance(), PEAK * perSecond + chance());
   }
 
   boolean hasRoomForHeld() {
-    return hasRoom(pace() * BURST_SECONDS / 2, (PACE + PEAK) / 2 * perSecond);
+    double leftForNew = Math.max((PEAK - PACE) / 2 * perSecond, chance());
+    return debt <= pace() * BURST_SECONDS
+        && hasRoom(pace() * BURST_SECONDS / 2, PEAK * perSecond - leftForNew);
+  }
+
+  /** How many new calls come together by chance. On a quiet shard that is more than a burst. */
+  private double chance() {
+    return Math.max(0, Math.sqrt(perSecond) / 2 - 1);
   }
 
   private boolean hasRoom(double spareTokens, double mostInASecond) {
-    return tokens - marked >= 1 + spareTokens
+    return tokens >= 1 + spareTokens
         && lastSecond.count() + marked < Math.round(mostInASecond);
   }
 
