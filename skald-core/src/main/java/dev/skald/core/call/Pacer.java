@@ -77,7 +77,7 @@ final class Pacer {
   /** Work that arose before this has been delayed by a fault. */
   private long delayedUntil = Long.MIN_VALUE;
 
-  /** When the last call that a fault delayed may have joined the backlog. */
+  /** When the last call that a fault delayed joined the backlog, unless a burst has followed. */
   private long lastDelayedAt = Long.MIN_VALUE;
 
   private long silenceMillis;
@@ -163,17 +163,21 @@ final class Pacer {
       return false;
     }
     calls++;
-    if (recovering) {
-      callsSinceFault++;
-      recovering = afterOutage || !isBurst(now);
-    }
+    demanded(now);
     return true;
   }
 
-  /** No fault explains more calls than it kept away, give or take three standard deviations. */
-  private boolean isBurst(long now) {
+  /** A new call has come, or would have if the pace had left room for its saga. */
+  void demanded(long now) {
+    if (!recovering) {
+      return;
+    }
+    // No fault explains more calls than it kept away, give or take three standard deviations.
     double expected = normal.perSecond() * (now - faultBegan) / 1000;
-    return recovering && callsSinceFault > BURST * expected + 3 * Math.sqrt(expected);
+    if (++callsSinceFault > BURST * expected + 3 * Math.sqrt(expected)) {
+      recovering = afterOutage;
+      lastDelayedAt = Long.MIN_VALUE;
+    }
   }
 
   /** For so long until now the shard has had no leader, stood still or been unable to commit. */
@@ -220,7 +224,7 @@ final class Pacer {
    */
   void refused(long backlogMillis, boolean retriesWait, long now) {
     serviceFull |= retriesWait;
-    if (now - backlogMillis <= lastDelayedAt && !isBurst(now)) {
+    if (now - backlogMillis <= lastDelayedAt) {
       recover(RETURN_MILLIS, 2 * RETURN_MILLIS, now);
     }
   }

@@ -181,7 +181,11 @@ final class Throttle {
 
   void refused(int saga) {
     refused = true;
-    admission.refused(saga, context.loop.millis());
+    long now = context.loop.millis();
+    if (!admission.wasRefused(saga) && !congested(now)) {
+      pacer.demanded(now);
+    }
+    admission.refused(saga, now);
   }
 
   private boolean wasRefused(int saga) {

@@ -52,10 +52,23 @@ class PacerTest {
   void aBacklogThatPacingMadeDoesNotProlongIt() {
     pacer = afterAGapOf(3000);
     long backlogBegan = now + 100;
-    run(1000, 10 * RATE);
+    run(1000, 2 * RATE);
 
     assertThat(recoverAt(RATE, () -> pacer.refused(now - backlogBegan, false, now)))
         .isEqualTo(7000);
+  }
+
+  @Test
+  void refusalsBehindAFaultsBacklogProlongItsRecoveryUntilABurst() {
+    pacer = afterAGapOf(3000);
+    long backlogBegan = now;
+    Runnable refusal = () -> pacer.refused(now - backlogBegan, false, now);
+    for (int second = 0; second < 10; second++) {
+      refusal.run();
+      run(1000, RATE);
+    }
+
+    assertThat(recoverAt(10 * RATE, refusal)).isBetween(4000L, 5000L);
   }
 
   @Test

@@ -1,0 +1,80 @@
+# Pacing by faults
+
+## The problem
+
+[The second design](one-budget-for-calls.md), with [its later mends](bugs/missing-calls.md), inferred a fault from the calls that were missing from an estimated rate.
+A small error in the estimate moved the end of a recovery by seconds. It held sound bursts for 8 s, began again at a hand-over, and made [seven tests pass by luck](lucky-tests.md).
+It also drained every backlog at 1.37 times the normal rate, so each second of a power cut cost nearly three more.
+
+The ceilings to keep are 1.5 times normal after one host's death, and twice normal after a longer outage.
+
+## Two designs
+
+**By lateness** (45a59bbf) estimates nothing. A call that is late by over 250 ms is put off once, by 2.5 times its lateness, so a backlog drains at 0.4 times the rate at which it arose.
+
+**By faults** (248466f1) takes the plain average of eight calm seconds. A shard sees its faults directly: it had no leader, its loop stood still, a commit or a receipt is overdue, or the service has no room.
+For a multiple of the fault's length, all calls keep under the ceiling, the newest first.
+
+Both ran in the simulated `Market`, at 500 sagas a second, each with a step on another shard. These are the provider's peaks over normal, on one seed:
+
+| day | limit | before | by lateness | by faults |
+| --- | --- | --- | --- | --- |
+| A host dies, with 600 ms calls | 1.5 | 1.35 | 1.40 | 1.35 |
+| A host dies and returns, with 50 ms calls | 1.5 | 1.29 | 1.39 | 1.35 |
+| All are down for 5.5 s | 2 | 1.35 | **6.48** | 1.83 |
+| One is dead, and another is down for 4 s | 2 | 1.36 | **5.17** | 1.85 |
+| One of five runs 30% of the time | 1.5 | 1.06 | 1.08 | 1.10 |
+
+And these are the longest waits, in ms:
+
+| day | before | by lateness | by faults |
+| --- | --- | --- | --- |
+| A host dies and returns | 3,552 | 3,106 | 3,624 |
+| All are down for 5.5 s | 22,049 | 19,827 | 13,481 |
+| One is dead, and another is down for 4 s | 17,971 | 14,463 | 10,431 |
+| The load triples | 99 | 110 | 110 |
+| The same, and a node pauses for 400 ms | 431 | 1,460 | 1,664 |
+| The load is 2.5 times normal, and a node hands over | 358 | 111 | 229 |
+
+Lateness fails because clients that waited outside start new sagas, which are punctual. On real nodes of one crowded core each, a power cut at 300 checkouts a second
+gave a peak of 3.86 by lateness and 1.81 by faults. So we chose faults. The pause during a burst is its one loss against the old design, which saw no calls missing there and paced nothing.
+
+## What the plain rule needed
+
+| case | what the plain rule did | what we did |
+| --- | --- | --- |
+| A short stall just before a burst | Held the burst for the whole recovery. | A recovery ends once more calls have come than the fault kept away. Not after an outage, where a tenfold load must still keep under the ceiling. |
+| A load balancer brings clients back late | Ran out before they came. | An outage lasts until three quarters of the normal rate is back, up to 30 s. |
+| Clients have run out of connections | With three times the fault's length, it ended while they were catching up: 930 calls against 900. | It lasts twice as long as the ceiling needs: four times the fault, or twice an outage. It ends early after 10 s with no backlog. |
+| Sagas are refused while a fault's backlog drains | They came back afterwards: 197 calls against 72. | Those refusals keep the recovery going. Refusals for a backlog that pacing made do not, since that once made pacing endless. |
+| Batches are 20 s apart | Would drain a held batch by the rate between batches. | What an outage's recovery leaves drains by the average since the outage began. |
+
+The first, second and last came from reading the old tests, and the others from their failures.
+
+## Wrong guesses
+
+**That the memory of refused sagas could go.** Without it, clients that come back take the room of new ones, which are refused in their turn. After a brown-out, new sagas still failed
+18 s after the service had recovered. The cache is back, as one array in `ServiceAdmission`.
+
+**That a marked call should keep its token until it leaves**, as before. When round trips rose to 120 ms during a recovery, the pace fell to 113 calls a second, for a demand of 333.
+That is just what happens to the survivors of a host's death. Tokens are now taken at the mark. A count of the last second bounds what leaves, and held-back calls make up for bunches.
+
+**That 25 ms of room is enough for new calls.** On a shard of 50 calls a second, chance bunches them by more, and 4 of 60 seeds had a wait over 100 ms. With room that grows as the square root of the rate, the worst of the 60 was 90 ms.
+
+## The lucky tests
+
+| test | cause | mend |
+| --- | --- | --- |
+| `aBrownOutEndsWithNoSurge…` | If a second ended in a new backlog's first 250 ms, admission expected the healthy rate of a failing service, and accepted far too many. | It does so only while nothing waits. Steps also get most of the turns before their deadlines force refusals. |
+| `failedRetries…` | No rule kept them to a quarter. | Each retry pays its line's recent share of failures from a budget of that size. Paying at the failure would come seconds late, and all at once. |
+| `aBurstIsServedOnceARecovery…`, `aHandOverDoesNotBegin…` | The recovery's end moved. | It is a time, which the next leader reads. |
+| `afterAWholeOutage…` | Not traced in the old design. | The new one failed once in another way: refused sagas hid a tenfold burst, so refusals kept one shard's recovery going. They now count as demand. |
+| `clientsThatWaitedOutAnOutage…` | Too little allowance for the rate's error, we think. | Three standard errors, where there were two. Its limit is now 2, as for every outage. |
+| `aSagaIsNotStartedWhileAShard…` | Half of its load was cut off from the start, so the normal rate left it out, and it was paced. | It has four calm seconds first. Its limits are unchanged. |
+
+A sound call's repeats also waited behind dead calls of its own action. Fewest failures first would not have mended that: behind a closed window, 700 dead calls
+get few attempts each. Those that have failed six times, or for 10 s, now have a line of their own.
+
+## Cost
+
+A call now adds to a few counters. It used to read the clock, look its action up in a map, and update two rings. We did not measure the difference.
