@@ -70,6 +70,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | --- | --- |
 | [One scheduler](scheduler.md) | Charging work its real time, and refusing by queueing delay, replaces a pile of quotas. |
 | [Bad neighbours](bad-neighbours.md) | Fair shares can't protect others from a slow handler, which has to leave the loop. |
+| [Pacing by faults](pacing-by-faults.md) | A shard can see its faults, so it need not infer them from missing calls. Delaying only late calls lets waiting clients swamp a service. |
 | [One budget for calls](one-budget-for-calls.md) | Each kind of call needs its own queue, and pacing must not feed on its own backlog. |
 | [The protections, switched off](protections-off.md) | At twice the capacity, they cut an undo's p99 from seconds to tens of milliseconds. |
 | [The bad days](bad-days.md) | A benchmark can flatter: ours would have passed a cluster that refused everything. |

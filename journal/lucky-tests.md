@@ -34,10 +34,11 @@ So a test that fails one time in twenty may well have been missed. Shares below 
 
 A wrong guess: making the cold read last minutes, so that it could never be too quick. That failed 35 of 61, since the first call then timed out in its queue.
 
-## Still lucky
+## Pacing needed a new design
 
-These are unchanged. Pacing estimates a rate from a few seconds, and infers a fault from the calls that are missing from it,
-so a small error moves the end of a recovery by seconds. We found no small rule that mends that. It needs a new design.
+Pacing estimated a rate from a few seconds, and inferred a fault from the calls that were missing from it,
+so a small error moved the end of a recovery by seconds. We found no small rule that mended that.
+[Pacing by faults](pacing-by-faults.md#the-lucky-tests) says what became of these tests.
 
 | test | fails | what happens |
 | --- | --- | --- |

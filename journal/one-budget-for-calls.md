@@ -1,5 +1,7 @@
 # One budget for held-back calls
 
+[Pacing by faults](pacing-by-faults.md) replaced the normal rate and the budget. The queues and windows still hold.
+
 ## Problem
 
 [The first design](pacing-by-modes.md) guessed at stalls and switched between modes, with about forty constants. Its output was its own input: pacing made a backlog, the

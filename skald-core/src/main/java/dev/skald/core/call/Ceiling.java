@@ -1,9 +1,10 @@
 package dev.skald.core.call;
 
 /**
- * Keeps one shard's calls to one service under a number a second. A token bucket spreads them as they
- * are marked, and a count of the last second bounds them however commits then bunch them. Held-back
- * calls pause to make up for any bunch that leaves, so that the count need not stop new ones.
+ * Keeps one shard's calls to one service under a number a second. A token bucket spreads them as
+ * they are marked, and a count of the last second bounds them however commits then bunch them.
+ * Held-back calls pause to make up for any bunch that leaves, so that the count need not stop new
+ * ones.
  */
 final class Ceiling {
   // The parts of the ceiling that are used on average, and in any one second. The rest allows for
@@ -113,8 +114,7 @@ final class Ceiling {
   }
 
   private boolean hasRoom(double spareTokens, double mostInASecond) {
-    return tokens >= 1 + spareTokens
-        && lastSecond.count() + marked < Math.round(mostInASecond);
+    return tokens >= 1 + spareTokens && lastSecond.count() + marked < Math.round(mostInASecond);
   }
 
   /** How many new calls may wait for room: two bursts, or what chance brings a quiet shard. */
