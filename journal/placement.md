@@ -69,6 +69,29 @@ These are from the real planner on `PaperCluster`, which carries out orders at o
 
 At 999 nodes a plan took 19 ms of CPU after one death, and 1.3 s after a zone's. It runs for 2 ms in each 20, and its longest step was 1.9 ms. The very first step in a fresh JVM took 40 ms.
 
+The whole core, simulated, grew from 12 nodes to 600 in 50 s with tiny shards, to the same 1.04 and 0.33%. Its 1,000 checkouts passed their audit.
+
+## A lost zone
+
+Every shard has a new leader within a second. But a node learned that a peer was dead only by waiting 640 ms for it, and among 600 it takes many seconds to have tried all 200. A saga could wait so at every step.
+News from the directory would come only after its own failover and two rounds of reports. Guessing that the whole zone is dead would send requests again in every restart by zones. So `ZoneProbe`
+only has the failure detector ask after the rest of a zone once three of its nodes are silent.
+
+These are simulated checkouts' waits in ms, on 600 nodes at 12,000 a second, with one seed. The second build also had newer routing between nodes. At 150 nodes, with the probe as the only difference, the third second's p99 fell from 2,639 to 101.
+
+| started in second | p50 before | p99 before | p50 after | p99 after |
+| --- | --- | --- | --- | --- |
+| 1 | 683 | 3,063 | 709 | 1,611 |
+| 2 | 673 | 2,660 | 285 | 875 |
+| 3 | 665 | 2,617 | 237 | 556 |
+| 4 | 123 | 2,013 | 204 | 488 |
+| 5 | 28 | 1,994 | 21 | 93 |
+
+The slowest took 2.3 s, against 3.5. I did not trace why the median stays at 200 ms until the fifth second, which is when the dead peers are no longer pinged.
+
+Nine real nodes on two cores, with one zone frozen, answered their slowest deposit in 1.0 s, and rebuilt 18 small replicas in 8 s. In `skald verify --faults zone`, every promise held in three rounds.
+The gaps in service were 8.1, 1.4 and 2.1 s. The last two came when the zone returned. The first came while the nine JVMs were still new, and I did not trace it.
+
 ## Not done
 
 - Spares are the weak point. Trios are never broken up to absorb them, so a fourth zone stays spare, and very unequal zones pass 0.7%.

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Nine nodes in three zones, of which the first, where the directory is led, is lost. */
+/** Nodes in three zones, of which the first, where the directory is led, is lost. */
 class ZonesTest {
   private static final int SHARDS = 9;
   private static final List<Integer> ZONE = List.of(0, 3, 6);
@@ -28,7 +28,7 @@ class ZonesTest {
   @Test
   void everyShardServesWithinTwoSecondsOfLosingAZoneFromTheFirstMoment() {
     Stage.play(
-        layout(9),
+        layout(9, SHARDS),
         stage -> {
           ZONE.stream().map(stage.cluster::node).forEach(Node::losePower);
 
@@ -47,9 +47,29 @@ class ZonesTest {
   }
 
   @Test
+  void aNodeThatFindsThreeOfAZoneSilentDoesNotWaitForEachOfTheRest() {
+    Stage.play(
+        layout(24, 24),
+        stage -> {
+          IntStream.range(0, 8).forEach(i -> stage.cluster.node(3 * i).losePower());
+          Node survivor = stage.cluster.node(1);
+          for (int shard : List.of(3, 6, 9)) {
+            survivor.submit(List.of(Request.read("tape", stage.keyOn(shard, "tape"))), all -> {});
+          }
+          stage.time.runFor(2000);
+
+          long began = stage.time.micros();
+          Request read = Request.read("tape", stage.keyOn(21, "tape"));
+
+          assertThat(stage.cluster.ask(survivor, read).status()).isEqualTo(200);
+          assertThat(stage.time.micros() - began).isLessThan(300_000);
+        });
+  }
+
+  @Test
   void afterARebuildAFurtherDeathStopsNothingAndTheZoneGetsItsCopiesBack() {
     Stage.play(
-        layout(9),
+        layout(9, SHARDS),
         stage -> {
           Reshaper operator = new Reshaper(stage.cluster);
           List<String> tapes = keyOnEach(stage, "tape");
@@ -82,7 +102,7 @@ class ZonesTest {
   @Test
   void aRebuildIsRefusedUnlessThreeNodesAreLeft() {
     Stage.play(
-        layout(3),
+        layout(3, SHARDS),
         stage -> {
           stage.cluster.node(2).losePower();
           stage.time.runFor(6000);
@@ -95,8 +115,8 @@ class ZonesTest {
     return IntStream.range(0, SHARDS).mapToObj(shard -> stage.keyOn(shard, type)).toList();
   }
 
-  private static Layout layout(int nodes) {
-    return new Layout(nodes, 1, SHARDS, new Settings(Stage.RETENTION, 4 << 10, 8))
+  private static Layout layout(int nodes, int shards) {
+    return new Layout(nodes, 1, shards, new Settings(Stage.RETENTION, 4 << 10, 8))
         .with(new Growth(0, Duration.ofSeconds(6)), 3);
   }
 }

@@ -63,6 +63,7 @@ public final class FailureDetector {
   private final Leaders leaders;
   private final Liveness liveness;
   private final Grid grid;
+  private final ZoneProbe zoneProbe;
   private final List<Watch> watches = new ArrayList<>();
 
   /** For a silent peer, the first relay that has brought an answer from it. */
@@ -76,6 +77,7 @@ public final class FailureDetector {
     this.clusterMap = clusterMap;
     this.leaders = leaders;
     liveness = leaders.liveness();
+    zoneProbe = new ZoneProbe(clusterMap, liveness);
     grid = new Grid(self, clusterMap, liveness);
   }
 
@@ -122,6 +124,7 @@ public final class FailureDetector {
 
   /** Call it on one loop, at every tick. {@code overdue} takes each peer that is asked again. */
   void tick(Pinger pinger, IntConsumer overdue) {
+    zoneProbe.tick();
     for (Peer peer; (peer = liveness.nextAdded()) != null; ) {
       if (peer.node != self) {
         watches.add(new Watch(peer));
@@ -186,6 +189,7 @@ public final class FailureDetector {
     if (watch.silentMillis >= DOWN_MILLIS && !peer.down()) {
       peer.setRelay(Liveness.DIRECT);
       markDown(peer);
+      zoneProbe.fellSilent(peer.node);
     }
     boolean silent = watch.silentMillis >= PING_MILLIS;
     boolean relayed = peer.relay() != Liveness.DIRECT;
