@@ -115,6 +115,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Time between machines](waits-between-machines.md) | A second batch in flight gave nothing, against our expectation. |
 | [The peer transport](transport.md) | Connecting each loop to its counterpart avoids both hand-offs and extra writes. |
 | [Relaying through a grid](relaying.md) | Writes carry less as a cluster grows, unless frames are gathered. The grid was replaced. |
+| [Bounding writes at any size](writes-at-any-size.md) | A budget that always holds, and two hops under lease, keep a host near its rate among twelve. |
 | [Peers and liveness](peers-and-liveness.md) | One way to send and one failure detector can serve every size of cluster. |
 | [Routing in the client](client-routing.md) | Going straight to the leader helps batched events, but not checkouts. |
 | [Streaming and silence](streaming-and-silence.md) | Waiting sagas should share a connection, and a client must notice a host that has gone silent. |

@@ -2,6 +2,7 @@
 
 This replaces the grid and the pacing that [Relaying through a grid](relaying.md) describes. That page still has the only figures from real
 hosts. **Everything here was measured in the simulation.**
+Its limit of 10 ms on waiting proved a mistake, and [two hops came back](writes-at-any-size.md).
 
 ## The problems
 

@@ -26,7 +26,7 @@ word, the version of the frames, and its loop. Someone on the path could alter t
 not get a frame accepted.
 
 Connections carry frames one way, which avoids settling who dials when both do. The price is that TCP's acknowledgements travel
-alone: all those sent from reads, HTTP's included, were 1.3% of a node's processor time.
+alone: all those sent from reads, HTTP's included, were 1.3% of a node's processor time. Since 0.4.0, [two nodes share one](writes-at-any-size.md#one-connection).
 
 ## Dead connections
 

@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.frame.Frames;
 import dev.skald.testkit.cluster.Costs;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ class FlatOutTest {
 
     String all = FlatOut.HEADING + "\n" + sample.line();
     assertThat(sample.failed()).as(all).isZero();
+    assertThat(sample.framesEach(Frames.Kind.RELAY) > 1).as(all).isEqualTo(nodes >= 100);
     assertThat(sample.writesEach()).as(all).isLessThan(writes);
     assertThat(sample.framesEach()).as(all).isLessThan(frames);
     assertThat(sample.bytesEach()).as(all).isLessThan(bytes);
