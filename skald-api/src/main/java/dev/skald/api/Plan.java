@@ -27,7 +27,11 @@ public final class Plan<I> {
     /** As SIGNAL, but only if its maker gives anything. */
     CONDITIONAL_SIGNAL,
     /** As CONDITIONAL_SIGNAL, but its time-out leads on to the next step. */
-    OPTIONAL_SIGNAL;
+    OPTIONAL_SIGNAL,
+    /** One other saga. Its maker is a {@link Children}. */
+    CHILD,
+    /** The same, for any number. */
+    CHILDREN;
 
     public boolean waits() {
       return this == SIGNAL || this == CONDITIONAL_SIGNAL || this == OPTIONAL_SIGNAL;
@@ -44,7 +48,8 @@ public final class Plan<I> {
    *
    * @param stage steps with the same number run in parallel
    * @param work makes its {@link Work}, or its {@link Action}s
-   * @param signalType what a step waits for, and for how long in {@code timeout}
+   * @param signalType what a step waits for, and for how long in {@code timeout}; or the type of
+   *     its children's results
    */
   public record Entry<I>(
       String name, Kind kind, int stage, Maker<I> work, Class<?> signalType, Duration timeout) {}
@@ -142,6 +147,73 @@ public final class Plan<I> {
   /** Adds a step that runs all the given work in parallel. */
   public <R> Result<List<R>> all(String name, BiFunction<I, Progress, List<Work<R>>> work) {
     return add(name, Kind.EACH, work::apply);
+  }
+
+  /**
+   * Adds a step that runs another saga, up to its point of no return or its end. The child then
+   * completes or is undone with this saga. {@link Saga#childId} gives its id.
+   */
+  public <C> Result<Void> child(String name, Saga<C, ?> saga, BiFunction<I, Progress, C> input) {
+    return addChildren(name, Kind.CHILD, only(saga, input), Void.class);
+  }
+
+  /** The same, with the child's result, which must not come from one of its final steps. */
+  public <C, R> Result<R> child(
+      String name, Saga<C, R> saga, BiFunction<I, Progress, C> input, Class<R> resultType) {
+    return addChildren(name, Kind.CHILD, only(saga, input), resultType);
+  }
+
+  /**
+   * As {@link #child}, once for each of {@code inputs}, in parallel. {@code itemName} gives each a
+   * name of its own, which becomes part of its id.
+   */
+  public <C> Result<Void> children(
+      String name,
+      Saga<C, ?> saga,
+      BiFunction<I, Progress, List<C>> inputs,
+      Function<C, String> itemName) {
+    return addChildren(name, Kind.CHILDREN, named(saga, inputs, itemName), Void.class);
+  }
+
+  /** The same, with the children's results, in the order of their inputs. */
+  public <C, R> Result<List<R>> children(
+      String name,
+      Saga<C, R> saga,
+      BiFunction<I, Progress, List<C>> inputs,
+      Function<C, String> itemName,
+      Class<R> resultType) {
+    if (resultType == Void.class) {
+      throw new IllegalArgumentException("Step " + name + " has no results; leave out their type");
+    }
+    return addChildren(name, Kind.CHILDREN, named(saga, inputs, itemName), resultType);
+  }
+
+  private <C> Children<I> only(Saga<C, ?> saga, BiFunction<I, Progress, C> input) {
+    return new Children<>(
+        saga, (in, done) -> List.of(new Children.Item("", input.apply(in, done))));
+  }
+
+  private <C> Children<I> named(
+      Saga<C, ?> saga, BiFunction<I, Progress, List<C>> inputs, Function<C, String> itemName) {
+    return new Children<>(
+        saga,
+        (in, done) ->
+            inputs.apply(in, done).stream()
+                .map(input -> new Children.Item(itemName.apply(input), input))
+                .toList());
+  }
+
+  private <R> Result<R> addChildren(String name, Kind kind, Children<I> work, Class<?> resultType) {
+    if (firstFinalStage != Saga.NEVER) {
+      throw new IllegalStateException(
+          "Step "
+              + name
+              + " runs a saga that may be undone, so it must come before pointOfNoReturn()");
+    }
+    if (resultType != Void.class) {
+      work.requireEarlyResult(name);
+    }
+    return add(name, kind, work, resultType, Duration.ZERO);
   }
 
   /**
@@ -289,6 +361,11 @@ public final class Plan<I> {
   }
 
   <O> Saga<I, O> build(String name, int version, Class<I> inputType, Result<O> result) {
+    for (Entry<I> entry : entries) {
+      if (entry.work() instanceof Children<I> children) {
+        children.requireWaitsWithin(deadline, name);
+      }
+    }
     return new Saga<>(
         name,
         version,

@@ -38,6 +38,21 @@ public record Saga<I, O>(
     published = List.copyOf(published);
   }
 
+  /** The id of the child that a {@link Plan#child} step starts, in this saga's run {@code id}. */
+  public String childId(String id, String step) {
+    return childId(id, step, "");
+  }
+
+  /** The same for one item of a {@link Plan#children} step. */
+  public String childId(String id, String step, String itemName) {
+    for (Plan.Entry<I> entry : steps) {
+      if (entry.name().equals(step) && entry.work() instanceof Children) {
+        return Children.idOf(name, id, step, itemName);
+      }
+    }
+    throw new IllegalArgumentException(name + " has no step \"" + step + "\" with children");
+  }
+
   /** Version 1 of a saga. {@code plan} declares its steps, and returns its result. */
   public static <I, O> Saga<I, O> of(
       String name, Class<I> inputType, Function<Plan<I>, Result<O>> plan) {

@@ -89,6 +89,18 @@ public sealed interface Envelope {
               in.bytes(),
               ReplyTo.read(in));
       case 9 -> new Cancel(Address.read(in), Address.read(in), ReplyTo.read(in));
+      case 17 ->
+          new ChildStart(
+              ChildKey.read(in),
+              in.varint(),
+              in.varint(),
+              Address.read(in),
+              SagaModel.Terms.read(in),
+              in.bytes(),
+              in.string(),
+              epoch);
+      case 18 -> new ChildOrder(ChildKey.read(in), Address.read(in), in.oneOf(ChildOrder.KINDS));
+      case 19 -> new ChildReport(ChildKey.read(in), in.oneOf(ChildReport.KINDS), in.bytes());
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
@@ -286,6 +298,84 @@ public sealed interface Envelope {
     public void writeTo(Output out) {
       terms.writeTo(saga.writeTo(from.writeTo(begin(out, 5, epoch))));
       ReplyTo.write(replyTo, out.bytes(input));
+    }
+  }
+
+  /** A message between a saga and one of its children. Its sender chooses its lane. */
+  sealed interface OfFamily extends Envelope {}
+
+  /** Starts a child, whose {@code terms} have the time that its parent has left. */
+  record ChildStart(
+      ChildKey key,
+      int parentVersion,
+      int parentStep,
+      Address child,
+      SagaModel.Terms terms,
+      byte[] input,
+      String trace,
+      int epoch)
+      implements OfFamily {
+    @Override
+    public int destination() {
+      return child.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(begin(out, 17, epoch)).varint(parentVersion).varint(parentStep);
+      terms.writeTo(child.writeTo(out));
+      out.bytes(input).string(trace);
+    }
+  }
+
+  /** What a parent tells a child that it has started. */
+  record ChildOrder(ChildKey key, Address child, Kind kind) implements OfFamily {
+    private static final Kind[] KINDS = Kind.values();
+
+    /** Stored by position: add only at the end. */
+    public enum Kind {
+      FINISH,
+      UNDO,
+      /** It will be undone, but after an undo that waits. See {@link Waiting}. */
+      UNDO_WAITS
+    }
+
+    @Override
+    public int destination() {
+      return child.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      child.writeTo(key.writeTo(out.u8(18))).u8(kind.ordinal());
+    }
+  }
+
+  /** What a child tells its parent. */
+  record ChildReport(ChildKey key, Kind kind, byte[] detail) implements OfFamily {
+    private static final Kind[] KINDS = Kind.values();
+
+    /** Stored by position: add only at the end. */
+    public enum Kind {
+      /** It waits for a signal, or has stalled. */
+      HELD_UP,
+      /** It will do as its parent decides. {@code detail} is its result. */
+      PREPARED,
+      /** It has decided to undo, for the reason in {@code detail}. */
+      REFUSED,
+      /** One of its undos waits. See {@link Waiting}. */
+      UNDO_WAITS,
+      ENDED
+    }
+
+    @Override
+    public int destination() {
+      return key.parent().hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      key.writeTo(out.u8(19)).u8(kind.ordinal()).bytes(detail);
     }
   }
 

@@ -315,6 +315,8 @@ public final class Inbox {
           case Envelope.Start start -> context.names.listRow(start.saga(), needed);
           case Envelope.StepReply reply when needsRow.test(reply) ->
               needed.accept(Key.of(Table.SAGA.key(reply.saga())));
+          case Envelope.ChildStart start -> context.names.listRow(start.child(), needed);
+          case Envelope.ChildOrder order -> needed.accept(Key.of(Table.SAGA.key(order.child())));
           default -> {}
         }
       }

@@ -83,6 +83,7 @@ final class Dispatcher {
       case Envelope.Start start -> sagas.start(start);
       case Envelope.Signal signal -> sagas.signal(signal);
       case Envelope.Cancel cancel -> sagas.cancel(cancel);
+      case Envelope.OfFamily message -> sagas.receive(message);
       case Envelope.Congested notice -> outbox.receive(notice);
     }
   }

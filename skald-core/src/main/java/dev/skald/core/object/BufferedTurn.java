@@ -288,6 +288,10 @@ final class BufferedTurn implements Turn<Object> {
       throw guard.fail(new UnavailableCodeException(named.part()));
     }
     Address to = address(saga.name(), "A saga's id", id);
+    String reserved = model.whyReserved(to);
+    if (reserved != null) {
+      throw new IllegalArgumentException(reserved);
+    }
     byte[] json = encode(model.input(), input);
     Envelope start = new Envelope.Start(object.address, to, model.terms(), json, replyTo, epoch);
     add(new Effect.Post(start, to), id);

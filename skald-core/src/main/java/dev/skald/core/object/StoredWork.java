@@ -40,6 +40,9 @@ public final class StoredWork {
       case Envelope.Start start ->
           needed.accept(
               Parts.plan(start.saga().type(), start.terms().version(), start.terms().shape()));
+      case Envelope.ChildStart start ->
+          needed.accept(
+              Parts.plan(start.child().type(), start.terms().version(), start.terms().shape()));
       default -> {}
     }
   }

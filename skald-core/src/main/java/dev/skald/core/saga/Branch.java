@@ -6,7 +6,7 @@ import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
-/** One piece of a saga's work: a step on one object, one call, or the wait for one signal. */
+/** One piece of a saga's work: a step on one object, one call, one wait, or a step's children. */
 final class Branch {
   /** Stored by position: add only at the end. */
   enum Kind {
@@ -14,7 +14,9 @@ final class Branch {
     CALL,
     SIGNAL,
     /** A wait whose time-out leads on to the next step. */
-    OPTIONAL_SIGNAL
+    OPTIONAL_SIGNAL,
+    /** All the children of one step, which {@link ChildRows} lists. */
+    CHILDREN
   }
 
   /** Stored by position: add only at the end. */
@@ -30,7 +32,9 @@ final class Branch {
     /** Its undo failed, and is to be sent again. */
     TO_UNDO_AGAIN,
     /** Nothing of it remains. */
-    CLOSED
+    CLOSED,
+    /** Its children are completing, after which it is applied again. */
+    FINISHING
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -40,7 +44,7 @@ final class Branch {
   final int stage;
   final Kind kind;
 
-  /** The object; or a service's name, or "signal", with an empty key. */
+  /** The object; or the name of a service, of a child's type or "signal", with an empty key. */
   final Address target;
 
   State state = State.PENDING;

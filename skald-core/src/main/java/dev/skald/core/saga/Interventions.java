@@ -286,6 +286,11 @@ final class Interventions {
     if (saga.status == SagaRow.Status.FINISHING || saga.status == SagaRow.Status.COMPLETED) {
       throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
     }
+    if (saga.parent != null && !saga.ended() && saga.status != SagaRow.Status.COMPENSATING) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "the saga is a step of " + saga.parent.key().parent() + ", so cancel that");
+    }
     if (saga.status == SagaRow.Status.RUNNING) {
       machine.cancel(saga, sender);
     }

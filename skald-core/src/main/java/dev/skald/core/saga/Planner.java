@@ -1,6 +1,7 @@
 package dev.skald.core.saga;
 
 import dev.skald.api.Action;
+import dev.skald.api.Children;
 import dev.skald.api.FinalWork;
 import dev.skald.api.Plan;
 import dev.skald.api.Progress;
@@ -38,7 +39,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,7 @@ final class Planner {
 
   private static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
-  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  static final int MAX_MESSAGE_BYTES = 4 << 20;
 
   /** Once a saga has decided to complete, only the size of its row limits its pieces in all. */
   private static final int MAX_DECIDED_BRANCHES = 2 * MAX_BRANCHES;
@@ -61,14 +61,21 @@ final class Planner {
    */
   record Piece(Branch branch, String name, byte[] body, @Nullable String callName) {}
 
+  /** Where a step is likely to go, if that is known. */
+  interface Guess {
+    @Nullable Branch of(SagaModel model, int step);
+  }
+
   private final TurnContext context;
   private final Catalog catalog;
   private final SagaStore store;
+  private final ChildPlanner children;
 
   Planner(TurnContext context, SagaStore store) {
     this.context = context;
     this.store = store;
     catalog = context.catalog;
+    children = new ChildPlanner(context);
   }
 
   /** The plan that the saga started with, if this build has it. */
@@ -161,7 +168,8 @@ final class Planner {
     }
     List<String> leaving =
         pieces.stream()
-            .filter(piece -> !piece.branch().isWait())
+            .filter(
+                piece -> !piece.branch().isWait() && piece.branch().kind != Branch.Kind.CHILDREN)
             .map(piece -> partOf(saga, piece))
             .filter(agreement::isLeaving)
             .toList();
@@ -238,7 +246,12 @@ final class Planner {
     Plan.Entry<Object> entry = model.step(step);
     int first = pieces.size();
     Done done = new Done(saga, model);
-    for (Object work : workOf(entry, inputOf(saga, model), done)) {
+    List<?> all = workOf(entry, inputOf(saga, model), done);
+    if (entry.work() instanceof Children && !all.isEmpty()) {
+      pieces.add(children.piece(saga, model, step, all));
+      return pieces;
+    }
+    for (Object work : all) {
       pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, entry, work));
     }
     for (int i = first; i < pieces.size(); i++) {
@@ -268,31 +281,43 @@ final class Planner {
    * signal. {@code unknown} gives a guess, or null, for a step that needs an earlier one's result.
    * Nothing that goes wrong here counts: it will go wrong again when its step's time comes.
    */
-  List<Branch> forecast(
-      SagaRow saga, SagaModel model, Object input, IntFunction<@Nullable Branch> unknown) {
+  List<Branch> forecast(SagaRow saga, SagaModel model, Object input, Guess unknown) {
     List<Branch> needs = new ArrayList<>();
-    Progress nothingYet = new NothingDone(saga.address.key());
     UserCode.Code<List<Branch>> lookAhead =
         () -> {
-          for (int step = 0; step < model.saga().steps().size(); step++) {
-            Plan.Entry<Object> entry = model.step(step);
-            if (entry.kind().waits()) {
-              break;
-            }
-            try {
-              for (Object work : entry.work().apply(model.input().copy(input), nothingYet)) {
-                needs.add(branchFor(step, entry.stage(), work));
-              }
-            } catch (RuntimeException notYetKnown) {
-              Optional.ofNullable(unknown.apply(step)).ifPresent(needs::add);
-            }
-          }
+          addNeeds(model, input, saga.address.key(), unknown, needs);
           return needs;
         };
     try {
       return context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
     } catch (Failure endsHere) {
       return needs;
+    }
+  }
+
+  /** A step's first child stands for the rest. */
+  private void addNeeds(SagaModel model, Object input, String id, Guess unknown, List<Branch> needs)
+      throws Refusal {
+    Progress nothingYet = new NothingDone(id);
+    for (int step = 0; step < model.saga().steps().size(); step++) {
+      Plan.Entry<Object> entry = model.step(step);
+      if (entry.kind().waits()) {
+        break;
+      }
+      try {
+        for (Object work : entry.work().apply(model.input().copy(input), nothingYet)) {
+          if (work instanceof Children.Item first) {
+            String childId = model.saga().childId(id, entry.name(), first.name());
+            addNeeds(catalog.childOf(model, step), first.input(), childId, unknown, needs);
+            break;
+          }
+          needs.add(branchFor(step, entry.stage(), work));
+        }
+      } catch (RuntimeException notYetKnown) {
+        Optional.ofNullable(unknown.of(model, step))
+            .filter(usual -> usual.kind != Branch.Kind.CHILDREN)
+            .ifPresent(needs::add);
+      }
     }
   }
 
@@ -434,6 +459,11 @@ final class Planner {
         : context.user.runFirmly(saga.address, stageOf(saga), () -> resultOf(saga, model));
   }
 
+  /** The result of a child that has done all that can be undone, as its parent takes it. */
+  byte[] resultFor(ParentLink parent, SagaRow saga, SagaModel model) throws Failure {
+    return children.resultFor(parent, saga, model, new Done(saga, model));
+  }
+
   /** Whether that shows without running any of the application's code. */
   private static boolean hasNoResult(SagaRow saga, SagaModel model) {
     return model.saga().result() instanceof Result.OfStep<?> step
@@ -521,10 +551,11 @@ final class Planner {
       }
       List<@Nullable Object> values = earlier != null ? earlier.again() : readResults(step);
       return switch (entry.kind()) {
-        case ONE, SIGNAL -> values.getFirst();
+        case ONE, SIGNAL, CHILD -> values.getFirst();
         case OPTIONAL, CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
             values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
         case EACH -> values;
+        case CHILDREN -> entry.signalType() == Void.class ? null : values;
       };
     }
 
@@ -533,7 +564,10 @@ final class Planner {
       StepResults results = new StepResults(step, lastRead);
       List<@Nullable Object> values = new ArrayList<>(1);
       for (int i = 0; i < saga.branches.size(); i++) {
-        if (saga.branches.get(i).step == step) {
+        Branch branch = saga.branches.get(i);
+        if (branch.step == step && branch.kind == Branch.Kind.CHILDREN) {
+          children.results(saga, model, i).forEach(decoder -> values.add(results.add(decoder)));
+        } else if (branch.step == step) {
           values.add(results.add(decoderOf(i, ifVoid)));
         }
       }

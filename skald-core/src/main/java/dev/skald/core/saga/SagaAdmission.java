@@ -56,7 +56,7 @@ final class SagaAdmission {
     long now = context.loop.millis();
     Set<Object> spared = new HashSet<>();
     Set<Object> withRoom = new HashSet<>();
-    for (Branch need : planner.forecast(saga, model, input, step -> usual(model, step))) {
+    for (Branch need : planner.forecast(saga, model, input, this::usual)) {
       Address to = need.target;
       boolean call = need.kind == Branch.Kind.CALL;
       if (need.isWait()) {

@@ -59,6 +59,7 @@ public final class SagaEngine {
   private final SagaRepeats repeats;
   private final Interventions interventions;
   private final PublishedResults published;
+  private final FamilyInbox relatives;
 
   public SagaEngine(
       TurnContext context,
@@ -79,6 +80,7 @@ public final class SagaEngine {
     repeats = new SagaRepeats(store, journal);
     interventions = new Interventions(context, store, planner, machine, outbox, refused, repeats);
     published = new PublishedResults(context, planner);
+    relatives = new FamilyInbox(context, store, planner, machine, machine.family);
   }
 
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
@@ -96,6 +98,10 @@ public final class SagaEngine {
       // Only now, since a build that lacks the type must still answer a repeat truly.
       if (model == null) {
         throw Interventions.notOpen(address);
+      }
+      String reserved = model.whyReserved(address);
+      if (reserved != null) {
+        throw new Failure(ResultCode.INVALID, reserved);
       }
       model = startable(model);
       UserCode.Parsed<Object> input = body.read(model.input());
@@ -195,6 +201,7 @@ public final class SagaEngine {
     json.text(
         "step",
         saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
+    machine.family.describe(saga, json);
     return markDecided(saga, json)
         .text("reason", saga.reason)
         .text("stalled", saga.ended() ? "" : stalled(saga));
@@ -341,6 +348,10 @@ public final class SagaEngine {
     store.warmer.warm();
   }
 
+  public void receive(Envelope.OfFamily message) {
+    relatives.receive(message);
+  }
+
   public void receive(Envelope.StepReply reply) {
     // A saga outlives every reply that it needs; only one that an undo overtook can come later.
     SagaRow saga = store.sender(reply.saga(), reply.key());
@@ -407,7 +418,7 @@ public final class SagaEngine {
   public void callStalled(Call call, String reason) {
     SagaRow saga = running(call.owner());
     saga.branches.get(call.key().branch()).stall = reason;
-    store.save(saga);
+    machine.save(saga);
   }
 
   /** Journals an operator's word on a call. What follows from it is recorded next. */

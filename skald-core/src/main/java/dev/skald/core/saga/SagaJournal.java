@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.model.Address;
 import dev.skald.core.wire.Bytes;
 
 /** Writes the entry in a saga's journal for each thing that {@link SagaMachine} does. */
@@ -34,6 +35,15 @@ final class SagaJournal {
         saga, new Entry(branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
     if (!saga.trace.isEmpty()) {
       context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+    }
+  }
+
+  /** The same for one of a branch's children. */
+  void child(SagaRow saga, int index, Address child, Entry.Verdict verdict, byte[] detail) {
+    String name = planner.stepName(saga, saga.branches.get(index).step);
+    store.record(saga, new Entry(child, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
+    if (verdict != Entry.Verdict.STARTED) {
+      context.span(saga.trace, name, child, verdict.label(), saga.phaseAt);
     }
   }
 

@@ -36,6 +36,7 @@ final class SagaMachine {
   private final Outbox outbox;
   private final CallIntake calls;
   private final DeferredMessages deferred;
+  final Family family;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
   private final Consumer<SagaRow> tellWaiters;
@@ -57,6 +58,7 @@ final class SagaMachine {
     this.tellWaiters = tellWaiters;
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
+    family = new Family(context, outbox, journal);
   }
 
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
@@ -112,7 +114,7 @@ final class SagaMachine {
     if (saga.branches.get(index).state == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
-      store.save(saga);
+      save(saga);
     }
   }
 
@@ -137,18 +139,31 @@ final class SagaMachine {
 
   /** An undo must wait to delete its object, and so must the undos that are due after it. */
   void undoWaits(SagaRow saga, int index, String reason) {
+    markWaiting(saga);
+    undoFailed(saga, index, reason);
+  }
+
+  /** The same has happened to another saga of its tree. */
+  void relativeWaits(SagaRow saga) {
+    if (!saga.waitIsSpread) {
+      markWaiting(saga);
+    }
+    save(saga);
+  }
+
+  private void markWaiting(SagaRow saga) {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.state == Branch.State.APPLIED) {
         outbox.post(new Envelope.Waiting(branch.target.hash(), saga.keyOf(i)));
       }
     }
-    undoFailed(saga, index, reason);
+    family.spreadWait(saga);
   }
 
   void undoFailed(SagaRow saga, int index, String reason) {
     tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
-    store.save(saga);
+    save(saga);
   }
 
   private void tryAgainLater(
@@ -184,6 +199,31 @@ final class SagaMachine {
 
   void cancel(SagaRow saga, String sender) {
     decideToUndo(saga, "", sender.isEmpty() ? "it was cancelled" : "it was cancelled by " + sender);
+    proceed(saga);
+  }
+
+  /** Goes on from what {@link FamilyInbox} has recorded of one of a branch's children. */
+  void childReported(SagaRow saga, int index) {
+    boolean doomed =
+        saga.status == SagaRow.Status.COMPENSATING
+            && saga.branches.get(index).state == Branch.State.PENDING;
+    if (!doomed) {
+      family.advance(saga, index);
+    }
+    proceed(saga);
+  }
+
+  void finishWithParent(SagaRow saga) {
+    if (saga.status == SagaRow.Status.PREPARED) {
+      decideToFinish(saga);
+    }
+    proceed(saga);
+  }
+
+  void undoWithParent(SagaRow saga) {
+    if (saga.status == SagaRow.Status.RUNNING || saga.status == SagaRow.Status.PREPARED) {
+      turnBack(saga, "", "its parent was undone");
+    }
     proceed(saga);
   }
 
@@ -267,14 +307,26 @@ final class SagaMachine {
   }
 
   /** The one decision against finishing. It loses to any earlier decision. */
-  private void decideToUndo(SagaRow saga, String step, String reason) {
+  void decideToUndo(SagaRow saga, String step, String reason) {
     if (saga.status == SagaRow.Status.RUNNING) {
-      saga.status = SagaRow.Status.COMPENSATING;
-      store.putReason(saga, step, reason);
-      saga.stall = "";
-      saga.phaseAt = context.now();
-      journal.decidedToUndo(saga);
+      turnBack(saga, step, reason);
+      family.reportRefusal(saga);
     }
+  }
+
+  private void turnBack(SagaRow saga, String step, String reason) {
+    saga.status = SagaRow.Status.COMPENSATING;
+    store.putReason(saga, step, reason);
+    saga.stall = "";
+    saga.phaseAt = context.now();
+    journal.decidedToUndo(saga);
+  }
+
+  private void decideToFinish(SagaRow saga) {
+    saga.status = SagaRow.Status.FINISHING;
+    journal.decidedToFinish(saga);
+    freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
+    family.finishAll(saga);
   }
 
   private void proceed(SagaRow saga) {
@@ -284,6 +336,11 @@ final class SagaMachine {
     if (saga.status == SagaRow.Status.COMPENSATING) {
       goBack(saga);
     }
+    save(saga);
+  }
+
+  void save(SagaRow saga) {
+    family.reportIfHeldUp(saga);
     store.save(saga);
   }
 
@@ -295,24 +352,14 @@ final class SagaMachine {
         stall(saga, Planner.lacking(saga));
         return;
       }
-      if (saga.stages == model.saga().firstFinalStage() && saga.status == SagaRow.Status.RUNNING) {
-        String obstacle;
-        try {
-          obstacle = planner.whyNotFinish(saga, model);
-        } catch (Failure notNow) {
-          stall(saga, notNow.reason());
-          return;
-        }
-        if (obstacle != null) {
-          decideToUndo(saga, "", "its plan failed: " + obstacle);
-          return;
-        }
-        saga.status = SagaRow.Status.FINISHING;
-        journal.decidedToFinish(saga);
-        freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
+      if (saga.status == SagaRow.Status.PREPARED) {
+        saga.stall = "";
+        return;
       }
       try {
-        if (saga.stages == model.stages()) {
+        if (mustDecide(saga, model)) {
+          decideOrPrepare(saga, model);
+        } else if (saga.stages == model.stages()) {
           saga.result = planner.result(saga, model);
           freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
@@ -340,17 +387,46 @@ final class SagaMachine {
     }
   }
 
+  /** A saga on its own that has no final steps just ends. */
+  private static boolean mustDecide(SagaRow saga, SagaModel model) {
+    return saga.status == SagaRow.Status.RUNNING
+        && (saga.stages == model.saga().firstFinalStage()
+            || (saga.isInTree() && saga.stages == model.stages()));
+  }
+
+  /**
+   * Fails if the saga could not finish. Only a root decides, and a child leaves it to its parent.
+   */
+  private void decideOrPrepare(SagaRow saga, SagaModel model) throws Failure {
+    if (saga.stages == model.saga().firstFinalStage()) {
+      String obstacle = planner.whyNotFinish(saga, model);
+      if (obstacle != null) {
+        throw new Failure(ResultCode.TOO_LARGE, obstacle);
+      }
+    } else {
+      planner.result(saga, model);
+    }
+    if (saga.parent == null) {
+      decideToFinish(saga);
+    } else {
+      byte[] result = planner.resultFor(saga.parent, saga, model);
+      saga.status = SagaRow.Status.PREPARED;
+      family.report(saga, Envelope.ChildReport.Kind.PREPARED, result);
+    }
+  }
+
   private void stall(SagaRow saga, String reason) {
     saga.stall = reason;
     saga.retryAt = context.time.retryTime(++saga.failures);
   }
 
   /**
-   * When the saga last waited for something outside the cluster, or else when it started. A call
-   * that is queued long after that has been delayed by a fault, and is paced.
+   * When the saga last waited for its tree or for something outside the cluster, or else when it
+   * started. A call that is queued long after that has been delayed by a fault, and is paced.
    */
   private long readySince(SagaRow saga) {
-    if (!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT) {
+    if ((!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT)
+        || (saga.isInTree() && saga.status == SagaRow.Status.FINISHING)) {
       return context.now();
     }
     for (Branch branch : saga.branches) {
@@ -409,6 +485,7 @@ final class SagaMachine {
                       .traced(saga.trace),
                   since);
         }
+        case CHILDREN -> family.launch(saga, index, piece.body());
         case SIGNAL, OPTIONAL_SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();
           if (saga.signal(model.step(branch.step).name()) != null) {
@@ -468,6 +545,8 @@ final class SagaMachine {
     String service = branch.target.type();
     if (branch.kind == Branch.Kind.OBJECT) {
       sendUndo(saga, index);
+    } else if (branch.kind == Branch.Kind.CHILDREN) {
+      family.undo(saga, index);
     } else if (branch.isWait()) {
       branch.settle(Branch.State.CLOSED);
     } else if (branch.state == Branch.State.APPLIED) {
@@ -531,6 +610,7 @@ final class SagaMachine {
               : replyTo.refused(saga.address, saga.reason));
     }
     deferred.sendAgain(saga);
+    family.ended(saga);
     store.retire(saga);
     context.counters.add(
         completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);

@@ -20,7 +20,10 @@ record SagaRepeats(SagaStore store, Journal journal) {
         plans.stream().map(SagaModel::input).toList(),
         () ->
             saga.ended()
-                ? inJournal(saga, "", entry -> entry.outcome() == Entry.Verdict.STARTED)
+                ? inJournal(
+                    saga,
+                    "",
+                    entry -> entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty())
                 : store.origin(saga).input());
   }
 

@@ -30,7 +30,9 @@ final class SagaRow implements Row {
     FINISHING("running"),
     COMPENSATING("compensating"),
     COMPLETED("completed"),
-    COMPENSATED("compensated");
+    COMPENSATED("compensated"),
+    /** A child that has done all that can be undone, and waits for its parent's decision. */
+    PREPARED("running");
 
     final String label;
 
@@ -49,6 +51,12 @@ final class SagaRow implements Row {
   private static final int BEFORE_STEPS_LANE = 0x10;
 
   private static final int STATUS_BITS = 0x0F;
+
+  // The flags that end its rarities.
+  private static final int HAS_DEFERRED = 1;
+  private static final int HAS_PARENT = 2;
+  private static final int HAS_CHILDREN = 4;
+  private static final int WAIT_IS_SPREAD = 8;
 
   static final int NOT_RESIDENT = -1;
 
@@ -136,6 +144,12 @@ final class SagaRow implements Row {
   boolean hasCallback;
   String trace = "";
 
+  @Nullable ParentLink parent;
+  boolean hasChildren;
+
+  /** See {@link Family#spreadWait}. */
+  boolean waitIsSpread;
+
   // These are not stored. They save looking up, parsing and encoding the same thing at each reply.
   @Nullable SagaModel plan;
   private @Nullable Key key;
@@ -183,7 +197,7 @@ final class SagaRow implements Row {
         return false;
       }
     }
-    return !wasHeldUp() && signals.isEmpty();
+    return !wasHeldUp() && signals.isEmpty() && !hasChildren;
   }
 
   private boolean wasHeldUp() {
@@ -193,6 +207,10 @@ final class SagaRow implements Row {
         || listed
         || restartedAt != 0
         || deferred != null;
+  }
+
+  boolean isInTree() {
+    return parent != null || hasChildren;
   }
 
   boolean ended() {
@@ -232,7 +250,11 @@ final class SagaRow implements Row {
   boolean hasPassed(int step, int stage) {
     return stage < stages
         && branches.stream()
-            .allMatch(branch -> branch.step != step || branch.state == Branch.State.APPLIED);
+            .allMatch(
+                branch ->
+                    branch.step != step
+                        || branch.state == Branch.State.APPLIED
+                        || branch.state == Branch.State.FINISHING);
   }
 
   /** The first step whose signal it is waiting for now, or -1. */
@@ -245,13 +267,14 @@ final class SagaRow implements Row {
     return -1;
   }
 
+  /** A child may be doing so. If none is, they time out by themselves. */
   boolean waitsForListedCall() {
     return branches.stream()
         .anyMatch(
             branch ->
-                branch.kind == Branch.Kind.CALL
-                    && branch.state == Branch.State.PENDING
-                    && !branch.stall.isEmpty());
+                branch.state == Branch.State.PENDING
+                    && (branch.kind == Branch.Kind.CHILDREN
+                        || (branch.kind == Branch.Kind.CALL && !branch.stall.isEmpty())));
   }
 
   /** It never changes, since the release of a step's key must not overtake the step. */
@@ -353,7 +376,7 @@ final class SagaRow implements Row {
 
   void writeState(Output out) {
     boolean outcome = hasOutcome();
-    boolean rarities = wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0;
+    boolean rarities = wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0 || isInTree();
     int omitted = (outcome ? 0 : NO_OUTCOME) | (rarities ? 0 : NO_RARITIES);
     out.u8(
         status.ordinal()
@@ -410,14 +433,26 @@ final class SagaRow implements Row {
     trace = in.string();
     restartedAt = in.varlong();
     epoch = (int) in.varlong();
-    deferred = in.bool() ? DeferredMessages.Queue.read(in) : null;
+    int flags = in.u8();
+    deferred = (flags & HAS_DEFERRED) != 0 ? DeferredMessages.Queue.read(in) : null;
+    parent = (flags & HAS_PARENT) != 0 ? ParentLink.read(in) : null;
+    hasChildren = (flags & HAS_CHILDREN) != 0;
+    waitIsSpread = (flags & WAIT_IS_SPREAD) != 0;
   }
 
   private void writeRarities(Output out) {
     out.string(stall).varint(failures).varint(retryAt).bool(listed).bool(hasCallback).string(trace);
-    out.varint(restartedAt).varint(epoch).bool(deferred != null);
+    out.varint(restartedAt).varint(epoch);
+    out.u8(
+        (deferred != null ? HAS_DEFERRED : 0)
+            | (parent != null ? HAS_PARENT : 0)
+            | (hasChildren ? HAS_CHILDREN : 0)
+            | (waitIsSpread ? WAIT_IS_SPREAD : 0));
     if (deferred != null) {
       deferred.writeTo(out);
+    }
+    if (parent != null) {
+      parent.writeTo(out);
     }
   }
 
@@ -443,6 +478,7 @@ final class SagaRow implements Row {
   private int sizeBound() {
     int chars = failedStep.length() + reason.length() + stall.length() + trace.length();
     int bytes = NUMBER_BYTES + result.length;
+    bytes += parent == null ? 0 : PART_NUMBER_BYTES + parent.key().parent().size();
     for (Signal signal : signals) {
       chars += signal.name().length();
       bytes += PART_NUMBER_BYTES + RequestDigest.MAX_BYTES;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Action;
 import dev.skald.api.App;
+import dev.skald.api.Children;
 import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
@@ -29,6 +30,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an application's types, messages and actions, by stored name or by class. */
@@ -55,14 +57,20 @@ public final class Catalog {
       Declarations.entryTypes(model.stateType()).forEach(this::entryCodec);
       model.handlers().forEach(h -> Declarations.putOnce(handlers, h.type(), h, "message"));
     }
+    List<Saga<?, ?>> children = app.sagas().stream().flatMap(Catalog::childrenOf).toList();
     for (Saga<?, ?> saga : app.sagas()) {
+      boolean childType = children.stream().anyMatch(child -> child.name().equals(saga.name()));
       if (objects.containsKey(saga.name())) {
         throw new IllegalArgumentException(saga.name() + " names both an object type and a saga");
       }
       var versions = sagas.computeIfAbsent(saga.name(), name -> new TreeMap<>());
       Declarations.putOnce(
-          versions, saga.version(), new SagaModel(saga, codecs), saga.name() + " version");
+          versions,
+          saga.version(),
+          new SagaModel(saga, codecs, childType),
+          saga.name() + " version");
     }
+    children.forEach(this::requireDeclared);
     for (Service<?> service : app.services()) {
       ServiceModel model = new ServiceModel(service, codecs);
       Declarations.putOnce(services, service.name(), model, "service");
@@ -78,6 +86,23 @@ public final class Catalog {
     objects.values().forEach(this::hashAnswers);
     manifest = describe();
     digest = manifest.digest();
+  }
+
+  private static Stream<Saga<?, ?>> childrenOf(Saga<?, ?> parent) {
+    return parent.steps().stream()
+        .filter(step -> step.work() instanceof Children)
+        .map(step -> ((Children<?>) step.work()).saga());
+  }
+
+  private void requireDeclared(Saga<?, ?> child) {
+    SagaModel declared = saga(child.name(), child.version());
+    if (declared == null
+        || declared.terms().shape() != SagaModel.shapeOf(child)
+        || !declared.saga().inputType().equals(child.inputType())) {
+      throw new IllegalArgumentException(
+          "Version %d of saga %s is a step of another, so add that same plan with app.saga"
+              .formatted(child.version(), child.name()));
+    }
   }
 
   /** Now, since a type that Jackson can't describe must not fail a turn that has been applied. */
@@ -213,6 +238,12 @@ public final class Catalog {
   public @Nullable SagaModel saga(String type, int version) {
     var versions = sagas.get(type);
     return versions == null ? null : versions.get(version);
+  }
+
+  /** The plan of the children that a step runs. */
+  public SagaModel childOf(SagaModel parent, int step) {
+    Saga<?, ?> child = ((Children<?>) parent.step(step).work()).saga();
+    return requireNonNull(saga(child.name(), child.version()));
   }
 
   public Collection<ServiceModel> services() {

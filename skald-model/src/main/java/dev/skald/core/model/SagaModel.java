@@ -1,5 +1,6 @@
 package dev.skald.core.model;
 
+import dev.skald.api.Children;
 import dev.skald.api.Plan;
 import dev.skald.api.Saga;
 import dev.skald.core.deploy.Parts;
@@ -39,24 +40,50 @@ public final class SagaModel {
   private final List<Codec<Object>> signals = new ArrayList<>();
   private final Terms terms;
   private final String part;
+  private final boolean childType;
 
   @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
-  SagaModel(Saga<?, ?> declared, Codecs codecs) {
+  SagaModel(Saga<?, ?> declared, Codecs codecs, boolean childType) {
+    this.childType = childType;
     saga = (Saga<Object, Object>) declared;
     input = codecs.codec(saga.inputType());
     checkFairBy(saga);
-    Output shape = new Output(128).i32(saga.firstFinalStage());
     for (Plan.Entry<Object> step : saga.steps()) {
-      shape.string(step.name()).string(step.kind().name()).varint(step.stage());
       signals.add(codecs.codec(step.signalType()));
     }
     terms =
         new Terms(
-            saga.version(),
-            (int) Bytes.hash(shape.array(), 0, shape.size()),
-            saga.deadline().toMillis(),
-            saga.independentUndos());
+            saga.version(), shapeOf(saga), saga.deadline().toMillis(), saga.independentUndos());
     part = Parts.plan(saga.name(), terms.version(), terms.shape());
+  }
+
+  /** It covers its children's plans, so a build that has a plan has the whole tree's. */
+  static int shapeOf(Saga<?, ?> saga) {
+    Output shape = new Output(128).i32(saga.firstFinalStage());
+    for (Plan.Entry<?> step : saga.steps()) {
+      shape.string(step.name()).string(step.kind().name()).varint(step.stage());
+      if (step.work() instanceof Children<?> children) {
+        Saga<?, ?> child = children.saga();
+        shape.string(child.name()).varint(child.version()).i32(shapeOf(child));
+        shape.bool(step.signalType() == Void.class);
+      }
+    }
+    return (int) Bytes.hash(shape.array(), 0, shape.size());
+  }
+
+  /** Whether it has such a step, whose children have that plan. */
+  public boolean runs(int step, SagaModel child) {
+    return step < signals.size()
+        && step(step).work() instanceof Children<?> children
+        && children.saga().name().equals(child.saga.name())
+        && children.saga().version() == child.saga.version();
+  }
+
+  /** Why no client or handler may start a saga with that address, or null. */
+  public @Nullable String whyReserved(Address address) {
+    return childType && address.key().indexOf(Children.MARK) >= 0
+        ? "ids of " + saga.name() + " that have a " + Children.MARK + " are kept for child sagas"
+        : null;
   }
 
   private static void checkFairBy(Saga<?, ?> saga) {

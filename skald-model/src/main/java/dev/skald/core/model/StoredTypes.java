@@ -41,7 +41,8 @@ record StoredTypes(Schema schema) {
   void add(SagaModel plan) {
     add("the input of " + plan.part(), Use.MESSAGE, plan.input());
     for (int step = 0; step < plan.saga().steps().size(); step++) {
-      String signal = "the signal " + plan.step(step).name() + " of " + plan.part();
+      String what = plan.step(step).kind().waits() ? "the signal " : "the results of step ";
+      String signal = what + plan.step(step).name() + " of " + plan.part();
       add(signal, Use.MESSAGE, plan.signalCodec(step));
     }
   }

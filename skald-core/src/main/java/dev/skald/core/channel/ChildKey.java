@@ -1,0 +1,16 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.model.Address;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+
+/** A child saga's place in its parent: the key of the step, and its number among the step's. */
+public record ChildKey(Address parent, StepKey step, int number) {
+  public static ChildKey read(Input in) {
+    return new ChildKey(Address.read(in), StepKey.read(in), in.varint());
+  }
+
+  public Output writeTo(Output out) {
+    return step.writeTo(parent.writeTo(out)).varint(number);
+  }
+}

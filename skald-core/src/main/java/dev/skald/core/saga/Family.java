@@ -1,0 +1,195 @@
+package dev.skald.core.saga;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.channel.ChildKey;
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Envelope.ChildOrder;
+import dev.skald.core.channel.Envelope.ChildReport;
+import dev.skald.core.channel.Lane;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.saga.ChildRows.Child;
+import dev.skald.core.saga.ChildRows.State;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+
+/**
+ * Sends a saga's starts and orders to its children, and its reports to its parent. {@link
+ * FamilyInbox} takes them in. See journal/child-sagas.md.
+ */
+record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
+  /** How many of a step's children are at work at once, not counting any that are held up. */
+  private static final int WINDOW = 256;
+
+  ChildRows childrenOf(SagaRow saga, int branch) {
+    return new ChildRows(context.rows, saga, branch);
+  }
+
+  void launch(SagaRow saga, int index, byte[] planned) {
+    saga.hasChildren = true;
+    ChildRows.create(context.rows, saga, index, new Input(planned));
+    advance(saga, index);
+  }
+
+  /** Passes on the decision to complete. */
+  void finishAll(SagaRow saga) {
+    for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
+      if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
+        saga.branches.get(i).state = Branch.State.FINISHING;
+        advance(saga, i);
+      }
+    }
+  }
+
+  void undo(SagaRow saga, int index) {
+    saga.branches.get(index).state = Branch.State.UNDOING;
+    advance(saga, index);
+  }
+
+  /** Fills a branch's window, or settles the branch if all its children have answered. */
+  void advance(SagaRow saga, int index) {
+    Branch branch = saga.branches.get(index);
+    ChildRows children = childrenOf(saga, index);
+    if (branch.state == Branch.State.PENDING) {
+      while (children.count(State.STARTED) < WINDOW && children.count(State.QUEUED) > 0) {
+        startNext(saga, index, children);
+      }
+      if (children.count(State.PREPARED) == children.count()) {
+        branch.settle(Branch.State.APPLIED);
+      }
+    } else if (branch.state == Branch.State.FINISHING || branch.state == Branch.State.UNDOING) {
+      boolean undo = branch.state == Branch.State.UNDOING;
+      for (int next; children.count(State.TOLD) < WINDOW && (next = children.nextToTell()) >= 0; ) {
+        Child child = children.get(next);
+        if (child.state() != State.ENDED) {
+          order(saga, index, next, child, undo ? ChildOrder.Kind.UNDO : ChildOrder.Kind.FINISH);
+          children.set(next, State.TOLD);
+        }
+      }
+      if (children.count(State.ENDED) == children.started()) {
+        branch.settle(undo ? Branch.State.CLOSED : Branch.State.APPLIED);
+      }
+    }
+  }
+
+  private void startNext(SagaRow saga, int index, ChildRows children) {
+    int number = children.started();
+    Child child = children.get(number);
+    SagaModel.Terms own = children.terms();
+    long left = Math.max(1, saga.deadline() - context.passed());
+    outbox.post(
+        new Envelope.ChildStart(
+            new ChildKey(saga.address, saga.keyOf(index), number),
+            saga.terms.version(),
+            saga.branches.get(index).step,
+            child.address(),
+            new SagaModel.Terms(own.version(), own.shape(), left, own.independentUndos()),
+            child.value(),
+            saga.trace,
+            saga.epoch),
+        Lane.STEPS,
+        false);
+    children.set(number, State.STARTED, Bytes.EMPTY);
+    journal.child(saga, index, child.address(), Entry.Verdict.STARTED, Bytes.EMPTY);
+  }
+
+  /** An undo goes ahead of new work, unless it could overtake its child's start. */
+  private void order(SagaRow saga, int index, int number, Child child, ChildOrder.Kind kind) {
+    boolean urgent = kind != ChildOrder.Kind.FINISH && child.state() != State.STARTED;
+    ChildKey key = new ChildKey(saga.address, saga.keyOf(index), number);
+    outbox.post(
+        new ChildOrder(key, child.address(), kind), urgent ? Lane.URGENT : Lane.STEPS, false);
+  }
+
+  /** Tells the rest of the tree, once, that an undo in it waits. See {@link Envelope.Waiting}. */
+  void spreadWait(SagaRow saga) {
+    if (saga.waitIsSpread) {
+      return;
+    }
+    // Only a parent can hear it twice, and a parent is never resident.
+    saga.waitIsSpread = saga.hasChildren;
+    if (saga.status == SagaRow.Status.COMPENSATING) {
+      report(saga, ChildReport.Kind.UNDO_WAITS, Bytes.EMPTY);
+    }
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.kind == Branch.Kind.CHILDREN && branch.state == Branch.State.APPLIED) {
+        ChildRows children = childrenOf(saga, i);
+        for (int number = 0; number < children.count(); number++) {
+          order(saga, i, number, children.get(number), ChildOrder.Kind.UNDO_WAITS);
+        }
+      }
+    }
+  }
+
+  /** A child that may take long makes way for its siblings, which it could be waiting for. */
+  void reportIfHeldUp(SagaRow saga) {
+    ParentLink parent = saga.parent;
+    if (parent != null && !parent.saidHeldUp() && !saga.ended() && isHeldUp(saga)) {
+      saga.parent = parent.heldUp(true);
+      report(saga, ChildReport.Kind.HELD_UP, Bytes.EMPTY);
+    }
+  }
+
+  /** None such is plain, so a resident saga's link never changes. */
+  private boolean isHeldUp(SagaRow saga) {
+    for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
+      if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
+        ChildRows children = childrenOf(saga, i);
+        if (children.count(State.HELD_UP) + children.count(State.TOLD_AND_HELD_UP) > 0) {
+          return true;
+        }
+      }
+    }
+    return saga.awaitedStep() >= 0 || !saga.stalled(true).isEmpty();
+  }
+
+  void reportRefusal(SagaRow saga) {
+    if (saga.parent != null) {
+      report(saga, ChildReport.Kind.REFUSED, saga.reason.getBytes(UTF_8));
+    }
+  }
+
+  void ended(SagaRow saga) {
+    report(saga, ChildReport.Kind.ENDED, Bytes.EMPTY);
+    for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
+      if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
+        childrenOf(saga, i).delete();
+      }
+    }
+  }
+
+  void report(SagaRow saga, ChildReport.Kind kind, byte[] detail) {
+    if (saga.parent != null) {
+      outbox.post(new ChildReport(saga.parent.key(), kind, detail), Lane.URGENT, false);
+    }
+  }
+
+  /** Adds a running saga's parent to its status, and how many children it is waiting for. */
+  void describe(SagaRow saga, JsonObject status) {
+    if (saga.ended()) {
+      return;
+    }
+    if (saga.parent != null) {
+      status.text("parent", saga.parent.key().parent().toString());
+    }
+    int left = 0;
+    for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.kind == Branch.Kind.CHILDREN && branch.state != Branch.State.APPLIED) {
+        ChildRows children = childrenOf(saga, i);
+        left +=
+            branch.state == Branch.State.PENDING
+                ? children.count() - children.count(State.PREPARED)
+                : children.started() - children.count(State.ENDED);
+      }
+    }
+    if (left > 0) {
+      status.number("childrenLeft", left);
+    }
+  }
+}
