@@ -99,8 +99,8 @@ public sealed interface Envelope {
               in.bytes(),
               in.string(),
               epoch);
-      case 18 -> new ChildOrder(ChildKey.read(in), Address.read(in), in.oneOf(ChildOrder.KINDS));
-      case 19 -> new ChildReport(ChildKey.read(in), in.oneOf(ChildReport.KINDS), in.bytes());
+      case 18 -> new ChildOrder(ChildKey.read(in), Address.read(in), in.oneOf(ChildOrder.VERBS));
+      case 19 -> new ChildReport(ChildKey.read(in), in.oneOf(ChildReport.NEWS), in.bytes());
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
@@ -329,11 +329,11 @@ public sealed interface Envelope {
   }
 
   /** What a parent tells a child that it has started. */
-  record ChildOrder(ChildKey key, Address child, Kind kind) implements OfFamily {
-    private static final Kind[] KINDS = Kind.values();
+  record ChildOrder(ChildKey key, Address child, Verb verb) implements OfFamily {
+    private static final Verb[] VERBS = Verb.values();
 
     /** Stored by position: add only at the end. */
-    public enum Kind {
+    public enum Verb {
       FINISH,
       UNDO,
       /** It will be undone, but after an undo that waits. See {@link Waiting}. */
@@ -347,16 +347,16 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      child.writeTo(key.writeTo(out.u8(18))).u8(kind.ordinal());
+      child.writeTo(key.writeTo(out.u8(18))).u8(verb.ordinal());
     }
   }
 
   /** What a child tells its parent. */
-  record ChildReport(ChildKey key, Kind kind, byte[] detail) implements OfFamily {
-    private static final Kind[] KINDS = Kind.values();
+  record ChildReport(ChildKey key, News news, byte[] detail) implements OfFamily {
+    private static final News[] NEWS = News.values();
 
     /** Stored by position: add only at the end. */
-    public enum Kind {
+    public enum News {
       /** It waits for a signal, or has stalled. */
       HELD_UP,
       /** It will do as its parent decides. {@code detail} is its result. */
@@ -375,7 +375,7 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      key.writeTo(out.u8(19)).u8(kind.ordinal()).bytes(detail);
+      key.writeTo(out.u8(19)).u8(news.ordinal()).bytes(detail);
     }
   }
 

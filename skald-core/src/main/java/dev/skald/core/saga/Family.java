@@ -66,7 +66,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
       for (int next; children.count(State.TOLD) < WINDOW && (next = children.nextToTell()) >= 0; ) {
         Child child = children.get(next);
         if (child.state() != State.ENDED) {
-          order(saga, index, next, child, undo ? ChildOrder.Kind.UNDO : ChildOrder.Kind.FINISH);
+          order(saga, index, next, child, undo ? ChildOrder.Verb.UNDO : ChildOrder.Verb.FINISH);
           children.set(next, State.TOLD);
         }
       }
@@ -98,11 +98,11 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
   }
 
   /** An undo goes ahead of new work, unless it could overtake its child's start. */
-  private void order(SagaRow saga, int index, int number, Child child, ChildOrder.Kind kind) {
-    boolean urgent = kind != ChildOrder.Kind.FINISH && child.state() != State.STARTED;
+  private void order(SagaRow saga, int index, int number, Child child, ChildOrder.Verb verb) {
+    boolean urgent = verb != ChildOrder.Verb.FINISH && child.state() != State.STARTED;
     ChildKey key = new ChildKey(saga.address, saga.keyOf(index), number);
     outbox.post(
-        new ChildOrder(key, child.address(), kind), urgent ? Lane.URGENT : Lane.STEPS, false);
+        new ChildOrder(key, child.address(), verb), urgent ? Lane.URGENT : Lane.STEPS, false);
   }
 
   /** Tells the rest of the tree, once, that an undo in it waits. See {@link Envelope.Waiting}. */
@@ -113,14 +113,14 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
     // Only a parent can hear it twice, and a parent is never resident.
     saga.waitIsSpread = saga.hasChildren;
     if (saga.status == SagaRow.Status.COMPENSATING) {
-      report(saga, ChildReport.Kind.UNDO_WAITS, Bytes.EMPTY);
+      report(saga, ChildReport.News.UNDO_WAITS, Bytes.EMPTY);
     }
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.CHILDREN && branch.state == Branch.State.APPLIED) {
         ChildRows children = childrenOf(saga, i);
         for (int number = 0; number < children.count(); number++) {
-          order(saga, i, number, children.get(number), ChildOrder.Kind.UNDO_WAITS);
+          order(saga, i, number, children.get(number), ChildOrder.Verb.UNDO_WAITS);
         }
       }
     }
@@ -131,7 +131,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
     ParentLink parent = saga.parent;
     if (parent != null && !parent.saidHeldUp() && !saga.ended() && isHeldUp(saga)) {
       saga.parent = parent.heldUp(true);
-      report(saga, ChildReport.Kind.HELD_UP, Bytes.EMPTY);
+      report(saga, ChildReport.News.HELD_UP, Bytes.EMPTY);
     }
   }
 
@@ -150,12 +150,12 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
 
   void reportRefusal(SagaRow saga) {
     if (saga.parent != null) {
-      report(saga, ChildReport.Kind.REFUSED, saga.reason.getBytes(UTF_8));
+      report(saga, ChildReport.News.REFUSED, saga.reason.getBytes(UTF_8));
     }
   }
 
   void ended(SagaRow saga) {
-    report(saga, ChildReport.Kind.ENDED, Bytes.EMPTY);
+    report(saga, ChildReport.News.ENDED, Bytes.EMPTY);
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
         childrenOf(saga, i).delete();
@@ -163,9 +163,9 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
     }
   }
 
-  void report(SagaRow saga, ChildReport.Kind kind, byte[] detail) {
+  void report(SagaRow saga, ChildReport.News news, byte[] detail) {
     if (saga.parent != null) {
-      outbox.post(new ChildReport(saga.parent.key(), kind, detail), Lane.URGENT, false);
+      outbox.post(new ChildReport(saga.parent.key(), news, detail), Lane.URGENT, false);
     }
   }
 

@@ -30,7 +30,7 @@ record FamilyInbox(
     var id = context.names.rowOf(start.child());
     if (context.names.isUsed(id)) {
       // It was taken before any plan had children of its type.
-      answer(start.key(), ChildReport.Kind.REFUSED, "a saga with that id exists".getBytes(UTF_8));
+      answer(start.key(), ChildReport.News.REFUSED, "a saga with that id exists".getBytes(UTF_8));
       return;
     }
     context.names.use(id);
@@ -47,21 +47,21 @@ record FamilyInbox(
     ParentLink parent = saga == null || saga.ended() ? null : saga.parent;
     if (saga == null || parent == null || !parent.key().equals(order.key())) {
       // No order overtakes a start, so the child was refused or has undone itself.
-      if (order.kind() == ChildOrder.Kind.UNDO) {
-        answer(order.key(), ChildReport.Kind.ENDED, Bytes.EMPTY);
+      if (order.verb() == ChildOrder.Verb.UNDO) {
+        answer(order.key(), ChildReport.News.ENDED, Bytes.EMPTY);
       }
       return;
     }
     saga.parent = parent.heldUp(false);
-    switch (order.kind()) {
+    switch (order.verb()) {
       case FINISH -> machine.finishWithParent(saga);
       case UNDO -> machine.undoWithParent(saga);
       case UNDO_WAITS -> machine.relativeWaits(saga);
     }
   }
 
-  private void answer(ChildKey key, ChildReport.Kind kind, byte[] detail) {
-    family.outbox().post(new ChildReport(key, kind, detail), Lane.URGENT, false);
+  private void answer(ChildKey key, ChildReport.News news, byte[] detail) {
+    family.outbox().post(new ChildReport(key, news, detail), Lane.URGENT, false);
   }
 
   private void hear(ChildReport report) {
@@ -80,7 +80,7 @@ record FamilyInbox(
     ChildRows.Child child = children.get(number);
     String step = planner.stepName(saga, saga.branches.get(index).step);
     SagaJournal journal = family.journal();
-    switch (report.kind()) {
+    switch (report.news()) {
       case HELD_UP -> {
         if (child.state() == State.STARTED) {
           children.set(number, State.HELD_UP);

@@ -411,7 +411,7 @@ final class SagaMachine {
     } else {
       byte[] result = planner.resultFor(saga.parent, saga, model);
       saga.status = SagaRow.Status.PREPARED;
-      family.report(saga, Envelope.ChildReport.Kind.PREPARED, result);
+      family.report(saga, Envelope.ChildReport.News.PREPARED, result);
     }
   }
 
