@@ -25,7 +25,6 @@ import dev.skald.node.peer.Transport;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
-import dev.skald.node.warmup.WarmUp;
 import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
@@ -88,8 +87,12 @@ final class Node {
   private final WarmUp warmUp;
   private volatile boolean stopping;
 
-  /** Adds to the front of {@code cleanUp} how to stop each part, even if a later one fails. */
-  Node(NodeConfig config, App app, Deque<Runnable> cleanUp) {
+  /**
+   * Adds to the front of {@code cleanUp} how to stop each part, even if a later one fails.
+   *
+   * @param training whether it is part of the {@link Training}, and so of no concern to operators
+   */
+  Node(NodeConfig config, App app, Deque<Runnable> cleanUp, boolean training) {
     this.config = config;
     this.app = app;
     if (!alone(config)) {
@@ -170,24 +173,34 @@ final class Node {
             httpShares(clientLoops),
             r ->
                 new Api(
-                    r, coreOn(r), views, clusterMap::topology, guard, webhooks, metrics.requests()),
+                    r,
+                    slowlyStartedCoreOn(r),
+                    views,
+                    clusterMap::topology,
+                    guard,
+                    webhooks,
+                    metrics.requests()),
             clientTls,
             HttpServer.Limits.of(
                 http.maxConnections(), config.memory().requests(), http.idleTimeout()));
 
-    warmUp = new WarmUp(host);
-    cleanUp.push(warmUp::close);
+    warmUp = new WarmUp(host, storage.scratch().resolve("training"));
+    cleanUp.push(warmUp::stop);
 
     // Each start is queued before any loop runs, so that no frame comes ahead of it.
     var starts = reactors.stream().map(r -> r.submit(host.worker(r.index())::start)).toList();
     reactors.forEach(r -> loops.get(r.index()).start(host.worker(r.index())));
     starts.forEach(Future::syncUninterruptibly);
     uri = listen(transport);
-    warmUp.start();
     cleanUp.push(keepHouse(peerTls.expires(), views.cluster)::shutdownNow);
     addMeters(transport.counters(), peerTls.expires());
     metrics.gauge("skald.erased.before.seconds", () -> storage.erasedBefore() / 1000);
     metrics.gauge("skald.erase.within.seconds", config.eraseWithin()::toSeconds);
+    if (training) {
+      warmUp.finish();
+      return;
+    }
+    warmUp.start();
     cleanUp.push(this::retire);
     LOG.info(
         "{} serves {} at {} with {} loop(s) and {} MiB",
@@ -265,6 +278,19 @@ final class Node {
 
   private Core coreOn(Reactor loop) {
     return new LoopCore(loop, host.worker(loop.index()));
+  }
+
+  private Core slowlyStartedCoreOn(Reactor loop) {
+    SlowStart slowStart = new SlowStart(coreOn(loop));
+    loop.execute(() -> tickUntilOver(slowStart, loop));
+    return slowStart;
+  }
+
+  private void tickUntilOver(SlowStart slowStart, Reactor loop) {
+    slowStart.tick(host.leading() > 0);
+    if (!slowStart.over()) {
+      var unused = loop.after(SlowStart.TICK_MILLIS, () -> tickUntilOver(slowStart, loop));
+    }
   }
 
   private Core coreOffLoop() {

@@ -9,7 +9,6 @@ import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.FileTable;
 import dev.skald.node.setup.ClusterSetup;
 import dev.skald.node.storage.StorageException;
-import dev.skald.node.warmup.OptimisingCompiler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -45,9 +44,9 @@ public final class Skald implements AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile Node node;
 
-  private Skald(NodeConfig config, App app) {
+  Skald(NodeConfig config, App app, boolean training) {
     try {
-      node = new Node(config, app, cleanUp);
+      node = new Node(config, app, cleanUp, training);
     } catch (RuntimeException | Error e) {
       close();
       throw e;
@@ -67,7 +66,7 @@ public final class Skald implements AutoCloseable {
     }
     try {
       stopNode();
-      node = new Node(node.config, node.app, cleanUp);
+      node = new Node(node.config, node.app, cleanUp, false);
       renewOnceSetAside();
     } catch (RuntimeException | Error e) {
       Node.halt(e);
@@ -103,7 +102,7 @@ public final class Skald implements AutoCloseable {
     if (Thread.getDefaultUncaughtExceptionHandler() == null) {
       Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);
     }
-    OptimisingCompiler.lowerPrioritySoon();
+    Thread.ofPlatform().name("skald-start").daemon().start(Priorities::lowerC2);
     FileTable.growSoon();
     if (System.getProperty(MANIFEST_PROPERTY) == null) {
       HeapToucher.touchSoon();
@@ -137,7 +136,7 @@ public final class Skald implements AutoCloseable {
     if (manifestFile != null) {
       describeAndExit(app, Path.of(manifestFile));
     }
-    return new Skald(config, app);
+    return new Skald(config, app, false);
   }
 
   private static void describeAndExit(App app, Path file) {

@@ -1,8 +1,8 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.Training;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.storage.Folders;
-import dev.skald.node.training.Training;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,11 +32,6 @@ final class AotCache {
 
   /** Without this the JVM would crash on a damaged cache, instead of doing without it. */
   private static final String VERIFY = "-XX:+VerifySharedSpaces";
-
-  /** Has the JVM compile a trained method before it is first called. See {@code WarmUp}. */
-  static final String EAGER = "-XX:+AOTCompileEagerly";
-
-  static final String UNLOCK = "-XX:+UnlockExperimentalVMOptions";
 
   /** With these flags, the JVM would ignore our cache or refuse to start. */
   private static final Pattern CONFLICT =
@@ -119,17 +114,13 @@ final class AotCache {
 
   /** Takes our cache out of a command, as is necessary when its class path changes. */
   static List<String> without(List<String> command) {
-    List<String> rest = new ArrayList<>(command);
-    if (rest.removeIf(word -> word.startsWith(USE) && word.endsWith(SUFFIX))) {
-      // Ours come last, and the user's own flags may need to be unlocked too.
-      List<String> ours = rest.contains(EAGER) ? List.of(VERIFY, UNLOCK, EAGER) : List.of(VERIFY);
-      ours.forEach(rest.reversed()::remove);
-    }
-    return rest;
+    return command.stream()
+        .filter(word -> !word.equals(VERIFY) && !(word.startsWith(USE) && word.endsWith(SUFFIX)))
+        .toList();
   }
 
   private static List<String> with(List<String> command, Path file) {
-    return JavaCommand.withFlags(command, List.of(USE + file, VERIFY, UNLOCK, EAGER));
+    return JavaCommand.withFlags(command, List.of(USE + file, VERIFY));
   }
 
   private void doWithout(Exception cause) {

@@ -36,6 +36,8 @@ final class JavaCommand {
     // Less inlining halves the compiler's work after a start, for about 3% of the warm speed.
     command.addAll(
         List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=9"));
+    // The least that gives the quick compiler two threads, where a cold node waits for it.
+    command.add("-XX:CICompilerCount=6");
     // A node lowers the priority of the optimising compiler's threads once, as it starts.
     command.add("-XX:-UseDynamicNumberOfCompilerThreads");
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.
@@ -75,9 +77,6 @@ final class JavaCommand {
         "-Xmx768m",
         "-XX:AOTCacheOutput=" + cache,
         "-XX:ExtraSharedClassListFile=" + extraClasses,
-        // A JVM that lacks this flag must get no cache, since its nodes could not start with one.
-        AotCache.UNLOCK,
-        AotCache.EAGER,
         // Machine code in the cache would tie it to this processor, and images run on others.
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:-AOTAdapterCaching",

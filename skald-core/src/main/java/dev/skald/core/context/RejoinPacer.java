@@ -1,5 +1,7 @@
 package dev.skald.core.context;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Paces a node's return to full work: its replicas take snapshots one at a time, and only once all
  * are level, and its code is warm, do they claim their leaderships, slowly at first. Any thread may
@@ -16,6 +18,7 @@ public final class RejoinPacer {
 
   private static final long LEAST_CLAIM_GAP_MILLIS = 200;
 
+  private final AtomicLong appliedWhileCold = new AtomicLong();
   private int fetcher;
   private long fetchingUntil = Long.MIN_VALUE;
   private long nextClaim = Long.MIN_VALUE;
@@ -26,6 +29,18 @@ public final class RejoinPacer {
   /** Says whether the node's code is still being compiled. Call it first before any loop runs. */
   public void setCold(boolean cold) {
     this.cold = cold;
+  }
+
+  /** One of the node's replicas has applied a batch. */
+  public void applied(int bytes) {
+    if (cold) {
+      appliedWhileCold.addAndGet(bytes);
+    }
+  }
+
+  /** In bytes. Its rate tells a follower how busy its shards are. */
+  public long appliedWhileCold() {
+    return appliedWhileCold.get();
   }
 
   public boolean cold() {

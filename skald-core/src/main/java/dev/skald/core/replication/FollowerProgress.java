@@ -29,6 +29,18 @@ final class FollowerProgress {
   /** or has been sent none for this long. */
   private static final long GATHER_MILLIS = 20;
 
+  /**
+   * A follower that lags is sent the log at this many times the rate at which that grows. At full
+   * speed it would take the loop, the disk and the link from live work.
+   */
+  private static final int CATCH_UP_FACTOR = 3;
+
+  /**
+   * It may be sent this much from the disk in a tick, however slowly the log grows. An idle log
+   * sets no limit.
+   */
+  private static final int LEAST_READ_BYTES = 1 << 20;
+
   /** What the leader is doing for the follower. It sends heartbeats in each. */
   enum State {
     /** It sends entries from memory, as the follower has room. */
@@ -93,6 +105,9 @@ final class FollowerProgress {
   private Position lastSent = Position.NONE;
   private long entriesSentAt;
   private long sentAt;
+
+  /** How many more bytes may be read from the disk for it before the next tick. */
+  private long readable = LEAST_READ_BYTES;
 
   /**
    * Begins with the last entry, which is the first of the term.
@@ -247,7 +262,10 @@ final class FollowerProgress {
     }
   }
 
-  void tick() {
+  /** Takes how many bytes the leader has proposed since the last tick. */
+  void tick(long proposed) {
+    readable =
+        proposed == 0 ? Long.MAX_VALUE : Math.max(LEAST_READ_BYTES, CATCH_UP_FACTOR * proposed);
     if (state == State.BACKING_OFF) {
       state = state.become(State.REPLICATING);
     } else if (snapshot != null && !snapshot.tick()) {
@@ -309,10 +327,11 @@ final class FollowerProgress {
     while (next <= lastToSend() && inflights.hasRoom() && takesEntries()) {
       if (cache.holds(next)) {
         append(encoder.fromCache(next, lastToSend(), inflights.lastRound()));
-      } else if (contact.heardWithin(Timing.LEADER_TIMEOUT)) {
+      } else if (readable > 0 && contact.heardWithin(Timing.LEADER_TIMEOUT)) {
         long from = next;
         state = state.become(State.READING);
-        context.read(from, AppendEncoder.MAX_BYTES, entries -> sendRead(from, entries));
+        int bytes = (int) Math.min(readable, AppendEncoder.MAX_BYTES);
+        context.read(from, bytes, entries -> sendRead(from, entries));
       } else {
         return;
       }
@@ -331,6 +350,7 @@ final class FollowerProgress {
       return;
     }
     state = state.become(State.REPLICATING);
+    entries.forEach(entry -> readable -= entry.payload().length);
     if (from == next && from <= lastToSend()) {
       append(encoder.fromDisk(entries, lastToSend()));
     }

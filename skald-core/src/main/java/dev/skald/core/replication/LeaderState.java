@@ -62,6 +62,8 @@ final class LeaderState implements Role {
   /** Whether the transferee has been asked to stand since the last tick. */
   private boolean timeoutNowSent;
 
+  private long proposedSinceTick;
+
   /** The entry that left a member out, while no other follows it. */
   private long exclusionIndex;
 
@@ -149,6 +151,7 @@ final class LeaderState implements Role {
       return false;
     }
     log.append(term, payload);
+    proposedSinceTick += payload.length;
     return true;
   }
 
@@ -281,7 +284,8 @@ final class LeaderState implements Role {
       // The commit index reaches the disks only with a later entry, and a restart will need it.
       log.append(term, Bytes.EMPTY);
     }
-    all().forEach(FollowerProgress::tick);
+    all().forEach(follower -> follower.tick(proposedSinceTick));
+    proposedSinceTick = 0;
   }
 
   private void compare(FollowerProgress follower, FollowerProgress other) {

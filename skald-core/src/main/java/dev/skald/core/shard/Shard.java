@@ -274,6 +274,7 @@ final class Shard implements Replica.Owner {
           SplitEntry.isIn(payload) ? divide(position, SplitEntry.read(payload)) : payload);
     }
     checkpoints.applied();
+    env.rejoinPacer().applied(payload.length);
     hungCode.forgetQuarantined(state);
     if (proposer != null && proposer.proposing() && payload.length > 0) {
       counters.add(Counters.Count.BATCHES, 1);

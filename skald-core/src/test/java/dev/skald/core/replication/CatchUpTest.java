@@ -25,6 +25,26 @@ class CatchUpTest {
     assertThat(sent.size()).isLessThan(60);
   }
 
+  @Test
+  void catchingUpFromTheDiskIsPacedWhileTheLeaderHasWork() {
+    group.isolate(2);
+    group.commit(10_000, 1000);
+    commitFor(300);
+    group.heal();
+
+    commitFor(500);
+    assertThat(group.run(2).log.lastIndex()).isBetween(2000L, 8000L);
+    commitFor(1000);
+    assertThat(group.run(2).log.lastIndex()).isGreaterThan(10_000);
+  }
+
+  private void commitFor(int millis) {
+    for (int i = 0; i < millis / 50; i++) {
+      group.commit(1, 8);
+      group.pass(50);
+    }
+  }
+
   /** Plain Raft never goes back below what a follower once acknowledged. */
   @Test
   void refillsAnEmptiedFollowerUnderTheSameLeader() {

@@ -73,6 +73,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     threads.later(WATCH_MILLIS, this::watchFolder);
   }
 
+  /** A folder that is emptied at each start. */
+  public Path scratch() {
+    return folder.scratch();
+  }
+
   private void watchFolder() {
     folder.requireNotReplaced();
     threads.later(WATCH_MILLIS, this::watchFolder);

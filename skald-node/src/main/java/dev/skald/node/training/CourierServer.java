@@ -7,17 +7,17 @@ import java.net.Socket;
 import java.net.URI;
 
 /** The outside service that the {@link Library} calls, on a free port of the loopback address. */
-final class CourierServer implements AutoCloseable {
+public final class CourierServer implements AutoCloseable {
   /** The town to which it refuses to go. */
   static final String UNSERVED = "Nowhere";
 
   private final ServerSocket listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
 
-  CourierServer() throws IOException {
+  public CourierServer() throws IOException {
     Thread.ofPlatform().daemon().start(this::accept);
   }
 
-  URI address() {
+  public URI address() {
     return URI.create("http://127.0.0.1:" + listener.getLocalPort() + "/parcels");
   }
 

@@ -22,10 +22,10 @@ import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** The made-up application: a library that lends books, and sends some of them by courier. */
-final class Library {
+public final class Library {
   private Library() {}
 
-  static App app(URI courier) {
+  public static App app(URI courier) {
     return App.named("training")
         .object("book", new Book(0))
         .object("member", new Member(0, 0, List.of()))

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** The {@link Library}'s clients. Each sends a mix of requests, one after another. */
-final class Visitors implements AutoCloseable {
+public final class Visitors implements AutoCloseable {
   private static final int CLIENTS = 96;
   private static final int REQUESTS_A_CONNECTION = 100;
   private static final int TIMEOUT_MILLIS = 10_000;
@@ -30,7 +30,7 @@ final class Visitors implements AutoCloseable {
 
   private record Request(String kind, String line, String header, String body) {}
 
-  Visitors(List<URI> nodes, String token) {
+  public Visitors(List<URI> nodes, String token) {
     this.nodes = nodes;
     headers = " HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer " + token;
     for (int i = 0; i < CLIENTS; i++) {
@@ -39,12 +39,12 @@ final class Visitors implements AutoCloseable {
     }
   }
 
-  long answered() {
+  public long answered() {
     return answered.get();
   }
 
   /** How often each kind of request got each answer, as "read 200" or "saga undone". */
-  Map<String, Long> answers() {
+  public Map<String, Long> answers() {
     return new TreeMap<>(answers);
   }
 

@@ -1,5 +1,2 @@
-/**
- * The training run: a short-lived cluster with a made-up application, from which the JVM learns
- * which classes a node loads and which code it runs most.
- */
+/** The made-up application of the training run, with its clients and its outside service. */
 package dev.skald.node.training;

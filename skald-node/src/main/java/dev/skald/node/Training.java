@@ -1,8 +1,10 @@
-package dev.skald.node.training;
+package dev.skald.node;
 
-import dev.skald.node.Skald;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
+import dev.skald.node.training.CourierServer;
+import dev.skald.node.training.Library;
+import dev.skald.node.training.Visitors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -19,8 +21,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Runs three nodes in this process, on loopback, and puts them under load while one of them
- * restarts. It uses nothing of the user's application or cluster.
+ * Puts nodes in this process under a made-up load, on loopback, so that the JVM learns and compiles
+ * their code. It uses nothing of the user's application or cluster. For the start-up cache there
+ * are three nodes, of which one restarts. A node that {@linkplain WarmUp warms up} runs one.
  */
 public final class Training {
   private static final int NODES = 3;
@@ -41,7 +44,29 @@ public final class Training {
    * certificates loads signed jars, which every node would then verify as it starts.
    */
   public static void prepare(Path dir) {
-    ClusterSetup.onLoopback(NODES, 0).set("memory", "768MiB").set("loops", "2").write(dir);
+    write(dir, NODES);
+  }
+
+  private static void write(Path dir, int nodes) {
+    ClusterSetup.onLoopback(nodes, 0).set("memory", "768MiB").set("loops", "2").write(dir);
+  }
+
+  /** Runs one node in a new folder, and stops it. */
+  static void runAlone(Path dir, BooleanSupplier cancelled) throws IOException {
+    runAlone(dir, REQUESTS, TIMEOUT, cancelled);
+  }
+
+  /** Returns a count of the answers. */
+  static Map<String, Long> runAlone(
+      Path dir, int requests, Duration timeout, BooleanSupplier cancelled) throws IOException {
+    write(dir, 1);
+    NodeConfig config = NodeConfig.load(ClusterSetup.configFile(dir, 0)).withHttpPort(0);
+    try (CourierServer courier = new CourierServer();
+        Skald node = start(config, courier);
+        Visitors visitors = new Visitors(List.of(node.uri()), node.token())) {
+      Node.await(timeout, () -> visitors.answered() >= requests || cancelled.getAsBoolean());
+      return visitors.answers();
+    }
   }
 
   /** The one argument is the prepared folder, which the caller deletes. */
@@ -49,7 +74,7 @@ public final class Training {
     System.setProperty("io.netty.leakDetection.level", "disabled"); // As in a real node.
     try {
       System.out.println(run(Path.of(args[0]), REQUESTS, TIMEOUT, new ArrayList<>()));
-    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       System.err.println("The training failed: " + e);
       System.exit(1);
     }
@@ -58,7 +83,7 @@ public final class Training {
 
   /** Returns a count of the answers. It leaves the nodes running, in {@code nodes}. */
   static Map<String, Long> run(Path dir, int requests, Duration timeout, List<Skald> nodes)
-      throws IOException, InterruptedException {
+      throws IOException {
     try (CourierServer courier = new CourierServer()) {
       List<Path> configs =
           IntStream.range(0, NODES).mapToObj(i -> ClusterSetup.configFile(dir, i)).toList();
@@ -66,31 +91,23 @@ public final class Training {
       for (Path config : configs) {
         ports.remove().close();
         ports.remove().close();
-        nodes.add(start(config, courier));
+        nodes.add(start(NodeConfig.load(config), courier));
       }
-      await(timeout, () -> nodes.stream().allMatch(Skald::healthy));
+      Node.await(timeout, () -> nodes.stream().allMatch(Skald::healthy));
       List<URI> addresses = nodes.stream().map(Skald::uri).toList();
       try (Visitors visitors = new Visitors(addresses, nodes.getFirst().token())) {
         // The restart comes early, because a method's profile is complete once it is compiled.
-        await(timeout, () -> visitors.answered() >= requests / 20);
+        Node.await(timeout, () -> visitors.answered() >= requests / 20);
         nodes.removeLast().close();
-        nodes.add(start(configs.getLast(), courier));
-        await(timeout, () -> nodes.getLast().healthy() && visitors.answered() >= requests);
+        nodes.add(start(NodeConfig.load(configs.getLast()), courier));
+        Node.await(timeout, () -> nodes.getLast().healthy() && visitors.answered() >= requests);
         return visitors.answers();
       }
     }
   }
 
-  private static Skald start(Path config, CourierServer courier) {
-    return Skald.start(NodeConfig.loadOwn(config), Library.app(courier.address()));
-  }
-
-  private static void await(Duration timeout, BooleanSupplier condition)
-      throws InterruptedException {
-    long deadline = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean() && System.nanoTime() - deadline < 0) {
-      Thread.sleep(20);
-    }
+  private static Skald start(NodeConfig config, CourierServer courier) {
+    return new Skald(config, Library.app(courier.address()), true);
   }
 
   /**

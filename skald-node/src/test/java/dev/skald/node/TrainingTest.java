@@ -1,8 +1,7 @@
-package dev.skald.node.training;
+package dev.skald.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.node.Skald;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TrainingTest {
+  @Test
+  void aNodeThatWarmsUpServesSagasToItself(@TempDir Path dir) throws Exception {
+    assertThat(Training.runAlone(dir.resolve("new"), 300, Duration.ofMinutes(1), () -> false))
+        .containsKey("saga 200");
+  }
+
   /** If its requests were turned away, the JVM would learn nothing and nobody would notice. */
   @Test
   void everyKindOfRequestIsServed(@TempDir Path dir) throws Exception {

@@ -1,4 +1,4 @@
-package dev.skald.node.warmup;
+package dev.skald.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-class OptimisingCompilerTest {
+class PrioritiesTest {
   @Test
   void onlyTheOptimisingCompilerLosesPriority() throws IOException {
     assumeTrue(nicenessOf("VM Thread") == 0);
@@ -24,7 +24,7 @@ class OptimisingCompilerTest {
                 classpath,
                 Child.class.getName())
             .start();
-    assertThat(new String(child.getInputStream().readAllBytes(), UTF_8)).isEqualTo("0 5");
+    assertThat(new String(child.getInputStream().readAllBytes(), UTF_8)).isEqualTo("0 8");
   }
 
   /** The 19th field, of which the name is the second. */
@@ -38,7 +38,7 @@ class OptimisingCompilerTest {
     private Child() {}
 
     public static void main(String[] args) throws IOException {
-      OptimisingCompiler.lowerPriority();
+      Priorities.lowerC2();
       System.out.print(nicenessOf("C1 ") + " " + nicenessOf("C2 "));
     }
   }

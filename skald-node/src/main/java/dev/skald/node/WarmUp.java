@@ -1,0 +1,122 @@
+package dev.skald.node;
+
+import dev.skald.core.host.Host;
+import dev.skald.node.storage.Folders;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node that returns to a busy cluster from taking clients, and from leading, until its code
+ * is compiled. One shard's load is enough to swamp cold code. A follower runs none of a leader's
+ * code, so the node runs the {@link Training} meanwhile.
+ */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** Catching up comes first, but a replica that can't must not keep the others cold. */
+  private static final Duration CATCHING_UP = Duration.ofSeconds(10);
+
+  private static final Duration LOAD_SAMPLE = Duration.ofMillis(250);
+
+  /** Cold code copes with shards that together log less than this in a sample. */
+  private static final int BUSY_BYTES = 512 << 10;
+
+  private static final Duration COMPILER_SAMPLE = Duration.ofSeconds(1);
+
+  /** The compilers have caught up if together they work for less than this in a sample. */
+  private static final long QUIET_MILLIS = 400;
+
+  private static final int MOST_COMPILER_SAMPLES = 10;
+
+  private final Host host;
+  private final Path folder;
+  private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
+  private volatile boolean takesClients;
+  private volatile boolean stopped;
+
+  /** Make it before the host's loops start. {@code folder} is for the training, and is deleted. */
+  WarmUp(Host host, Path folder) {
+    this.host = host;
+    this.folder = folder;
+    host.rejoinPacer().setCold(true);
+  }
+
+  void start() {
+    running = new CompletableFuture<>();
+    Thread.ofPlatform().name("skald-warm-up").daemon().start(this::run);
+  }
+
+  /** Counts the node as warm from now on. */
+  void finish() {
+    takesClients = true;
+    host.rejoinPacer().setCold(false);
+  }
+
+  /** False while clients are better off with the warm nodes. */
+  boolean takesClients() {
+    return takesClients || host.leading() > 0;
+  }
+
+  void stop() {
+    stopped = true;
+    running.join();
+  }
+
+  private void run() {
+    try {
+      await(CATCHING_UP, host::healthy);
+      if (host.leading() > 0 || isBusy()) {
+        warmUp();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("This node can't warm up, so it may be slow at first: {}", e.toString());
+    } finally {
+      finish();
+      running.complete(null);
+    }
+  }
+
+  private void warmUp() throws IOException {
+    if (!takesClients()) {
+      LOG.info("This node warms up before it takes clients or leads.");
+      Priorities.lowerThisThread();
+      try {
+        Training.runAlone(folder, () -> stopped || takesClients());
+      } finally {
+        Folders.delete(folder);
+      }
+      awaitCompilers();
+    }
+    takesClients = true;
+    awaitCompilers(); // Real requests bring the application's own classes.
+    LOG.info("This node is warm.");
+  }
+
+  private boolean isBusy() {
+    long before = host.rejoinPacer().appliedWhileCold();
+    await(LOAD_SAMPLE, () -> false);
+    return host.rejoinPacer().appliedWhileCold() - before >= BUSY_BYTES;
+  }
+
+  private void awaitCompilers() {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    for (int i = 0; compilers != null && i < MOST_COMPILER_SAMPLES; i++) {
+      long before = compilers.getTotalCompilationTime();
+      await(COMPILER_SAMPLE, () -> false);
+      if (compilers.getTotalCompilationTime() - before < QUIET_MILLIS) {
+        return;
+      }
+    }
+  }
+
+  private void await(Duration timeout, BooleanSupplier condition) {
+    Node.await(timeout, () -> stopped || condition.getAsBoolean());
+  }
+}
