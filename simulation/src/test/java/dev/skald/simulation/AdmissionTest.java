@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,6 +150,49 @@ class AdmissionTest {
     assertThat(others.sentIn(period).stream().filter(Shop.Visit::refused).map(v -> v.answer))
         .as("%s", others)
         .isEmpty();
+  }
+
+  @Test
+  void callsAndReadsOfSagasAreRefusedApart() {
+    Shop shop = new Shop(1, 4, 300, 1, app -> app.object("pest", new Pest(0, 0)));
+    byte[] work = Json.write(new Pest.Work(1000, 1));
+    Shop.Stream calls = shop.stream(id -> Request.call("pest", id, "work", work, "")).rate(2000);
+    Shop.Stream polls = shop.stream(id -> Request.inspect("checkout", id)).rate(100);
+    Period period = shop.run(2);
+    shop.run(1);
+
+    assertThat(calls.refusedShare(period)).isGreaterThan(0.25);
+    assertThat(polls.refusedShare(period)).isZero();
+  }
+
+  @Test
+  void aCustomerWhoFloodsOneShardThroughOthersGetsFewWhoNeedItRefused() {
+    Saga<Pest.Poke, Void> saga =
+        Saga.of(
+            "poke",
+            Pest.Poke.class,
+            plan -> plan.fairBy("key").step("poke", (poke, done) -> poke.to(poke.key())));
+    Shop shop = new Shop(3, 1, 500, 1, app -> app.object("pest", new Pest(0, 0)).saga(saga));
+    String greedy = shop.keyWhere("pest", shard -> shard == 0);
+    Shop.Stream flood = pokesThroughOtherShards(shop, () -> greedy).rate(1000);
+    Shop.Stream others =
+        pokesThroughOtherShards(shop, () -> shop.keyWhere("pest", shard -> shard == 0)).rate(50);
+    shop.run(4);
+    Period period = shop.run(3);
+    shop.run(1);
+
+    assertThat(flood.refusedShare(period)).isGreaterThan(0.3);
+    assertThat(others.refusedShare(period)).as("%s", others).isLessThan(0.02);
+  }
+
+  private static Shop.Stream pokesThroughOtherShards(Shop shop, Supplier<String> pests) {
+    return shop.stream(
+        id ->
+            Request.start(
+                "poke",
+                shop.keyWhere(id, shard -> shard != 0),
+                Json.write(new Pest.Poke(pests.get(), 2000)),
+                0));
   }
 
   @Test

@@ -7,8 +7,11 @@ import dev.skald.api.Exposed;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
+import dev.skald.core.channel.Lane;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.testkit.cluster.Delay;
@@ -26,9 +29,18 @@ public class BulkWorkTest {
   private static final int GROUP = 1000;
   private static final long PIECE_MICROS = 200;
   private static final int DUE_SECONDS = 5;
+  private static final int LANE_AT = 9;
 
   private static final Saga<Work, Void> LAPSES = waitingFor("lapses", DUE_SECONDS);
   private static final Saga<Work, Void> WAITS = waitingFor("waits", 3600);
+
+  private static final Saga<Work, Void> HASTY =
+      Saga.of(
+          "hasty",
+          Work.class,
+          plan ->
+              plan.deadline(Duration.ofSeconds(1))
+                  .step("hold", (work, done) -> new Mill.Hold().to(work.mill)));
 
   private final Shop shop =
       new Shop(
@@ -36,7 +48,7 @@ public class BulkWorkTest {
           4,
           300,
           1,
-          app -> app.object("mill", new Mill(0)).saga(LAPSES).saga(WAITS));
+          app -> app.object("mill", new Mill(0)).saga(LAPSES).saga(WAITS).saga(HASTY));
 
   /** One on each shard. */
   private final List<String> mills =
@@ -88,6 +100,23 @@ public class BulkWorkTest {
     shop.run(0.7);
 
     assertThat(done()).isEqualTo(3 * senders.visits.stream().filter(Shop.Visit::finished).count());
+  }
+
+  @Test
+  void aSagaIsUndoneAtItsDeadlineThoughOlderTimeOutsStillWait() {
+    prepare(Kind.TIME_OUTS);
+    shop.cluster
+        .network()
+        .trap(
+            frame ->
+                frame.kind() == Frames.Kind.PARCEL
+                    && frame.bytes()[LANE_AT] == Lane.STEPS.ordinal());
+    String id = shop.keyWhere("hasty", shard -> shard == 1);
+
+    Response end = shop.ask(Request.start("hasty", id, Json.write(new Work(mills.get(0))), 5000));
+
+    assertThat(Json.tree(end.body()).path("status").asString()).isEqualTo("compensated");
+    assertThat(done()).isLessThan(PIECES * 3 / 4);
   }
 
   /** Returns as it all falls due. */

@@ -5,6 +5,7 @@ import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.Request;
 import dev.skald.core.routing.RequestFrames;
+import dev.skald.core.routing.RequestKind;
 import dev.skald.core.scheduler.Congestion;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ final class Admission {
 
   final RequestQueue control;
   final RequestQueue starts;
+  final RequestQueue statuses;
   final RequestQueue calls;
 
   /** Calls to the objects that have congested {@link #calls}, so that only those are refused. */
@@ -36,19 +38,26 @@ final class Admission {
     maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
     control = new RequestQueue(context, dispatcher, objects, false, 0);
     starts = new RequestQueue(context, dispatcher, objects, true, COLD_STARTS);
+    statuses = new RequestQueue(context, dispatcher, objects, true, 0);
     calls = new RequestQueue(context, dispatcher, objects, true, 0);
     heavyCalls = new RequestQueue(context, dispatcher, objects, true, 0);
-    all = List.of(control, starts, calls, heavyCalls);
+    all = List.of(control, starts, statuses, calls, heavyCalls);
   }
 
   void add(RequestFrames.Caller caller, List<Request> requests, int bytes) {
-    Request first = requests.getFirst();
-    boolean start = first instanceof Request.Start;
-    RequestQueue queue = first.isControl() ? control : start ? starts : queueForCalls(requests);
+    RequestKind kind = RequestKind.of(requests.getFirst());
+    RequestQueue queue =
+        switch (kind) {
+          case START -> starts;
+          case STATUS -> statuses;
+          case CALL -> queueForCalls(requests);
+          case CONTROL -> control;
+        };
+    long newBytes = starts.bytes() + statuses.bytes() + calls.bytes() + heavyCalls.bytes();
     boolean full =
-        first.isControl()
+        kind == RequestKind.CONTROL
             ? control.bytes() > maxBytes / 4
-            : queue.hasWork() && starts.bytes() + calls.bytes() + heavyCalls.bytes() > maxBytes;
+            : newBytes > maxBytes && queue.hasWork();
     queue.add(caller, requests, bytes, full);
   }
 

@@ -91,6 +91,7 @@ public final class Leader {
                 () -> objects.runSlowTurns(dispatcher::retry)),
             requests(WorkClass.NEW, admission.calls),
             requests(WorkClass.NEW, admission.heavyCalls),
+            requests(WorkClass.NEW, admission.statuses),
             requests(WorkClass.NEW, admission.starts),
             task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),

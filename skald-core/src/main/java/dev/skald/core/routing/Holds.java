@@ -19,9 +19,9 @@ import java.util.Set;
 final class Holds {
   private static final long EVERY_KEY = Long.MAX_VALUE;
 
-  private record Held(int shard, boolean starts, String token, long key) {
+  private record Held(int shard, RequestKind kind, String token, long key) {
     Held(int shard, Request request, long key) {
-      this(shard, request instanceof Request.Start, request.caller(), key);
+      this(shard, RequestKind.of(request), request.caller(), key);
     }
   }
 
@@ -49,7 +49,6 @@ final class Holds {
 
   boolean refuses(int shard, Request request) {
     return !all.isEmpty()
-        && !request.isControl()
         && (all.contains(new Held(shard, request, EVERY_KEY))
             || all.contains(new Held(shard, request, Share.keyOf(request, catalog))));
   }

@@ -91,6 +91,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private @Nullable Job job;
   private RoundPacer pacer = RoundPacer.NONE;
   private boolean moreWork = true;
+  private boolean jobHasWork;
 
   /** The longest work of the last few rounds. Turns come in runs, with short rounds between. */
   private long recentWorkNanos;
@@ -236,7 +237,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private void round(Job job) {
     Thread.interrupted(); // A handler may have set it, and a selector would then spin.
     rounds.setRelease(rounds.getPlain() + 1);
-    pacer.awaitRound();
+    pacer.awaitRound(jobHasWork);
     io.run(polling);
     long now = getCurrentTimeNanos();
     for (Runnable timer; (timer = pollScheduledTask(now)) != null; ) {
@@ -248,10 +249,10 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
       flush(job);
     }
     long began = System.nanoTime();
-    boolean workLeft = job.work();
+    jobHasWork = job.work();
     recentWorkNanos = Math.max(System.nanoTime() - began, recentWorkNanos - recentWorkNanos / 8);
     moreWork = flush(job);
-    workLeft |= runClosingTasks();
+    boolean workLeft = runClosingTasks() || jobHasWork;
     if (!spareTasks.isEmpty()) {
       runSpareTasks(workLeft, now);
     }

@@ -31,8 +31,8 @@ final class RoundPacer {
     this.longestNanos = longestNanos;
   }
 
-  /** Returns when the next round may begin. */
-  void awaitRound() {
+  /** Returns when the next round may begin, which is at once if the last had {@code workLeft}. */
+  void awaitRound(boolean workLeft) {
     if (longestNanos == 0) {
       return;
     }
@@ -45,7 +45,7 @@ final class RoundPacer {
       sampledCpu = cpu;
     }
     long wait = beganAt + spacingNanos - now;
-    if (wait > LEAST_SLEEP_NANOS) {
+    if (!workLeft && wait > LEAST_SLEEP_NANOS) {
       LockSupport.parkNanos(wait);
       now = System.nanoTime();
     }

@@ -1,0 +1,20 @@
+package dev.skald.core.routing;
+
+import dev.skald.core.request.Request;
+
+/** Each kind has its own queue at a leader, so that a flood of one gets only that kind refused. */
+public enum RequestKind {
+  START,
+  /** Reads of sagas, which clients repeat the more often the longer sagas take. */
+  STATUS,
+  /** Calls to objects, and other reads. */
+  CALL,
+  CONTROL;
+
+  public static RequestKind of(Request request) {
+    if (request instanceof Request.Start) {
+      return START;
+    }
+    return request instanceof Request.Inspect ? STATUS : request.isControl() ? CONTROL : CALL;
+  }
+}
