@@ -1,6 +1,7 @@
 """Six nodes in three zones run mixed work. One leads nothing. An upgrade (or COMMAND=restart) is killed while its second
-wave is down, another node dies, and it is resumed. It fails if the resumed command does not end, if a live node was not
-restarted, or if any acknowledged work is lost, repeated or half done."""
+wave is down, another node dies, and it is resumed. Its shards may wait for the dead node. It fails if
+--resume leaves that wave stopped, if it can't finish once the dead node is back,
+or if any acknowledged work is lost, repeated or half done."""
 import atexit
 import contextlib
 import os
@@ -43,10 +44,13 @@ time.sleep(3)
 victim = 5
 print("down after the interruption:", down(), flush=True)
 os.kill(pid(victim), signal.SIGKILL)
+print(skald(COMMAND, "--resume", "--wave", 3, "--timeout", 25, "--dir", c.dir)[1][:600], flush=True)
+if not until(lambda: down() == [victim], 20):
+    verdict(False, f"--resume left {down()} down")
+run(c, "up")
 rc, said = skald(COMMAND, "--resume", "--wave", 3, "--dir", c.dir)
 print(said, flush=True)
-if rc or down() != [victim] or any(pid(i) == before[i] for i in range(victim)):
-    verdict(False, f"--resume gave {rc}, with {down()} down\n" + skald("nodes", "--dir", c.dir)[1])
-run(c, "up")
+if rc or any(pid(i) == before[i] for i in range(6)):
+    verdict(False, "with every node back, --resume did not restart the rest")
 works.stop()
 works.audit()
