@@ -16,6 +16,7 @@ import dev.skald.simulation.load.Provider;
 import dev.skald.simulation.load.RelayLoad;
 import dev.skald.simulation.load.ShelfLoad;
 import dev.skald.simulation.load.TapeLoad;
+import dev.skald.simulation.load.TourLoad;
 import dev.skald.simulation.load.TripLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
@@ -150,7 +151,8 @@ final class Run {
             () -> new RelayLoad(client, dice),
             () -> new AlarmLoad(client, dice, time),
             () -> new ShelfLoad(client, dice),
-            () -> new ChallengeLoad(client, dice, world.cluster()));
+            () -> new ChallengeLoad(client, dice, world.cluster()),
+            () -> new TourLoad(client, dice, time, world.provider(), world.post()));
     if (onlyCheckouts) {
       return List.of(kinds.getFirst().get());
     }

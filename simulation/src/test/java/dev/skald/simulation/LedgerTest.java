@@ -46,6 +46,7 @@ import tools.jackson.databind.JsonNode;
  */
 class LedgerTest {
   private static final int PURCHASES = 40;
+  private static final List<String> ITEMS = List.of("oar", "sail", "rope");
   private static final List<Provider.Mood> MOODS =
       List.of(
           Provider.Mood.NORMAL,
@@ -124,6 +125,29 @@ class LedgerTest {
             return charge;
           });
 
+  private static final Saga<String, String> ITEM =
+      Saga.of(
+          "item",
+          String.class,
+          plan -> plan.step("charge", (name, done) -> new Till.Charge(done.id())));
+
+  /** The order of its children depends on how many baskets came before it. */
+  private static final Saga<Boolean, Void> BASKET =
+      Saga.of(
+          "basket",
+          Boolean.class,
+          plan -> {
+            var number = plan.step("count", (kept, done) -> new Counter.Next().to("baskets"));
+            var items =
+                plan.children(
+                    "items",
+                    ITEM,
+                    (kept, done) -> done.get(number) % 2 == 0 ? ITEMS : ITEMS.reversed(),
+                    name -> name);
+            plan.require("kept", (kept, done) -> kept, "it was sent back");
+            return items;
+          });
+
   private static final List<Till> BUILDS =
       List.of(
           new Till("", false),
@@ -190,6 +214,45 @@ class LedgerTest {
     audit(client, provider, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void treesOfSagasAcrossARestore(long seed) throws IOException {
+    Cluster old = start(seed, null);
+    Client oldClient = new Client(old);
+    Provider oldProvider = new Provider(old);
+    oldProvider.setMoods(() -> Provider.Mood.DROP_REPLY);
+    List<Request> baskets = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      baskets.add(Request.start("basket", "b" + i, Json.write(i % 4 != 0), 0));
+    }
+    baskets.subList(0, 5).forEach(oldClient::askOk);
+    Snapshot backup = new Snapshot.Taker(old).take();
+    oldProvider.setMoods(() -> Provider.Mood.NORMAL);
+    baskets.forEach(oldClient::askOk);
+    old.time().runFor(20_000);
+
+    Cluster cluster = start(seed + 100, backup);
+    cluster.time().skip(Duration.ofMinutes(10).toMillis()); // Far past their deadlines.
+    Client client = new Client(cluster);
+    Provider provider = oldProvider.continuedIn(cluster);
+    baskets.reversed().forEach(client::askOk);
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
+    }
+    new Pace(cluster).settle(Duration.ofHours(1));
+
+    for (int i = 0; i < baskets.size(); i++) {
+      boolean kept = i % 4 != 0;
+      assertThat(client.askOk(Request.inspect("basket", "b" + i)).path("status").asString())
+          .isEqualTo(kept ? "completed" : "compensated");
+      for (String item : ITEMS) {
+        assertThat(provider.charges(BASKET.childId("b" + i, "items", item)))
+            .map(Provider.Charge::stands)
+            .containsExactly(kept);
+      }
+    }
+  }
+
   private static Cluster start(long seed, @Nullable Snapshot backup) {
     Layout layout = new Layout(3, 1, 2, Settings.DEFAULT);
     Cluster cluster = new Cluster(app(BUILDS.getFirst()), layout, seed, null, backup);
@@ -205,7 +268,9 @@ class LedgerTest {
     return App.named("shop")
         .object("counter", new Counter(0))
         .service(Service.of("till", Till.class, till))
-        .saga(BUY);
+        .saga(BUY)
+        .saga(ITEM)
+        .saga(BASKET);
   }
 
   private static Request purchase(int number) {

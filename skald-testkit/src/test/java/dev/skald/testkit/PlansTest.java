@@ -26,7 +26,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a plan learns of its conditional steps, and what becomes of one that asks for too much. */
 class PlansTest {
@@ -102,14 +101,17 @@ class PlansTest {
   private final List<String> sent = new ArrayList<>();
   private int spent;
 
+  private Sim simOf(Saga<?, ?> saga) {
+    return Sim.of(
+        App.named("club")
+            .object("wallet", new Wallet(0))
+            .service(Service.of("mail", Mail.class, new Mail(sent)))
+            .saga(saga));
+  }
+
   private <O> SagaRun<O> run(int input, Function<Plan<Integer>, Result<O>> steps) {
     Saga<Integer, O> saga = Saga.of("party", Integer.class, steps);
-    Sim sim =
-        Sim.of(
-            App.named("club")
-                .object("wallet", new Wallet(0))
-                .service(Service.of("mail", Mail.class, new Mail(sent)))
-                .saga(saga));
+    Sim sim = simOf(saga);
     SagaRun<O> run = sim.start(saga, "p", input);
     sim.advance(Duration.ofSeconds(30));
     spent = sim.state(Wallet.class, "ada").spent();
@@ -226,7 +228,6 @@ class PlansTest {
   }
 
   @Test
-  @ExpectedToFail("Work that could not be foreseen is not launched in parts")
   void aSagaEndsHoweverMuchWorkAFinalStepLeadsTo() {
     SagaRun<List<Integer>> run =
         run(
@@ -238,6 +239,35 @@ class PlansTest {
             });
 
     assertThat(run.status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void finalStagesThatRunInPagesKeepTheirEffectsAndResultsThroughPowerCuts() {
+    Saga<Integer, Long> saga =
+        Saga.of(
+            "party",
+            Integer.class,
+            plan -> {
+              plan.pointOfNoReturn();
+              var first = plan.action("first", (n, done) -> new Mail.Send());
+              var rest = plan.finishAll("rest", (n, done) -> mails(n * done.get(first)));
+              plan.finishAll(
+                  "pay",
+                  (n, done) ->
+                      Collections.nCopies(done.get(rest).size(), new Wallet.Debit().to("ada")));
+              plan.action("last", (n, done) -> new Mail.Send());
+              return rest.map(numbers -> numbers.stream().distinct().count());
+            });
+    Sim sim = simOf(saga);
+    SagaRun<Long> run = sim.start(saga, "p", 5001);
+    sim.await(() -> sent.size() > 2500, "some pages of calls");
+    sim.restart();
+    sim.await(() -> sim.state(Wallet.class, "ada").spent() > 0, "a page of steps");
+    sim.restart();
+
+    assertThat(run.result(Long.class)).isEqualTo(5001);
+    assertThat(sent.stream().distinct()).hasSize(5003);
+    assertThat(sim.state(Wallet.class, "ada").spent()).isEqualTo(5001);
   }
 
   private static List<Mail.Send> mails(int count) {

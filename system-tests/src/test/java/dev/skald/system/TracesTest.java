@@ -79,11 +79,18 @@ class TracesTest {
           Letter.class,
           plan -> plan.step("send", (letter, done) -> new Mail.Send("/" + done.id())));
 
+  private static final Saga<Letter, String> ERRAND =
+      Saga.of(
+          "errand",
+          Letter.class,
+          plan -> plan.child("post", POST, (letter, done) -> letter, String.class));
+
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
 
   @Test
   @SuppressWarnings("try") // The scope only has to be open.
-  void itReachesTheServiceOnAStreamInAPutAndInABatch(@TempDir Path dir) throws Exception {
+  void itReachesTheServiceOnAStreamInAPutInABatchAndThroughAChild(@TempDir Path dir)
+      throws Exception {
     HttpServer mail =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     mail.createContext(
@@ -105,6 +112,7 @@ class TracesTest {
         App.named("office")
             .object("clerk", new Clerk())
             .saga(POST)
+            .saga(ERRAND)
             .service(Service.of("mail", Mail.class, new Mail(uri)));
     try (Skald node = Skald.embedded(app, dir, 0);
         SkaldClient client = SkaldClient.connect(app, List.of(node.uri()), node.token())) {
@@ -114,13 +122,18 @@ class TracesTest {
         client.run(POST, "stream", new Letter(""), Duration.ofMinutes(1));
         client.run(
             POST, "put", new Letter("too long for the stream".repeat(3000)), Duration.ofMinutes(1));
+        client.run(ERRAND, "e", new Letter(""), Duration.ofMinutes(1));
         client.send(new Clerk.Write("/batch"), "c");
       }
       client.send(new Clerk.Write("/untraced"), "c");
 
-      assertThat(List.of(heard.take(), heard.take(), heard.take(), heard.take()))
+      assertThat(List.of(heard.take(), heard.take(), heard.take(), heard.take(), heard.take()))
           .containsExactlyInAnyOrder(
-              "/stream " + TRACED, "/put " + TRACED, "/batch " + TRACED, "/untraced null null");
+              "/stream " + TRACED,
+              "/e~errand.post " + TRACED,
+              "/put " + TRACED,
+              "/batch " + TRACED,
+              "/untraced null null");
     } finally {
       mail.stop(0);
     }

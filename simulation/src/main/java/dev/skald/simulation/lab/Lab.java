@@ -43,6 +43,8 @@ public final class Lab {
         .saga(Challenge.SAGA)
         .saga(Trip.DIRECT)
         .saga(Trip.APPROVED)
+        .saga(Tour.STOP)
+        .saga(Tour.SAGA)
         .service(post);
   }
 

@@ -35,7 +35,7 @@ public record Trip(Leg first, List<Leg> spread, String card, Leg last, Leg seal)
       return new Leg(account, false, Flaw.NONE, Flaw.NONE);
     }
 
-    private Work<Integer> hold(Progress done, String step, int given) {
+    Work<Integer> hold(Progress done, String step, int given) {
       return new Account.Hold(done.id(), step, given, this).to(account);
     }
   }

@@ -114,6 +114,15 @@ final class SagaWatch {
     meddle();
   }
 
+  /** For a saga that another may start. A cancel must leave it alone. */
+  void expectAsChild() {
+    mayExist = true;
+    if (dice.chance(0.2)) {
+      client.later(moment(), () -> send(Request.inspect(type, id)));
+      client.later(moment(), () -> client.once(Request.cancel(type, id), ignored -> {}));
+    }
+  }
+
   /** A handler is about to cancel it. */
   void expectCancel() {
     noUndoBefore = 0;

@@ -5,7 +5,6 @@ import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.stream.IntStream;
@@ -152,6 +151,6 @@ final class ChildRows {
   }
 
   private static Output prefix(SagaRow saga, int branch) {
-    return Table.SAGA_DETAIL.key().i32(saga.address.hash()).i64(saga.nonce).u8(KIND).varint(branch);
+    return SagaStore.partKey(saga, KIND).varint(branch);
   }
 }

@@ -7,7 +7,6 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
-import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 
@@ -96,7 +95,6 @@ final class DeferredMessages {
   }
 
   private static Key key(SagaRow saga, int number) {
-    return Key.of(
-        Table.SAGA_DETAIL.key().i32(saga.address.hash()).i64(saga.nonce).u8(KIND).varint(number));
+    return Key.of(SagaStore.partKey(saga, KIND).varint(number));
   }
 }

@@ -45,12 +45,15 @@ import org.jspecify.annotations.Nullable;
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
 final class Planner {
 
-  private static final int MAX_BRANCHES = 5000;
+  static final int MAX_BRANCHES = 5000;
   private static final int MAX_CALLS = 100;
   static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-  /** Once a saga has decided to complete, only the size of its row limits its pieces in all. */
-  private static final int MAX_DECIDED_BRANCHES = 2 * MAX_BRANCHES;
+  /**
+   * Once a saga has decided to complete, its pieces are limited only by the turn that deletes their
+   * rows.
+   */
+  private static final int MAX_DECIDED_BRANCHES = 100_000;
 
   private static final Address SIGNAL = new Address("signal", "");
 
@@ -438,12 +441,13 @@ final class Planner {
     for (Branch branch : saga.branches) {
       calls += branch.kind == Branch.Kind.CALL ? 1 : 0;
     }
-    if (saga.branches.size() + pieces.size() > (decided ? MAX_DECIDED_BRANCHES : MAX_BRANCHES)
+    if (FinalPages.branchesOf(saga) + pieces.size()
+            > (decided ? MAX_DECIDED_BRANCHES : MAX_BRANCHES)
         || (calls > MAX_CALLS && !decided)
         || bytes > MAX_MESSAGE_BYTES) {
       throw new Failure(
           ResultCode.TOO_LARGE,
-          "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages"
+          "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages; divide it among children"
               .formatted(MAX_BRANCHES, MAX_CALLS, MAX_MESSAGE_BYTES));
     }
   }
@@ -468,6 +472,7 @@ final class Planner {
   private static boolean hasNoResult(SagaRow saga, SagaModel model) {
     return model.saga().result() instanceof Result.OfStep<?> step
         && model.step(step.index()).kind() == Plan.Kind.ONE
+        && !saga.branches.isEmpty()
         && saga.branches.getLast().step == step.index()
         && !saga.branches.getLast().hasDetail;
   }
@@ -563,20 +568,28 @@ final class Planner {
       Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
       StepResults results = new StepResults(step, lastRead);
       List<@Nullable Object> values = new ArrayList<>(1);
+      if (saga.pages != null) {
+        for (FinalPages.Applied done :
+            context.user.useShard(
+                () -> FinalPages.applied(context.rows, saga, of -> of == step).toList())) {
+          values.add(results.add(decoderOf(done.branch(), done.detail(), ifVoid)));
+        }
+      }
       for (int i = 0; i < saga.branches.size(); i++) {
         Branch branch = saga.branches.get(i);
         if (branch.step == step && branch.kind == Branch.Kind.CHILDREN) {
           children.results(saga, model, i).forEach(decoder -> values.add(results.add(decoder)));
         } else if (branch.step == step) {
-          values.add(results.add(decoderOf(i, ifVoid)));
+          values.add(
+              results.add(decoderOf(branch, branch.hasDetail ? detailOf(saga, i) : null, ifVoid)));
         }
       }
       lastRead = results;
       return Collections.unmodifiableList(values);
     }
 
-    private Supplier<@Nullable Object> decoderOf(int index, @Nullable Object ifVoid) {
-      Branch branch = saga.branches.get(index);
+    private Supplier<@Nullable Object> decoderOf(
+        Branch branch, SagaStore.@Nullable Detail detail, @Nullable Object ifVoid) {
       if (branch.isWait()) {
         if (saga.signal(model.step(branch.step).name()) == null) {
           return () -> null; // Its time ran out.
@@ -584,7 +597,6 @@ final class Planner {
         byte[] signal = context.user.useShard(() -> store.signal(saga, branch.step));
         return () -> model.signalCodec(branch.step).fromStore(signal);
       }
-      SagaStore.Detail detail = branch.hasDetail ? detailOf(saga, index) : null;
       if (detail == null || detail.result().length == 0) {
         return () -> ifVoid;
       }

@@ -359,13 +359,21 @@ final class SagaMachine {
       try {
         if (mustDecide(saga, model)) {
           decideOrPrepare(saga, model);
+        } else if (saga.hasPagesLeft()) {
+          freeKeys(saga, saga.stages - 1, false);
+          launch(saga, model, FinalPages.turn(context.rows, saga));
+          launched = model;
         } else if (saga.stages == model.stages()) {
           saga.result = planner.result(saga, model);
           freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           end(saga, SagaRow.Status.COMPLETED);
         } else {
-          launch(saga, model, planner.nextStage(saga, model));
+          List<Planner.Piece> pieces = planner.nextStage(saga, model);
+          boolean fits =
+              saga.branches.size() + pieces.size() <= Planner.MAX_BRANCHES || pieces.isEmpty();
+          saga.stages++;
+          launch(saga, model, fits ? pieces : FinalPages.begin(context.rows, saga, pieces));
           launched = model;
         }
         saga.stall = "";
@@ -426,6 +434,7 @@ final class SagaMachine {
    */
   private long readySince(SagaRow saga) {
     if ((!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT)
+        || saga.hasPagesLeft()
         || (saga.isInTree() && saga.status == SagaRow.Status.FINISHING)) {
       return context.now();
     }
@@ -441,7 +450,6 @@ final class SagaMachine {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     long since = readySince(saga);
 
-    saga.stages++;
     saga.phaseAt = context.now();
     int first = saga.branches.size();
     pieces.forEach(piece -> store.addBranch(saga, piece.branch()));
@@ -586,12 +594,17 @@ final class SagaMachine {
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
   private void freeKeys(SagaRow saga, int firstStage) {
+    freeKeys(saga, firstStage, saga.hasCallback);
+  }
+
+  /** A key that is to be used again must be freed on its steps' lane, and not the callback's. */
+  private void freeKeys(SagaRow saga, int firstStage, boolean beforeCallback) {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
         // A callback may delete an object only once its key is free, so the two share a lane.
         Lane lane =
-            saga.hasCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
+            beforeCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
         outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)), lane, false);
       }
     }

@@ -37,6 +37,13 @@ public final class SagaNeeds {
         }
       }
     }
+    FinalPages.applied(rows, saga, step -> true)
+        .forEach(
+            done -> {
+              if (done.detail() != null && needs(saga, done.branch(), done.detail())) {
+                needed.accept(done.branch().part(done.detail().name()));
+              }
+            });
     ReplyTo callback = saga.hasCallback ? SagaStore.origin(rows, saga).replyTo() : null;
     if (callback != null) {
       needed.accept(Parts.handler(callback.object().type(), callback.handler()));

@@ -57,6 +57,7 @@ final class SagaRow implements Row {
   private static final int HAS_PARENT = 2;
   private static final int HAS_CHILDREN = 4;
   private static final int WAIT_IS_SPREAD = 8;
+  private static final int HAS_PAGES = 16;
 
   static final int NOT_RESIDENT = -1;
 
@@ -150,6 +151,9 @@ final class SagaRow implements Row {
   /** See {@link Family#spreadWait}. */
   boolean waitIsSpread;
 
+  /** Null unless a final stage has been too wide for this row. */
+  @Nullable FinalPages pages;
+
   // These are not stored. They save looking up, parsing and encoding the same thing at each reply.
   @Nullable SagaModel plan;
   private @Nullable Key key;
@@ -197,7 +201,7 @@ final class SagaRow implements Row {
         return false;
       }
     }
-    return !wasHeldUp() && signals.isEmpty() && !hasChildren;
+    return !wasHeldUp() && signals.isEmpty() && !hasChildren && pages == null;
   }
 
   private boolean wasHeldUp() {
@@ -207,6 +211,10 @@ final class SagaRow implements Row {
         || listed
         || restartedAt != 0
         || deferred != null;
+  }
+
+  boolean hasPagesLeft() {
+    return pages != null && pages.left() > 0;
   }
 
   boolean isInTree() {
@@ -248,7 +256,7 @@ final class SagaRow implements Row {
 
   /** Whether that step of that stage has been applied in full, or skipped. */
   boolean hasPassed(int step, int stage) {
-    return stage < stages
+    return stage < stages - (hasPagesLeft() ? 1 : 0)
         && branches.stream()
             .allMatch(
                 branch ->
@@ -376,7 +384,8 @@ final class SagaRow implements Row {
 
   void writeState(Output out) {
     boolean outcome = hasOutcome();
-    boolean rarities = wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0 || isInTree();
+    boolean rarities =
+        wasHeldUp() || hasCallback || !trace.isEmpty() || epoch != 0 || isInTree() || pages != null;
     int omitted = (outcome ? 0 : NO_OUTCOME) | (rarities ? 0 : NO_RARITIES);
     out.u8(
         status.ordinal()
@@ -436,6 +445,7 @@ final class SagaRow implements Row {
     int flags = in.u8();
     deferred = (flags & HAS_DEFERRED) != 0 ? DeferredMessages.Queue.read(in) : null;
     parent = (flags & HAS_PARENT) != 0 ? ParentLink.read(in) : null;
+    pages = (flags & HAS_PAGES) != 0 ? FinalPages.read(in) : null;
     hasChildren = (flags & HAS_CHILDREN) != 0;
     waitIsSpread = (flags & WAIT_IS_SPREAD) != 0;
   }
@@ -446,6 +456,7 @@ final class SagaRow implements Row {
     out.u8(
         (deferred != null ? HAS_DEFERRED : 0)
             | (parent != null ? HAS_PARENT : 0)
+            | (pages != null ? HAS_PAGES : 0)
             | (hasChildren ? HAS_CHILDREN : 0)
             | (waitIsSpread ? WAIT_IS_SPREAD : 0));
     if (deferred != null) {
@@ -453,6 +464,9 @@ final class SagaRow implements Row {
     }
     if (parent != null) {
       parent.writeTo(out);
+    }
+    if (pages != null) {
+      pages.writeTo(out);
     }
   }
 
@@ -477,7 +491,7 @@ final class SagaRow implements Row {
 
   private int sizeBound() {
     int chars = failedStep.length() + reason.length() + stall.length() + trace.length();
-    int bytes = NUMBER_BYTES + result.length;
+    int bytes = NUMBER_BYTES + result.length + (pages == null ? 0 : PART_NUMBER_BYTES);
     bytes += parent == null ? 0 : PART_NUMBER_BYTES + parent.key().parent().size();
     for (Signal signal : signals) {
       chars += signal.name().length();

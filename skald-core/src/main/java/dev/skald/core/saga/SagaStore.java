@@ -69,17 +69,20 @@ final class SagaStore {
       this(name, body, result, null);
     }
 
+    static Detail read(Input in) {
+      boolean keyed = in.duplicate().u8() == KEYED;
+      in.skip(keyed ? 1 : 0);
+      return new Detail(in.string(), in.bytes(), in.bytes(), keyed ? CallKey.read(in) : null);
+    }
+
+    /** The same, for one that an earlier format may have written. */
     static Detail read(Input in, SagaRow saga, int branch) {
-      if (in.duplicate().u8() == KEYED) {
-        in.skip(1);
-        return new Detail(in.string(), in.bytes(), in.bytes(), CallKey.read(in));
+      Detail detail = read(in);
+      if (detail.callKey != null || saga.branches.get(branch).kind != Branch.Kind.CALL) {
+        return detail;
       }
-      boolean call = saga.branches.get(branch).kind == Branch.Kind.CALL;
-      return new Detail(
-          in.string(),
-          in.bytes(),
-          in.bytes(),
-          call ? OldKeys.readKey(in, saga.address, saga.nonce, branch) : null);
+      CallKey old = OldKeys.readKey(in, saga.address, saga.nonce, branch);
+      return new Detail(detail.name, detail.body, detail.result, old);
     }
 
     @Override
@@ -296,6 +299,7 @@ final class SagaStore {
     Key input = originKey(saga);
     rows.delete(input);
     running.changed(saga.address, input, -1);
+    FinalPages.delete(rows, saga);
     for (int i = 0; i < saga.branches.size(); i++) {
       if (saga.branches.get(i).hasDetail) {
         rows.delete(detailKey(saga, false, i));
@@ -397,12 +401,12 @@ final class SagaStore {
   }
 
   private static Key detailKey(SagaRow saga, boolean signal, int index) {
-    return Key.of(
-        Table.SAGA_DETAIL
-            .key()
-            .i32(saga.address.hash())
-            .i64(saga.nonce)
-            .bool(signal)
-            .varint(index));
+    Key paged = signal ? null : FinalPages.detailKey(saga, index);
+    return paged != null ? paged : Key.of(partKey(saga, signal ? 1 : 0).varint(index));
+  }
+
+  /** Starts the key of one of a running saga's rows. Details are of kind 0, and signals of 1. */
+  static Output partKey(SagaRow saga, int kind) {
+    return Table.SAGA_DETAIL.key().i32(saga.address.hash()).i64(saga.nonce).u8(kind);
   }
 }

@@ -29,6 +29,7 @@ class EnvelopeTest {
           Address from = new Address("wallet", "zoë");
           Address to = new Address("checkout", Long.toString(nonce));
           StepKey key = new StepKey(nonce, body.length);
+          ChildKey child = new ChildKey(from, key, 300);
           for (Envelope envelope :
               List.of(
                   new Envelope.Event(from, to, "track", body, true, body, 0),
@@ -50,6 +51,10 @@ class EnvelopeTest {
                       from, to, new SagaModel.Terms(2, 1, 30_000, true), body, null, 0),
                   new ReplyTo(from, "paid", body, 9).done(to, body),
                   new Envelope.Cancel(from, to, new ReplyTo(from, "paid", body, 0)),
+                  new Envelope.ChildStart(
+                      child, 2, 3, to, new SagaModel.Terms(2, 1, 9, true), body, "trace", 9),
+                  new Envelope.ChildOrder(child, to, Envelope.ChildOrder.Verb.UNDO),
+                  new Envelope.ChildReport(child, Envelope.ChildReport.News.PREPARED, body),
                   new Envelope.Congested(from.hash(), to))) {
             byte[] bytes = encode(envelope);
             assertThat(Envelope.read(new Input(bytes)))

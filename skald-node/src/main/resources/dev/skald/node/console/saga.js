@@ -30,7 +30,7 @@ export async function sagaPage(type, id) {
     stalledCalls(type, id),
   ]);
   const entries = journal.rows.toReversed();
-  const start = entries.find((entry) => entry.outcome === "started");
+  const start = entries.find((entry) => entry.outcome === "started" && !entry.key);
   return [
     el("div.row.wrap",
       el("h1", nameOf(type, id)),
@@ -38,6 +38,7 @@ export async function sagaPage(type, id) {
       el("div.row.end",
         saga.stalled && retryButton(type, id),
         cancelButton(type, id, saga))),
+    saga.parent && el("p", "A step of ", party(saga.parent), ", with which it completes or is undone."),
     saga.reason && el("p.banner.warn",
       el("strong", `${saga.status === "compensated" ? "Undone" : "Being undone"}${saga.step ? ` at the step ${saga.step}` : ""}: `),
       saga.reason),
@@ -62,7 +63,8 @@ const item = (time, tone, mark, content, bar) =>
 function event(entry, i, entries) {
   const since = entries[0].time;
   const share = ({ time }) => (time - since) / Math.max(1, entries.at(-1).time - since);
-  const [tone, mark, heading] = LOOKS[entry.outcome] ?? ["plain", "•"];
+  const [tone, mark, ownHeading] = LOOKS[entry.outcome] ?? ["plain", "•"];
+  const heading = !entry.key && ownHeading; // A child's start has the key of its step.
   const bar = i > 0 && meter(share(entry), share(entries[i - 1]), tone);
   const time = `+${duration(entry.time - since)}`;
   if (entry.outcome === "resolved") {
@@ -81,8 +83,8 @@ function event(entry, i, entries) {
   ], bar);
 }
 
-function waiting({ status, step }) {
+function waiting({ status, step, parent, childrenLeft }) {
   if (status !== "running" && status !== "compensating") return null;
-  const what = status === "running" ? `Waiting for ${step ?? "a step"}` : "Waiting for undos";
-  return item("now", "plain", "…", el("strong", what));
+  const what = status === "running" ? `Waiting for ${step ?? (parent ? "its parent" : "a step")}` : "Waiting for undos";
+  return item("now", "plain", "…", el("strong", childrenLeft ? `${what} (children left: ${count(childrenLeft)})` : what));
 }

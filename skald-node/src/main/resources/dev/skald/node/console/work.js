@@ -46,8 +46,8 @@ export const retryButton = (type, key) =>
   });
 
 /** Only for a saga that has not yet decided, either way. */
-export const cancelButton = (type, id, { status, decided }) =>
-  status === "running" && !decided && may("cancel", type) && button("Cancel", `${type}/${id}`, async () => {
+export const cancelButton = (type, id, { status, decided, parent }) =>
+  status === "running" && !decided && !parent && may("cancel", type) && button("Cancel", `${type}/${id}`, async () => {
     if (!confirm(`Cancel ${nameOf(type, id)}? Every step that it has applied will be undone.`)) return "";
     const now = await request("POST", ["sagas", type, id, "cancel"]);
     return `${nameOf(type, id)} is ${now.status}.`;

@@ -1,0 +1,148 @@
+package dev.skald.core.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a final stage that is too wide for its saga's row, which can no longer be refused. All its
+ * work is stored at once, and one page at a time is among the saga's branches. Each page takes the
+ * places, and so the steps' keys, of the one before, which is safe since nothing final is undone.
+ *
+ * @param done how many pages have been put away, in all the saga's stages
+ * @param left how many of this stage's are running or queued
+ * @param first the place of the running page's first branch
+ */
+record FinalPages(int done, int left, int first) {
+  private static final int PAGE = 1000;
+
+  // These follow the kind of row that ChildRows has in the same table.
+  private static final int PAGES = 4;
+  private static final int DETAILS = 5;
+
+  record Applied(Branch branch, SagaStore.@Nullable Detail detail) {}
+
+  static FinalPages read(Input in) {
+    return new FinalPages(in.varint(), in.varint(), in.varint());
+  }
+
+  void writeTo(Output out) {
+    out.varint(done).varint(left).varint(first);
+  }
+
+  /** Stores a stage's work, and gives its first page. */
+  static List<Planner.Piece> begin(Rows rows, SagaRow saga, List<Planner.Piece> stage) {
+    // A signal finds its wait among the branches, so no wait is put away while the stage runs.
+    List<Planner.Piece> pieces =
+        stage.stream().sorted(Comparator.comparing(piece -> piece.branch().isWait())).toList();
+    int done = doneIn(saga);
+    int count = Math.ceilDiv(pieces.size(), PAGE);
+    for (int page = 0; page < count; page++) {
+      int end = pieces.size() - (count - 1 - page) * PAGE;
+      List<Planner.Piece> part = pieces.subList(Math.max(0, end - PAGE), end);
+      Output out = new Output(4096).varint(part.size());
+      for (Planner.Piece piece : part) {
+        piece.branch().writeTo(out);
+        out.string(piece.name()).bytes(piece.body());
+        out.string(piece.callName() == null ? "" : piece.callName());
+      }
+      rows.insert(pageKey(saga, done + page), new Row.Raw(out.toBytes()));
+    }
+    saga.pages = new FinalPages(done, count, saga.branches.size());
+    return queued(rows, saga, done);
+  }
+
+  /**
+   * Puts away the page that has been applied, and gives the next, which is empty after the last.
+   */
+  static List<Planner.Piece> turn(Rows rows, SagaRow saga) {
+    FinalPages pages = requireNonNull(saga.pages);
+    List<Branch> applied = saga.branches.subList(pages.first, saga.branches.size());
+    Output out = new Output(4096).varint(applied.size());
+    applied.forEach(branch -> branch.writeTo(out));
+    rows.put(pageKey(saga, pages.done), new Row.Raw(out.toBytes()));
+    applied.clear();
+    saga.pages = new FinalPages(pages.done + 1, pages.left - 1, pages.first);
+    return pages.left == 1 ? List.of() : queued(rows, saga, pages.done + 1);
+  }
+
+  private static List<Planner.Piece> queued(Rows rows, SagaRow saga, int page) {
+    return stored(rows, saga, page).list(FinalPages::readPiece);
+  }
+
+  private static Planner.Piece readPiece(Input in) {
+    Branch branch = Branch.read(in);
+    String name = in.string();
+    byte[] body = in.bytes();
+    String callName = in.string();
+    return new Planner.Piece(branch, name, body, callName.isEmpty() ? null : callName);
+  }
+
+  /** Where the branch at that place keeps its detail, if it belongs to the running page. */
+  static @Nullable Key detailKey(SagaRow saga, int index) {
+    FinalPages pages = saga.pages;
+    return pages == null || pages.left == 0 || index < pages.first
+        ? null
+        : detailKey(saga, pages.done, index - pages.first);
+  }
+
+  private static Key detailKey(SagaRow saga, int page, int place) {
+    return Key.of(SagaStore.partKey(saga, DETAILS).varint(page).varint(place));
+  }
+
+  /** The branches of those steps that have been put away, in order. It reads them as it goes. */
+  static Stream<Applied> applied(Rows rows, SagaRow saga, IntPredicate steps) {
+    return IntStream.range(0, doneIn(saga))
+        .boxed()
+        .<Applied>mapMulti(
+            (page, found) -> {
+              List<Branch> branches = stored(rows, saga, page).list(Branch::read);
+              for (int place = 0; place < branches.size(); place++) {
+                if (steps.test(branches.get(place).step)) {
+                  Key key = detailKey(saga, page, place);
+                  found.accept(
+                      new Applied(branches.get(place), rows.get(key, SagaStore.Detail::read)));
+                }
+              }
+            });
+  }
+
+  static void delete(Rows rows, SagaRow saga) {
+    for (int page = 0; page < doneIn(saga); page++) {
+      List<Branch> branches = stored(rows, saga, page).list(Branch::read);
+      for (int place = 0; place < branches.size(); place++) {
+        if (branches.get(place).hasDetail) {
+          rows.delete(detailKey(saga, page, place));
+        }
+      }
+      rows.delete(pageKey(saga, page));
+    }
+  }
+
+  /** At least as many as the saga has had. */
+  static int branchesOf(SagaRow saga) {
+    return saga.branches.size() + PAGE * doneIn(saga);
+  }
+
+  private static int doneIn(SagaRow saga) {
+    return saga.pages == null ? 0 : saga.pages.done;
+  }
+
+  private static Input stored(Rows rows, SagaRow saga, int page) {
+    return new Input(rows.require(pageKey(saga, page), Row.Raw::read).bytes());
+  }
+
+  private static Key pageKey(SagaRow saga, int page) {
+    return Key.of(SagaStore.partKey(saga, PAGES).varint(page));
+  }
+}
