@@ -44,6 +44,8 @@ final class RequestQueue {
    */
   private static final long CROWDED_LIMIT_MILLIS = 500;
 
+  private static final int SMALLEST_FLOOD = 200;
+
   private static final Response SLOW =
       Response.problem(ResultCode.BUSY, "too many calls are waiting for a slow handler");
   private static final Response BEHIND =
@@ -168,7 +170,7 @@ final class RequestQueue {
     this.context = context;
     this.dispatcher = dispatcher;
     this.sheds = sheds;
-    congestion = new Congestion(context.loop.millis(), warmUp);
+    congestion = new Congestion(context.loop.millis(), warmUp, SMALLEST_FLOOD);
   }
 
   /** If memory is {@code full}, the group can only take the place of one that is as large. */

@@ -24,6 +24,7 @@ public final class Congestion {
   /** Congestion begins after this many rises, and ends after as many calm samples. */
   private static final int SAMPLES = 3;
 
+  private final long smallestFlood;
   private boolean congested;
   private long sampledAt;
   private long sampledDelay;
@@ -42,15 +43,21 @@ public final class Congestion {
   /** How much more the queue must serve before a rising delay shows that it can't keep up. */
   private long warmUpLeft;
 
+  /** For a queue that is judged only by its delay. */
   public Congestion(long now) {
-    this(now, 0);
+    this(now, 0, Long.MAX_VALUE);
   }
 
   /**
-   * For a queue whose first work is far slower than the rest. Until it has served {@code warmUp},
-   * only a delay over {@link #LIMIT_MILLIS} makes it congested.
+   * For a queue that is also congested as soon as it is flooded.
+   *
+   * @param warmUp until it has served this much, which may be far slower than the rest, only a
+   *     delay over {@link #LIMIT_MILLIS} makes it congested
+   * @param smallestFlood less than this is no flood. The rate of a queue with little to do says
+   *     nothing of what it could serve.
    */
-  public Congestion(long now, long warmUp) {
+  public Congestion(long now, long warmUp, long smallestFlood) {
+    this.smallestFlood = smallestFlood;
     warmUpLeft = warmUp;
     sampledAt = observedAt = calmAt = now;
   }
@@ -125,6 +132,7 @@ public final class Congestion {
   private boolean flooded(long queued) {
     long stood = observedAt - calmAt;
     return warmUpLeft == 0
+        && queued >= smallestFlood
         && stood >= TARGET_MILLIS
         && queued > FLOODED_MILLIS * Math.max(calmPerMilli, (double) servedSinceCalm / stood);
   }

@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.channel.Lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.context.RequestDigest;
@@ -38,6 +39,7 @@ class OldSagaRowTest {
         .extracting("nonce", "phaseAt", "wakeAt", "stall", "retryAt", "trace", "epoch")
         .containsExactly(
             7L, 900L, 31_000L, "no plan", 2000L, "trace", format3 ? OldKeys.DOUBTED : 0);
+    assertThat(saga.lane()).as("its steps may still be on their way there").isEqualTo(Lane.EVENTS);
     assertThat(saga.deadline()).isEqualTo(31_000);
     assertThat(saga.branches.getFirst())
         .extracting("kind", "state", "time", "stall")

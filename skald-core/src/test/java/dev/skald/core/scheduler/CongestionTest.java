@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One queue, a millisecond at a time. */
 class CongestionTest {
-  private Congestion congestion = new Congestion(0);
+  private Congestion congestion = new Congestion(0, 0, 200);
   private final ArrayDeque<Long> arrivals = new ArrayDeque<>();
   private long now;
   private long refused;
@@ -47,6 +47,16 @@ class CongestionTest {
   }
 
   @Test
+  void aQueueWithLittleToDoTakesNoShortStallForAFlood() {
+    run(1000, 0, 10);
+    run(1, 20, 0);
+    run(200, 0, 0);
+    run(20, 1, 0);
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void refusalsEndWithTheOverloadAndALaterBurstIsTakenWhole() {
     run(3000, 20, 10);
     run(100, 5, 10);
@@ -60,7 +70,7 @@ class CongestionTest {
 
   @Test
   void aQueueThatIsWarmingUpIsCongestedOnlyByTooLongAWait() {
-    congestion = new Congestion(0, Long.MAX_VALUE);
+    congestion = new Congestion(0, Long.MAX_VALUE, 200);
     run(1900, 2, 1);
     assertThat(refused).isZero();
 
