@@ -1,8 +1,8 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.channel.Lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.channel.Lane;
 import dev.skald.core.context.RequestDigest;
 import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.model.Address;
