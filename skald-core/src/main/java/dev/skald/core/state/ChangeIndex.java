@@ -80,6 +80,12 @@ final class ChangeIndex {
     return used;
   }
 
+  /** Lets go of its large arrays, as {@link Slabs#release} does. It can't be used afterwards. */
+  void release() {
+    slots = new long[0];
+    hashes = new int[0];
+  }
+
   /**
    * Takes in all that has been added to the slabs, and breathes between small groups of changes.
    */

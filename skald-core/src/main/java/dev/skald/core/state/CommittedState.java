@@ -147,6 +147,7 @@ public final class CommittedState {
         last.time(),
         () -> {
           checkpointing.remove(saving);
+          saving.release();
           ahead.clear();
           checkpointed = position.index();
           done.accept(checkpointed);

@@ -44,6 +44,14 @@ final class Generation {
     slabs.add(batch.changes());
   }
 
+  /** The store has all of it, and it will not be read again. */
+  void release() {
+    slabs.release();
+    if (index != null) {
+      index.release();
+    }
+  }
+
   /** The size of its changes, roughly. */
   long bytes() {
     return bytes;

@@ -33,6 +33,15 @@ final class Slabs {
     bytes += length;
   }
 
+  /**
+   * Lets go of the arrays. The next young collection frees a large array only if nothing old refers
+   * to it, not even garbage. Otherwise they pile up until the whole heap is marked.
+   */
+  void release() {
+    slabs.forEach(Output::release);
+    slabs.clear();
+  }
+
   /** How much has been added. */
   long bytes() {
     return bytes;
