@@ -17,6 +17,7 @@ import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
 import dev.skald.simulation.load.Client;
@@ -175,6 +176,26 @@ public class PrefixesTest {
     node.crash();
     node.install(PREFIXED);
     assertThatThrownBy(node::start).hasMessageContaining("It places note by prefix");
+  }
+
+  @Test
+  void nodesThatHaveNotHeardOfThePlacementsServeNothingUnderOthers() {
+    Cluster cluster = start(PLAIN, 3);
+    KEYS.forEach(key -> cluster.ask(cluster.node(0), open(key)));
+    List<Node> nodes = IntStream.range(0, 3).mapToObj(cluster::node).toList();
+    nodes.forEach(Node::crash);
+    for (Node node : nodes) {
+      node.disk().putMap(new byte[0]);
+      node.install(PREFIXED);
+      node.start();
+    }
+    List<Response> answers = new ArrayList<>();
+    KEYS.forEach(key -> nodes.getFirst().submit(List.of(open(key)), answers::addAll));
+
+    assertThatThrownBy(() -> cluster.time().runFor(10_000))
+        .hasStackTraceContaining("It places note by prefix")
+        .hasStackTraceContaining("StoredPlacements");
+    assertThat(answers).noneMatch(answer -> answer.code().succeeded());
   }
 
   @Test

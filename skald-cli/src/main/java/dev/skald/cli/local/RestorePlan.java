@@ -71,7 +71,7 @@ record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build) {
             throw new IOException(
                 "Nothing was restored, since that code can't read the backup, or finish its work. "
                     + String.join(" ", obstacles)
-                    + " With --force, such work waits for a build that can do it, and is listed as stalled.");
+                    + " With --force, work that it can't do waits for a build that can, and is listed as stalled. No node runs a changed placement.");
           }
         }
       }

@@ -172,7 +172,7 @@ public final class UpgradeCommand extends RollingCommand {
       }
     } catch (UpgradeCheck.Refused refused) {
       String remedy =
-          " With --force, such work waits for a build that can do it, and is listed as stalled.";
+          " With --force, work that it can't do waits for a build that can, and is listed as stalled. No node runs a changed placement.";
       throw new IOException(
           "The new code was not deployed. " + refused.getMessage() + (force ? "" : remedy),
           refused);

@@ -99,10 +99,7 @@ public final class ClusterMap {
   /** Throws IllegalStateException if this node's build can't keep to it. */
   public void requireSupported(Agreement offered) {
     offered.requireSupported();
-    List<String> moved = offered.placements().changedBy(placements);
-    if (!moved.isEmpty()) {
-      throw new IllegalStateException("This build can't run here. " + String.join(" ", moved));
-    }
+    offered.placements().requireKeptBy(placements);
   }
 
   /** Keeps it if it is later, and {@linkplain #requireSupported supported}. */

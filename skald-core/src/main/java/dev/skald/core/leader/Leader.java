@@ -60,6 +60,7 @@ public final class Leader {
 
   public Leader(Context context) {
     this.context = context;
+    StoredPlacements.admit(context.catalog, context.rows);
     Journal journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), context.env::topology);
     inbox = new Inbox(context, outbox::receive);

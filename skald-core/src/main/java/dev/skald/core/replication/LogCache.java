@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The end of the log, in memory: all that is not yet applied, and a little that is. */
 final class LogCache {
-  /** Applied entries are kept within these limits, for a follower that is slightly behind. Each young collection copies them all. */
+  /**
+   * Applied entries are kept within these limits, for a follower that is slightly behind. Each
+   * young collection copies them all.
+   */
   private static final int KEPT_BYTES = 512 << 10;
 
   private static final int KEPT_ENTRIES = 512;

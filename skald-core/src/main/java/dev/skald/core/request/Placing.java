@@ -18,15 +18,16 @@ public final class Placing {
         : requests;
   }
 
-  /** False if the node that took it lacks its type, and so may have sent it to the wrong shard. */
+  /**
+   * False if the node that took it lacks its type or places it otherwise, and so may have sent it
+   * to the wrong shard.
+   */
   public static boolean isPlaced(Request request, Catalog catalog) {
-    return !catalog.hasPrefixes()
-        || switch (request) {
-          case Request.Addressed r ->
-              r.address().byPrefix() == catalog.byPrefix(r.address().type());
-          case Request.Find r -> r.hash() == place(r, catalog).hash();
-          default -> true;
-        };
+    return switch (request) {
+      case Request.Addressed r -> r.address().byPrefix() == catalog.byPrefix(r.address().type());
+      case Request.Find r -> !catalog.hasPrefixes() || r.hash() == place(r, catalog).hash();
+      default -> true;
+    };
   }
 
   private static Request place(Request request, Catalog catalog) {

@@ -65,7 +65,10 @@ public enum Table {
   REFUSED_MESSAGE(28),
   /** The builds that nodes run, in the shard that holds the directory. */
   BUILDS(30),
-  /** The build that last went through the shard's stalled work and running sagas. */
+  /**
+   * The build that last went through the shard's stalled work and running sagas, and how all builds
+   * have placed keys.
+   */
   LAST_BUILD(31),
   /** The latest cut, the retention, the secret behind cursors, and who wrote the journal. */
   BACKUP(32),

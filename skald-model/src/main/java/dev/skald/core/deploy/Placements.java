@@ -19,7 +19,7 @@ public record Placements(SortedMap<String, Boolean> byPrefix) {
     return new Placements(byPrefix);
   }
 
-  static Placements read(Input in) {
+  public static Placements read(Input in) {
     SortedMap<String, Boolean> byPrefix = new TreeMap<>();
     for (int left = in.varint(); left > 0; left--) {
       byPrefix.put(in.string(), in.bool());
@@ -27,7 +27,7 @@ public record Placements(SortedMap<String, Boolean> byPrefix) {
     return new Placements(byPrefix);
   }
 
-  Output writeTo(Output out) {
+  public Output writeTo(Output out) {
     out.varint(byPrefix.size());
     byPrefix.forEach((type, prefixed) -> out.string(type).bool(prefixed));
     return out;
@@ -38,6 +38,14 @@ public record Placements(SortedMap<String, Boolean> byPrefix) {
     SortedMap<String, Boolean> all = new TreeMap<>(later.byPrefix);
     all.putAll(byPrefix);
     return new Placements(all);
+  }
+
+  /** Throws IllegalStateException if {@code build} would not find what is stored. */
+  public void requireKeptBy(Placements build) {
+    List<String> moved = changedBy(build);
+    if (!moved.isEmpty()) {
+      throw new IllegalStateException("This build can't run here. " + String.join(" ", moved));
+    }
   }
 
   /** Why {@code build} would not find what is stored, a sentence each. */
