@@ -73,6 +73,18 @@ public class Driver {
       case "signal" ->
           phase(skald.signal(Notes.FILING, key, "approval", new Notes.Approval(append(step).number())));
       case "cancel" -> phase(skald.cancel(Notes.FILING, key));
+      case "fill" -> {
+        skald.send(new Notes.Purse.Fill(append(step).number()), key);
+        yield true;
+      }
+      case "find" ->
+          skald.find(Notes.BY_CENTS, List.of(append(step).number()), IndexPage.FIRST, 100).found().entrySet().stream()
+              .map(each -> each.getKey() + "=" + each.getValue().cents())
+              .toList();
+      case "findSagas" ->
+          skald.findSagas(Notes.BY_NOTEBOOK, List.of(key), IndexPage.FIRST, 100).found().entrySet().stream()
+              .map(each -> each.getKey() + "=" + phase(each.getValue()))
+              .toList();
       case "journal" -> skald.journal(Notes.Notebook.class, key, JournalPage.NEWEST, 100).entries().size();
       default -> throw new AssertionError(step);
     };

@@ -102,6 +102,13 @@ public class Notes {
 
   public record Purse(long cents) {
     @Exposed
+    public record Fill(long cents) implements Event<Purse> {
+      public Purse apply(Purse purse, Turn<Purse> turn) {
+        return new Purse(cents);
+      }
+    }
+
+    @Exposed
     public record Look() implements Query<Purse, Purse> {
       public Purse read(Purse purse, View view) {
         return purse;
@@ -109,13 +116,18 @@ public class Notes {
     }
   }
 
+  public static final Index<Purse> BY_CENTS = Index.of(Purse.class, "byCents").by("cents");
+  public static final Index<Void> BY_NOTEBOOK = Index.of(FILING, "byNotebook").by("input.notebook");
+
   public static final App APP =
       App.named("notes")
           .object("notebook", new Notebook(List.of()))
           .object(
               ObjectType.of("purse", new Purse(0))
                   .withMigration(new Euros(0), old -> new Purse(100 * old.euros())))
-          .saga(FILING);
+          .saga(FILING)
+          .index(BY_CENTS)
+          .index(BY_NOTEBOOK);
 
   public static void main(String[] args) {
     Skald.run(args, config -> APP);

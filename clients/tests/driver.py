@@ -59,6 +59,13 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
             return skald.signal(filing.approval(key, {"stamp": number})).status
         case "cancel":
             return skald.cancel(filing, key).status
+        case "fill":
+            skald.call(purse.fill(key, {"cents": number}))
+            return True
+        case "find":
+            return [f"{name}={each['cents']}" for name, each in skald.find(purse, "byCents", number).found.items()]
+        case "findSagas":
+            return [f"{name}={each.status}" for name, each in skald.find_sagas(filing, "byNotebook", key).found.items()]
         case "journal":
             return len(skald.journal(notebook, key).entries)
     raise AssertionError(step)

@@ -74,6 +74,13 @@ async function perform(step: Step): Promise<unknown> {
       return (await skald.signal(filing.approval, key, { stamp: number })).status;
     case "cancel":
       return (await skald.cancel(filing, key)).status;
+    case "fill":
+      await skald.call(purse.fill, key, { cents: number });
+      return true;
+    case "find":
+      return [...(await skald.find(purse, "byCents", [number])).found].map(([name, { cents }]) => `${name}=${cents}`);
+    case "findSagas":
+      return [...(await skald.findSagas(filing, "byNotebook", [key])).found].map(([id, it]) => `${id}=${it.status}`);
     case "journal":
       return (await skald.journal(notebook, key)).entries.length;
   }

@@ -1,6 +1,7 @@
 """Each client against a real node, which shows that the mock nodes speak as it does."""
 
 import os
+import time
 
 import pytest
 from notes import notebook
@@ -27,6 +28,21 @@ def test_a_call_takes_effect_once(client, key):
     assert client.append(13, key=key) == {"refused": "unlucky"}
     assert client.do("state", key) == [str(LARGE)]
     assert client.do("journal", key) == 2
+
+
+def test_indexes_find_objects_and_sagas(client, key):
+    def soon_has(wanted, *step, **fields):
+        deadline = time.monotonic() + 60
+        while wanted not in (found := client.do(*step, **fields)):
+            assert time.monotonic() < deadline, found
+            time.sleep(0.05)
+        return found
+
+    assert client.do("fill", key, number=str(LARGE)) is True
+    soon_has(f"{key}={LARGE}", "find", key, number=str(LARGE))
+    assert client.do("find", key, number=str(LARGE - 1)) == []
+    assert client.do("run", key, wait=0) == "running"
+    assert len(soon_has(f"{key}=running", "findSagas", key)) == 1
 
 
 @pytest.mark.parametrize("dots", [".", ".."])

@@ -61,6 +61,16 @@ export interface JournalPage {
   next: string | null;
 }
 
+export type IndexValue = string | number | bigint | boolean;
+
+/** Some of what an index has under the values that were asked for. It may be short or empty before the end. */
+export interface IndexPage<T> {
+  /** Each object's state by its key, or each saga's status by its id, in order of those. */
+  found: Map<string, T>;
+  /** The next page's cursor, or null at the end. */
+  next: string | null;
+}
+
 /** Calls one application. Make one, and share it. */
 export class Client {
   readonly #transport: Transport;
@@ -100,6 +110,36 @@ export class Client {
     const owner = "$saga" in type ? pathOf("sagas", type.$saga, key) : pathOf("objects", type.$object, key);
     const query = new URLSearchParams({ cursor, limit: String(limit) }).toString();
     return read(await this.#get(`${owner}/journal?${query}`, "entries"), "any") as JournalPage;
+  }
+
+  /** A page of the objects that an index has under those values. It fails with 409 while the index is being filled. */
+  async find<S>(
+    type: ObjectType<S>,
+    index: string,
+    values: readonly IndexValue[],
+    cursor = "",
+    limit = 100,
+  ): Promise<IndexPage<S>> {
+    const page = await this.#get(lookUpPath(type.$object, index, values, cursor, limit), "objects");
+    const found = new Map<string, S>();
+    for (const { key, state, typeHash = "", error } of page.objects as Record<string, unknown>[]) {
+      if (typeof error === "string") throw new SkaldError(error, 500, false);
+      found.set(key as string, typed(state, typeHash, type) as S);
+    }
+    return { found, next: page.next as string | null };
+  }
+
+  /** As {@link find}, for an index of sagas. */
+  async findSagas(
+    saga: Saga<never>,
+    index: string,
+    values: readonly IndexValue[],
+    cursor = "",
+    limit = 100,
+  ): Promise<IndexPage<SagaStatus>> {
+    const page = await this.#get(lookUpPath(saga.$saga, index, values, cursor, limit), "sagas");
+    const rows = read(page.sagas, "any") as (SagaStatus & { id: string })[];
+    return { found: new Map(rows.map((row) => [row.id, row])), next: page.next as string | null };
   }
 
   /** Starts a saga, once for each id, and answers when the start is durable. */
@@ -190,6 +230,12 @@ export class Client {
     const isStatus = isRecord(body) && PHASES.some((phase) => phase === body.status);
     return isStatus ? { ...last, body } : madeUp(502, "The answer is no saga's status", true);
   }
+}
+
+function lookUpPath(type: string, index: string, values: readonly IndexValue[], cursor: string, limit: number): string {
+  const query = new URLSearchParams({ state: "true", cursor, limit: String(limit) });
+  for (const value of values) query.append("value", String(value));
+  return `${pathOf("indexes", type, index)}?${query.toString()}`;
 }
 
 function ended({ status }: SagaStatus): boolean {

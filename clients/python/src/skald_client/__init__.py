@@ -4,12 +4,13 @@ from ._call import Call, Handler
 from ._client import Client
 from ._errors import Refusal, SkaldError, UnreadableAnswer
 from ._operations import ObjectType, Saga, Signal, SignalValue, Start
-from ._records import JournalEntry, JournalPage, SagaStatus
+from ._records import IndexPage, JournalEntry, JournalPage, SagaStatus
 
 __all__ = [
     "Call",
     "Client",
     "Handler",
+    "IndexPage",
     "JournalEntry",
     "JournalPage",
     "ObjectType",

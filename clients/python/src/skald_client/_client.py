@@ -12,8 +12,9 @@ from ._call import Call
 from ._doubts import Doubts
 from ._errors import Refusal, SkaldError, UnreadableAnswer
 from ._json import decode_or_none
+from ._lookup import FoundObjects, FoundSagas, Value, lookup_path
 from ._operations import ObjectType, Out, Saga, SignalValue, Start, read
-from ._records import JournalPage, SagaStatus
+from ._records import IndexPage, JournalPage, SagaStatus
 from ._request import Request, current_trace, path_of
 from ._transport import Transport, backoffs
 
@@ -83,6 +84,25 @@ class Client:
         """A page of an object's or a saga's journal, newest first."""
         path = path_of("sagas" if isinstance(owner, Saga) else "objects", owner._name, key)
         return self._get(f"{path}/journal?" + urlencode({"cursor": cursor, "limit": limit}), JournalPage)
+
+    def find(
+        self, object_type: ObjectType[Out], index: str, *values: Value, cursor: str = "", limit: int = 100
+    ) -> IndexPage[Out]:
+        """A page of the objects that an index has under those values. It fails with 409 while that is being filled."""
+        page = self._get(lookup_path(object_type._name, index, values, cursor, limit), FoundObjects)
+        found: dict[str, Out] = {}
+        for row in page.objects:
+            if row.error is not None:
+                raise SkaldError(row.error, 500, False)
+            found[row.key] = read(row.state, row.type_hash, object_type._form, object_type._type_hash)
+        return IndexPage(found, page.next)
+
+    def find_sagas(
+        self, saga: Saga[Any], index: str, *values: Value, cursor: str = "", limit: int = 100
+    ) -> IndexPage[SagaStatus]:
+        """As `find`, for an index of sagas."""
+        page = self._get(lookup_path(saga._name, index, values, cursor, limit), FoundSagas)
+        return IndexPage({row.id: row for row in page.sagas}, page.next)
 
     def start(self, start: Start) -> SagaStatus:
         """Starts a saga, once for each id, and returns when the start is durable."""

@@ -1,8 +1,10 @@
 """The answers that are the same in every application."""
 
-from typing import Any, Literal
+from typing import Any, Generic, Literal, TypeVar
 
 import msgspec
+
+T = TypeVar("T")
 
 
 class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults=True):
@@ -57,4 +59,16 @@ class JournalPage(msgspec.Struct, frozen=True):
     """Some entries, and the next page's cursor, which is None at the end."""
 
     entries: list[JournalEntry]
+    next: str | None
+
+
+class IndexPage(msgspec.Struct, Generic[T], frozen=True):
+    """Some of what an index has under the values that were asked for. It may be short or empty before the end.
+
+    Attributes:
+        found: Each object's state by its key, or each saga's status by its id, in order of those.
+        next: The next page's cursor, or None at the end.
+    """
+
+    found: dict[str, T]
     next: str | None

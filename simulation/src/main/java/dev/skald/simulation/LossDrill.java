@@ -8,6 +8,7 @@ import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Dice;
+import dev.skald.simulation.load.IndexLoad;
 import dev.skald.simulation.load.Load;
 import dev.skald.simulation.load.RelayLoad;
 import dev.skald.testkit.cluster.Cluster;
@@ -97,6 +98,7 @@ final class LossDrill {
 
     FinalState.check(cluster);
     later.audit();
+    IndexLoad.auditAny(client, cluster);
     List<Tape> ends = client.states("tape", tapes, Tape.class);
     for (int i = 0; i < TAPES; i++) {
       List<Integer> expected = new ArrayList<>(survived.get(i).marks());

@@ -6,6 +6,7 @@ import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.IndexLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
@@ -119,5 +120,6 @@ final class RestoreDrill {
     cluster.time().awaitArrivals();
     FinalState.check(cluster);
     checkouts.auditRestored(client, restored.provider());
+    IndexLoad.auditAny(client, cluster);
   }
 }

@@ -10,6 +10,7 @@ import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.CustomerLoad;
 import dev.skald.simulation.load.Dice;
+import dev.skald.simulation.load.IndexLoad;
 import dev.skald.simulation.load.Load;
 import dev.skald.simulation.load.Operator;
 import dev.skald.simulation.load.Provider;
@@ -50,6 +51,9 @@ final class Run {
   /** As many, those with this remainder, end by losing writes with a node. */
   private static final int LOSES = 3;
 
+  /** One seed in this many has indexes. */
+  private static final int INDEX_EVERY = 3;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
@@ -76,7 +80,9 @@ final class Run {
       reader.accept(recipe.toString());
     }
     try {
-      Run run = new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), reader));
+      boolean indexed = seed % INDEX_EVERY == 0;
+      Run run =
+          new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), indexed, reader));
       run.play(seed % RESTORE_EVERY == 0, reader);
       if (seed % RESTORE_EVERY == LOSES && LossDrill.suits(recipe, run.world.cluster())) {
         new LossDrill(run.world).run();
@@ -162,6 +168,9 @@ final class Run {
       if (i == certain || random.nextInt(5) < 2) {
         loads.add(kinds.get(i).get());
       }
+    }
+    if (!world.cluster().app().indexes().isEmpty()) {
+      loads.add(new IndexLoad(client, world.cluster()));
     }
     return loads;
   }

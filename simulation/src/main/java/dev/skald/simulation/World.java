@@ -3,6 +3,7 @@ package dev.skald.simulation;
 import dev.skald.api.App;
 import dev.skald.api.Service;
 import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Indexes;
 import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Post;
 import dev.skald.simulation.load.Client;
@@ -27,12 +28,18 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
    * @param callLimit the most calls in flight to each service, or 0
    */
   static World start(Layout layout, long seed, int callLimit, @Nullable Consumer<String> reader) {
+    return start(layout, seed, callLimit, false, reader);
+  }
+
+  /** The same, perhaps with the lab's {@link Indexes}. */
+  static World start(
+      Layout layout, long seed, int callLimit, boolean indexed, @Nullable Consumer<String> reader) {
     Post post = new Post();
     App app =
         Lab.addTo(
             Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
             Service.of("post", Post.class, post).withLimits(RATE_PER_CALL * callLimit, callLimit));
-    Cluster cluster = new Cluster(app, layout, seed, reader);
+    Cluster cluster = new Cluster(indexed ? Indexes.addTo(app) : app, layout, seed, reader);
     Lab.open(cluster.time());
     LogWatch.watch(cluster);
     World world = new World(cluster, new Client(cluster), new Provider(cluster), post);

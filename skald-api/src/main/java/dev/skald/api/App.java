@@ -15,7 +15,8 @@ public record App(
     List<RecordMigration<?>> migrations,
     List<Conversion<?, ?>> conversions,
     List<Webhook<?>> webhooks,
-    List<String> placedByPrefix) {
+    List<String> placedByPrefix,
+    List<Index<?>> indexes) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
@@ -25,6 +26,7 @@ public record App(
     conversions = List.copyOf(conversions);
     webhooks = List.copyOf(webhooks);
     placedByPrefix = List.copyOf(placedByPrefix);
+    indexes = List.copyOf(indexes);
     if (webhooks.stream().map(Webhook::name).distinct().count() < webhooks.size()) {
       throw new IllegalArgumentException("Two webhooks have the same name");
     }
@@ -32,7 +34,8 @@ public record App(
 
   public static App named(String name) {
     return new App(
-        name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+        name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+        List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -49,7 +52,8 @@ public record App(
         migrations,
         conversions,
         webhooks,
-        placedByPrefix);
+        placedByPrefix,
+        indexes);
   }
 
   /** Adds a saga. Of several versions, clients start the highest that every node has. */
@@ -62,7 +66,8 @@ public record App(
         migrations,
         conversions,
         webhooks,
-        placedByPrefix);
+        placedByPrefix,
+        indexes);
   }
 
   public App service(Service<?> service) {
@@ -74,7 +79,8 @@ public record App(
         migrations,
         conversions,
         webhooks,
-        placedByPrefix);
+        placedByPrefix,
+        indexes);
   }
 
   /**
@@ -93,7 +99,8 @@ public record App(
         with(migrations, new RecordMigration<>(type, from, change)),
         conversions,
         webhooks,
-        placedByPrefix);
+        placedByPrefix,
+        indexes);
   }
 
   /**
@@ -115,7 +122,8 @@ public record App(
         migrations,
         with(conversions, new Conversion<>(type, stored, to, from)),
         webhooks,
-        placedByPrefix);
+        placedByPrefix,
+        indexes);
   }
 
   /**
@@ -138,7 +146,8 @@ public record App(
         migrations,
         conversions,
         with(webhooks, added),
-        placedByPrefix);
+        placedByPrefix,
+        indexes);
   }
 
   /**
@@ -155,7 +164,22 @@ public record App(
         migrations,
         conversions,
         webhooks,
-        with(placedByPrefix, type));
+        with(placedByPrefix, type),
+        indexes);
+  }
+
+  /** Adds an index. One that is new or has changed is filled in the background. */
+  public App index(Index<?> index) {
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        migrations,
+        conversions,
+        webhooks,
+        placedByPrefix,
+        with(indexes, index));
   }
 
   private static <T> List<T> with(List<T> list, T last) {

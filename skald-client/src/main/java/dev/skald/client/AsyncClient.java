@@ -3,6 +3,7 @@ package dev.skald.client;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
+import dev.skald.api.Index;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Saga;
@@ -11,6 +12,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
+import dev.skald.core.model.IndexModel;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
@@ -78,11 +80,7 @@ public final class AsyncClient {
 
   /** The read doesn't wait for unanswered calls. */
   public <S> CompletableFuture<S> state(Class<S> type, String key) {
-    return requests
-        .send(readObject(type, key))
-        .thenApply(
-            answer ->
-                types.<S>read(field(answer, "state"), answer.path("typeHash").asString(""), type));
+    return requests.send(readObject(type, key)).thenApply(answer -> stateIn(answer, type));
   }
 
   public CompletableFuture<JournalPage> journal(
@@ -93,6 +91,32 @@ public final class AsyncClient {
   public CompletableFuture<JournalPage> journal(
       Saga<?, ?> saga, String id, String cursor, int limit) {
     return page(toSaga("GET", saga, id, "journal"), cursor, limit);
+  }
+
+  public <S extends Record> CompletableFuture<IndexPage<S>> find(
+      Index<S> index, List<?> values, String cursor, int limit) {
+    return requests
+        .send(lookUp(index, values).query("state", "true").page(cursor, limit))
+        .thenApply(
+            page ->
+                IndexPage.read(
+                    field(page, "objects"),
+                    page.path("next"),
+                    "key",
+                    row -> stateIn(row, index.stateType())));
+  }
+
+  public CompletableFuture<IndexPage<SagaStatus>> findSagas(
+      Index<Void> index, List<?> values, String cursor, int limit) {
+    return requests
+        .send(lookUp(index, values).page(cursor, limit))
+        .thenApply(
+            page ->
+                IndexPage.read(
+                    field(page, "sagas"),
+                    page.path("next"),
+                    "id",
+                    row -> SagaStatus.read(row, false, types)));
   }
 
   public <I> CompletableFuture<SagaStatus> start(Saga<I, ?> saga, String id, I input) {
@@ -149,6 +173,20 @@ public final class AsyncClient {
       doubts.add(identity); // It can only have come from an exception, perhaps another process's.
     }
     return doubts.write(identity, () -> submit(message, key, idempotencyKey, false));
+  }
+
+  private <S> S stateIn(JsonNode answer, Class<S> type) {
+    if (answer.has("error")) {
+      throw new SkaldException(answer.path("error").asString(), 500, false, "");
+    }
+    return types.<S>read(field(answer, "state"), answer.path("typeHash").asString(""), type);
+  }
+
+  private HttpCall lookUp(Index<?> index, List<?> values) {
+    HttpCall call =
+        HttpCall.lookUp(
+            catalog.typeOf(index), index.name(), values.stream().map(IndexModel::textOf).toList());
+    return call.near("", call.path()); // Any node will do, and they should share the work.
   }
 
   private HttpCall readObject(Class<?> stateType, String key, String... rest) {

@@ -6,6 +6,7 @@ import dev.skald.core.model.Address;
 import dev.skald.core.model.TraceContext;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,6 +42,18 @@ public record HttpCall(
   public static HttpCall saga(String method, String type, String id, String... rest) {
     Address.checkKey("A saga's id", id);
     return about(method, "sagas", new Address(type, id), rest);
+  }
+
+  /** A request for what an index has under those values. */
+  public static HttpCall lookUp(String type, String index, List<String> values) {
+    HttpCall call = of("GET", "v1", "indexes", type, index);
+    for (String value : values) {
+      if (value.isEmpty()) {
+        throw new IllegalArgumentException("A value to look up can't be empty");
+      }
+      call = call.query("value", value);
+    }
+    return call;
   }
 
   /** Asks for {@code limit} rows from {@code cursor}, which is empty for the first page. */

@@ -3,6 +3,7 @@ package dev.skald.client;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
+import dev.skald.api.Index;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
@@ -86,6 +87,22 @@ public final class SkaldClient implements AutoCloseable {
   /** A page of a saga's journal. */
   public JournalPage journal(Saga<?, ?> saga, String id, String cursor, int limit) {
     return read(() -> async.journal(saga, id, cursor, limit));
+  }
+
+  /**
+   * Up to {@code limit} of the objects that an index has under those values, from {@link
+   * IndexPage#FIRST} or a page's {@code next}. Fails with status 409 while the index is being
+   * filled.
+   */
+  public <S extends Record> IndexPage<S> find(
+      Index<S> index, List<?> values, String cursor, int limit) {
+    return read(() -> async.find(index, values, cursor, limit));
+  }
+
+  /** As {@link #find}, for an index of sagas. */
+  public IndexPage<SagaStatus> findSagas(
+      Index<Void> index, List<?> values, String cursor, int limit) {
+    return read(() -> async.findSagas(index, values, cursor, limit));
   }
 
   /** Starts a saga, once for each id, and returns when the start is durable. */

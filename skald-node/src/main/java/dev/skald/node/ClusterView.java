@@ -7,6 +7,7 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.IndexModel;
 import dev.skald.core.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
@@ -131,6 +132,14 @@ final class ClusterView {
     view.put("cluster", node.config.cluster()).put("app", node.app.name());
     view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());
     view.putPOJO("sagas", node.app.sagas().stream().map(Saga::name).distinct().toList());
+    ArrayNode indexes = view.putArray("indexes");
+    for (IndexModel index : node.host.catalog().indexes()) {
+      indexes
+          .addObject()
+          .put("type", index.type())
+          .put("name", index.name())
+          .putPOJO("fields", index.fields());
+    }
     ArrayNode shards = view.putArray("shards");
     for (ShardSpec shard : clusterMap.topology().shards().stream().filter(listed).toList()) {
       shards

@@ -9,6 +9,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.openapi.OpenApi;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.wire.Bytes;
@@ -190,6 +191,11 @@ final class NodeViews implements Views {
           .put("leader", leader(shard).map(this::url).orElse(null));
     }
     return Answer.json(view);
+  }
+
+  @Override
+  public Catalog catalog() {
+    return node.host.catalog();
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.skald.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.index.Lookup;
 import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -34,7 +36,8 @@ final class Caller {
   /** The first answer other than 429 or 503. */
   Response ask(Request request) {
     // A scenario may be over in milliseconds, so faults must follow its calls, not the clock.
-    if (!(request instanceof Request.Inspect) && random.nextInt(3) == 0) {
+    if (!(request instanceof Request.Inspect || request instanceof Request.Find)
+        && random.nextInt(3) == 0) {
       nemesis.strikeSoon();
     }
     long start = cluster.time().micros();
@@ -58,6 +61,28 @@ final class Caller {
       throw failure(request, response);
     }
     return requireNonNull(AnswerJson.tree(response.body()));
+  }
+
+  /** A page of a look-up, once its index has been filled. */
+  JsonNode lookUp(Catalog catalog, Lookup.Question question) {
+    long start = cluster.time().micros();
+    while (true) {
+      List<Response> answer = new ArrayList<>();
+      Lookup.run(
+          catalog,
+          question,
+          (requests, done) -> done.accept(requests.stream().map(this::ask).toList()),
+          answer::add);
+      Response page = answer.getFirst();
+      if (page.status() == 200) {
+        return requireNonNull(AnswerJson.tree(page.body()));
+      } else if (page.status() != 409 || cluster.time().micros() - start > PATIENCE_MICROS) {
+        throw new AssertionError(
+            "The look-up in %s was answered %d: %s"
+                .formatted(question.index(), page.status(), detail(page)));
+      }
+      cluster.time().runFor(random.nextInt(20, 200));
+    }
   }
 
   /** All the stalled work of all shards. */

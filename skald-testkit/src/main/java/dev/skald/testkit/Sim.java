@@ -6,15 +6,18 @@ import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Http;
+import dev.skald.api.Index;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.core.index.Lookup;
 import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
+import dev.skald.core.model.IndexModel;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -40,6 +43,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -280,6 +284,30 @@ public final class Sim {
     builds.addFirst(build);
     deployment = next;
     return next;
+  }
+
+  /**
+   * The keys or ids that an index has under those values, in order. It first lets time pass until
+   * the index is filled and no message is on its way.
+   */
+  public List<String> find(Index<?> index, Object... values) {
+    Catalog catalog = builds.getFirst().catalog();
+    List<String> texts = Stream.of(values).map(IndexModel::textOf).toList();
+    if (!pace.deliver(PATIENCE)) {
+      throw stuck("messages to arrive");
+    }
+    List<String> keys = new ArrayList<>();
+    String cursor = "";
+    do {
+      JsonNode page =
+          caller.lookUp(
+              catalog,
+              new Lookup.Question(catalog.typeOf(index), index.name(), texts, false, cursor, 1000));
+      page.path("objects").forEach(row -> keys.add(row.path("key").asString()));
+      page.path("sagas").forEach(row -> keys.add(row.path("id").asString()));
+      cursor = page.path("next").stringValue("");
+    } while (!cursor.isEmpty());
+    return keys;
   }
 
   /** What {@code skald stalled} would list, a line each: the type and key, the work, and why. */

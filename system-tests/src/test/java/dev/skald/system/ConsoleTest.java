@@ -16,6 +16,7 @@ import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import dev.skald.api.Refusal;
 import dev.skald.core.json.Json;
+import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
@@ -77,7 +78,7 @@ class ConsoleTest {
                         List.of(
                             "--disable-gpu", "--disable-quic", "--disable-background-networking")));
     PlaywrightAssertions.setDefaultAssertionTimeout((double) WAIT.toMillis());
-    shop = Shop.up(dir);
+    shop = Shop.up(dir, "--app", "customerIndex=true");
     shop.client().send(new Stock.Restock(10), MARKUP);
   }
 
@@ -290,6 +291,26 @@ class ConsoleTest {
     page.getByText("Search", new Page.GetByTextOptions().setExact(true)).click();
     page.locator("main").getByText(first, new Locator.GetByTextOptions().setExact(true)).click();
     assertThat(page.locator("main > .banner")).containsText("Undone");
+  }
+
+  @Test
+  void anIndexListsOneCustomersCheckouts() {
+    Checkout other = Shop.cart("sold-out", "NO");
+    shop.client().run(SAGA, "not-indexed-here", other, WAIT);
+    shop.client()
+        .run(
+            SAGA,
+            "indexed",
+            new Checkout(MARKUP, other.lines(), 0, 1, "ok", other.address(), null),
+            WAIT);
+    signIn("adminToken");
+    part("nav a", "Find").click();
+    page.getByLabel("input.customer").fill(MARKUP);
+    do { // The entry may still be on its way.
+      page.getByLabel("input.customer").press("Enter");
+      page.waitForTimeout(500);
+    } while (page.locator("tbody a").count() == 0);
+    assertThat(page.locator("tbody a").allInnerTexts()).containsExactly("checkout/indexed");
   }
 
   @Test

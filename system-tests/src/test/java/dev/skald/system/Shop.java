@@ -17,8 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A real Tidewell cluster, with a typed client and a switch for its payment provider. */
 record Shop(RealCluster cluster, SkaldClient client) implements AutoCloseable {
-  static Shop up(Path dir) throws IOException {
-    RealCluster cluster = RealCluster.up(dir);
+  static Shop up(Path dir, Object... options) throws IOException {
+    RealCluster cluster = RealCluster.up(dir, options);
     return new Shop(cluster, connect(cluster, true));
   }
 

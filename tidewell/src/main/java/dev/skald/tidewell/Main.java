@@ -26,6 +26,9 @@ public final class Main {
     if (Boolean.parseBoolean(config.app().get("placeByPrefix"))) {
       app = Tidewell.nearCustomers(app);
     }
+    if (Boolean.parseBoolean(config.app().get("customerIndex"))) {
+      app = Tidewell.withCustomerIndex(app);
+    }
     return Boolean.parseBoolean(config.app().get("nuisance")) ? Nuisance.addTo(app) : app;
   }
 }

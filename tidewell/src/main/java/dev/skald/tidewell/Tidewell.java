@@ -1,6 +1,7 @@
 package dev.skald.tidewell;
 
 import dev.skald.api.App;
+import dev.skald.api.Index;
 import dev.skald.api.Service;
 import java.net.URI;
 import java.time.Duration;
@@ -27,6 +28,14 @@ public final class Tidewell {
    */
   public static App nearCustomers(App tidewell) {
     return tidewell.placeByPrefix("checkout").placeByPrefix("order");
+  }
+
+  /**
+   * Finds a customer's checkouts. It is off by default, because it gives each checkout three more
+   * rows and two more messages; turn it on for a help desk or a demo. See journal/indexes.md.
+   */
+  public static App withCustomerIndex(App tidewell) {
+    return tidewell.index(Index.of(Checkout.SAGA, "byCustomer").by("input.customer"));
   }
 
   static App app(URI provider, int maxPerSecond, int maxInFlight, Duration checkoutDeadline) {

@@ -48,6 +48,11 @@ public final class FinalState {
           Table.SECRET,
           Table.USED_NAME,
           Table.RESTORES,
+          Table.INDEX_ENTRY,
+          Table.INDEX_POSTED,
+          Table.INDEX_TIMER,
+          Table.INDEX_FILL,
+          Table.INDEX_COVERAGE,
           Table.SERVICE);
 
   /** These keep their numbers. Every other kind of resident work must end empty too. */
@@ -124,12 +129,18 @@ public final class FinalState {
 
   /** Whether any shard, once at rest, has a row in that table. */
   public static boolean has(Cluster cluster, Table table) {
+    return count(cluster, table) > 0;
+  }
+
+  /** How many rows the shards, once at rest, have in that table. */
+  public static long count(Cluster cluster, Table table) {
     awaitCheckpoints(cluster);
     return cluster.topology().shards().stream()
         .flatMap(
             shard ->
                 cluster.node(shard.nodes().getFirst()).disk().rows(shard.id()).keySet().stream())
-        .anyMatch(key -> key[0] == table.id());
+        .filter(key -> key[0] == table.id())
+        .count();
   }
 
   private static boolean allSaved(Cluster cluster) {
@@ -178,7 +189,7 @@ public final class FinalState {
   /** Whether a split has left it in the wrong half for good. */
   private static boolean isStray(ShardSpec shard, byte[] key, byte[] value) {
     return switch (tableOf(key)) {
-      case OBJECT, COLLECTION -> !shard.holds(Bytes.getInt(key, 1));
+      case OBJECT, COLLECTION, INDEX_ENTRY, INDEX_POSTED -> !shard.holds(Bytes.getInt(key, 1));
       case CLIENT_KEY, SAGA ->
           !shard.holds(Bytes.getInt(key, 1)) && Bytes.getLong(value, 0) == Long.MAX_VALUE;
       case DIRECTORY, BUILDS -> shard.id() != 0;

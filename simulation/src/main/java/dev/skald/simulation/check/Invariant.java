@@ -24,6 +24,10 @@ public enum Invariant {
   REPEATS_ARE_HARMLESS,
   /** What was lost with a node that was given up never returns, nor undoes what came after. */
   HISTORIES_NEVER_MIX,
+  /**
+   * A look-up gives only what matches. At rest it gives all of that, and no other entry is kept.
+   */
+  INDEXES_AGREE,
   /** Once the faults are over, every node recovers and all work ends. */
   EVERYTHING_ENDS,
   /** A shard's replicas end with the same rows. */

@@ -21,6 +21,7 @@ public final class Ops {
           SchedulesCommand.class,
           ObjectsCommand.class,
           SagasCommand.class,
+          FindCommand.class,
           ExportCommand.class,
           FollowCommand.class,
           RunningCommand.class,

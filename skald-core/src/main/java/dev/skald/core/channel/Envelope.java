@@ -2,10 +2,12 @@ package dev.skald.core.channel;
 
 import dev.skald.core.model.Address;
 import dev.skald.core.model.SagaModel;
+import dev.skald.core.model.Term;
 import dev.skald.core.state.Row;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,8 @@ public sealed interface Envelope {
               epoch);
       case 18 -> new ChildOrder(ChildKey.read(in), Address.read(in), in.oneOf(ChildOrder.VERBS));
       case 19 -> new ChildReport(ChildKey.read(in), in.oneOf(ChildReport.NEWS), in.bytes());
+      case 30 -> new IndexEntry(in.i32(), Term.read(in), in.string(), in.bool(), in.varint());
+      case 31 -> new IndexCoverage(in.i32(), in.i32(), in.i32(), in.varint(), in.list(Input::i64));
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
   }
@@ -386,6 +390,31 @@ public sealed interface Envelope {
     @Override
     public void writeTo(Output out) {
       object.writeTo(out.u8(6).i32(destination));
+    }
+  }
+
+  /**
+   * Says that the object or saga with that key has gained a term, or has lost it. {@code history}
+   * is the depth of the history in which its shard last began to fill its indexes.
+   */
+  record IndexEntry(int destination, Term term, String key, boolean present, int history)
+      implements Envelope {
+    @Override
+    public void writeTo(Output out) {
+      term.writeTo(out.u8(30).i32(destination)).string(key).bool(present).varint(history);
+    }
+  }
+
+  /**
+   * Says that the owners with hashes {@code from} up to {@code to} have posted all their entries in
+   * these indexes, and in no others. Every shard that gets it takes it, whatever its destination.
+   */
+  record IndexCoverage(int destination, int from, int to, int history, List<Long> whole)
+      implements Envelope {
+    @Override
+    public void writeTo(Output out) {
+      out.u8(31).i32(destination).i32(from).i32(to).varint(history).varint(whole.size());
+      whole.forEach(out::i64);
     }
   }
 }

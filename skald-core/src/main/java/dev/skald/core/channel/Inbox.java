@@ -367,7 +367,8 @@ public final class Inbox {
         try {
           Envelope envelope = next(queue, messages);
           // After a split, both halves get the parcels that were made for the whole.
-          if (context.shard.holds(envelope.destination())) {
+          if (context.shard.holds(envelope.destination())
+              || envelope instanceof Envelope.IndexCoverage) {
             handler.accept(envelope);
           }
         } catch (BadMessageException bad) {

@@ -1,5 +1,7 @@
 package dev.skald.core.channel;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +148,17 @@ public final class Outbox {
     channel.append(message, oneOfMany || fromBulk);
     if (fromBulk && stopsBulk(channel, true)) {
       context.slice.cutShort();
+    }
+  }
+
+  /**
+   * Posts a message on each channel of events, given the first hash that it carries. If a receiver
+   * has split, both halves get that parcel.
+   */
+  public void postToAll(IntFunction<Envelope> message) {
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      post(message.apply(hash), Lane.EVENTS, true);
+      hash = requireNonNull(routes[Lane.EVENTS.ordinal()].carrying(hash)).end();
     }
   }
 

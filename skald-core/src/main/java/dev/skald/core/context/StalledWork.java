@@ -24,7 +24,9 @@ public final class StalledWork {
     /** An object that clients call, and that this build can't read. */
     STATE("state"),
     /** A handler's message that was refused. Its work is the message's body, if that is small. */
-    REFUSED("refused");
+    REFUSED("refused"),
+    /** An object or a saga that can't be read for its indexes. */
+    INDEX("index");
 
     private final String label;
 

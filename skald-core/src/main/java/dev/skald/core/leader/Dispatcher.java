@@ -11,6 +11,7 @@ import dev.skald.core.context.Failure;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.index.IndexEngine;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.object.ObjectEngine;
@@ -38,6 +39,7 @@ final class Dispatcher {
   private final Calls calls;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
+  private final IndexEngine indexes;
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
   private final RepeatedCommands commands;
@@ -51,6 +53,7 @@ final class Dispatcher {
       Calls calls,
       ObjectEngine objects,
       SagaEngine sagas,
+      IndexEngine indexes,
       RefusedMessages refused,
       @Nullable Directory directory) {
     this.directory = directory;
@@ -59,6 +62,7 @@ final class Dispatcher {
     this.calls = calls;
     this.objects = objects;
     this.sagas = sagas;
+    this.indexes = indexes;
     this.refused = refused;
     callOwners = new CallOwners(objects, sagas);
     commands = new RepeatedCommands(context);
@@ -85,6 +89,8 @@ final class Dispatcher {
       case Envelope.Cancel cancel -> sagas.cancel(cancel);
       case Envelope.OfFamily message -> sagas.receive(message);
       case Envelope.Congested notice -> outbox.receive(notice);
+      case Envelope.IndexEntry entry -> indexes.receive(entry);
+      case Envelope.IndexCoverage notice -> indexes.receive(notice);
     }
   }
 
@@ -158,7 +164,8 @@ final class Dispatcher {
       case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
       case Request.ListNeeds page ->
           answer.accept(new Needs(context, calls, sagas, objects, outbox).page(page.cursor()));
-      case Request.Find find -> answer.accept(find(find.search(), find.cursor(), pageSize(find)));
+      case Request.Find find ->
+          answer.accept(find(find.hash(), find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(sagas.listRunning(page.cursor(), pageSize(page)));
       case Request.ListStalled page ->
@@ -174,16 +181,19 @@ final class Dispatcher {
       case CALL -> calls.retry(item, callOwners);
       case STATE -> objects.retryState(item);
       case SAGA -> sagas.retry(item.owner());
+      case INDEX -> indexes.refresh(item.owner());
       case REFUSED -> {} // It has had its answer, and only an operator may ask for another.
     }
   }
 
-  private Response find(Search search, String cursor, int limit) throws Failure {
+  private Response find(int hash, Search search, String cursor, int limit) throws Failure {
     return switch (search) {
       case Search.Objects wanted -> objects.reader().find(wanted, cursor, limit);
       case Search.Schedules wanted -> objects.reader().schedules(wanted, cursor, limit);
       case Search.Changes wanted -> objects.reader().changes(wanted, cursor, limit);
       case Search.Sagas wanted -> sagas.find(wanted, cursor, limit);
+      case Search.Entries wanted -> indexes.entries(hash, wanted.term(), cursor, limit);
+      case Search.Match wanted -> indexes.match(wanted);
     };
   }
 

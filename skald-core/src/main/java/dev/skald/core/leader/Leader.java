@@ -10,6 +10,8 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Context;
 import dev.skald.core.context.Workload;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.index.IndexEngine;
+import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
@@ -44,6 +46,7 @@ public final class Leader {
   private final Calls calls;
   private final ObjectEngine objects;
   private final SagaEngine sagas;
+  private final IndexEngine indexes;
   private final @Nullable Directory directory;
   private final Dispatcher dispatcher;
   private final Consumer<Envelope> handler;
@@ -66,11 +69,16 @@ public final class Leader {
     inbox = new Inbox(context, outbox::receive);
     calls = new Calls(context);
     RefusedMessages refused = new RefusedMessages(context);
-    objects = new ObjectEngine(context, journal, outbox, calls, refused);
-    sagas = new SagaEngine(context, journal, outbox, calls, refused);
+    Postings postings = new Postings(context, outbox);
+    objects = new ObjectEngine(context, journal, outbox, calls, refused, postings);
+    sagas = new SagaEngine(context, journal, outbox, calls, refused, postings);
+    indexes =
+        new IndexEngine(
+            context, outbox, postings, objects.reader(), sagas.indexed(), sagas.counts()::page);
     inbox.fetchSagasOnlyIf(reply -> !sagas.isResident(reply.saga()));
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
-    dispatcher = new Dispatcher(context, outbox, calls, objects, sagas, refused, directory);
+    dispatcher =
+        new Dispatcher(context, outbox, calls, objects, sagas, indexes, refused, directory);
     inbox.warmWith(dispatcher::warm);
     admission = new Admission(context, dispatcher, objects);
     cutRequests = new CutRequests(context);
@@ -98,6 +106,7 @@ public final class Leader {
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
             bulkThatSends(objects::anyScheduleDue, objects::fireSchedules),
             bulkThatSends(objects::anyEventDue, objects::runParkedEvents),
+            bulkThatSends(indexes::hasWork, indexes::run),
             task(WorkClass.BULK, census::isDue, census::countPage),
             task(WorkClass.BULK, sagas.counts()::isCounting, sagas.counts()::countPage),
             task(WorkClass.BULK, context.rows::anyToExplore, context.rows::explore),
@@ -286,6 +295,7 @@ public final class Leader {
     objects.tick(inbox.eventsPileUp());
     calls.tick(outbox.silenceMillis());
     sagas.tick();
+    indexes.tick();
     buildChange.tick();
     dispatcher.callRelease.tick();
     if (directory != null) {
@@ -335,6 +345,7 @@ public final class Leader {
     gauges.put("uncommittedBytes", context.rows.weight());
     dispatcher.callRelease.describe(gauges::put);
     long nextWorkDue = Math.min(calls.nextDue(), Math.min(objects.nextWorkDue(), sagas.nextDue()));
+    nextWorkDue = Math.min(nextWorkDue, indexes.nextFillDue());
     if (nextWorkDue != Long.MAX_VALUE) {
       gauges.put("nextWorkDue", nextWorkDue);
     }

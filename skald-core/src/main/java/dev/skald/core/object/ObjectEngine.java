@@ -8,6 +8,7 @@ import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.ObjectModel;
@@ -41,7 +42,8 @@ public final class ObjectEngine {
       Journal journal,
       Outbox outbox,
       CallIntake calls,
-      RefusedMessages refused) {
+      RefusedMessages refused,
+      Postings postings) {
     this.context = context;
     this.journal = journal;
     schedules = new ScheduleBook(context);
@@ -52,7 +54,8 @@ public final class ObjectEngine {
     Parking parking = new Parking(context);
     stepKeys = new StepKeys(context);
     warmer = new StepWarmer(context.rows, stepKeys.resident);
-    Turns turns = new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow);
+    Turns turns =
+        new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow, postings);
     clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);

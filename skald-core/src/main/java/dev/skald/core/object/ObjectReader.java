@@ -4,6 +4,7 @@ import dev.skald.api.Recurrence;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.index.Owners;
 import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.AnswerTypes;
@@ -22,7 +23,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Shows objects to clients: one's state or schedules, or all those of a type and their changes. */
-public final class ObjectReader {
+public final class ObjectReader implements Owners {
   private static final int DUE_SCHEDULES_EXAMINED = 64;
 
   private final TurnContext context;
@@ -39,8 +40,7 @@ public final class ObjectReader {
     ObjectModel model = model(address.type());
     ObjectRow object = ObjectRow.load(context.rows, address);
     JsonObject answer = new JsonObject().json("state", state(model, object));
-    answer.text(
-        "typeHash", AnswerTypes.text(context.catalog.answerTypes().hashOf(model.stateType())));
+    answer.text("typeHash", typeHash(model));
     return Response.ok(
         (object.state.length > 0 ? answer : answer.json("written", Json.write(false))).toBytes());
   }
@@ -72,6 +72,34 @@ public final class ObjectReader {
     if (!address.type().equals(search.type()) || !address.key().startsWith(search.prefix())) {
       return null;
     }
+    return rowOf(model, address, search.withState());
+  }
+
+  @Override
+  public Owners.Reading readTerms(Address owner) throws Failure {
+    ObjectModel model = context.catalog.object(owner.type());
+    ObjectRow object = ObjectRow.load(context.rows, owner);
+    if (model == null || !model.isIndexed() || object.state.length == 0) {
+      return Owners.Reading.NOTHING;
+    }
+    return new Owners.Reading(
+        context.user.runFirmly(
+            owner, () -> model.termsOf(model.read(object.version, object.state))),
+        NEVER);
+  }
+
+  @Override
+  public @Nullable JsonObject rowOf(Address owner, boolean withState) {
+    ObjectModel model = context.catalog.object(owner.type());
+    JsonObject row = model == null ? null : rowOf(model, owner, withState);
+    return model == null || row == null || !withState ? row : row.text("typeHash", typeHash(model));
+  }
+
+  private String typeHash(ObjectModel model) {
+    return AnswerTypes.text(context.catalog.answerTypes().hashOf(model.stateType()));
+  }
+
+  private @Nullable JsonObject rowOf(ObjectModel model, Address address, boolean withState) {
     ObjectRow object = ObjectRow.load(context.rows, address);
     if (object.state.length == 0) {
       return null; // It has only refused or parked messages.
@@ -79,7 +107,7 @@ public final class ObjectReader {
     JsonObject row =
         new JsonObject().text("key", address.key()).number("number", object.journal.number());
     try {
-      return search.withState() ? row.json("state", state(model, object)) : row;
+      return withState ? row.json("state", state(model, object)) : row;
     } catch (Failure unreadable) {
       return row.text("error", unreadable.reason());
     }

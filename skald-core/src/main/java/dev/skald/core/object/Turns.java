@@ -14,12 +14,15 @@ import dev.skald.core.context.CodeName;
 import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
+import dev.skald.core.index.Owners;
+import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.model.Address;
 import dev.skald.core.model.Handler;
 import dev.skald.core.model.ObjectModel;
+import dev.skald.core.model.Term;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -44,7 +47,8 @@ final class Turns {
   }
 
   /** What a handler did. {@code result} is empty if it has none. */
-  record Done(ObjectModel model, byte[] state, byte[] result, BufferedTurn turn) {}
+  record Done(
+      ObjectModel model, byte[] state, byte[] result, List<Term> terms, BufferedTurn turn) {}
 
   private final TurnContext context;
   private final Journal journal;
@@ -54,6 +58,7 @@ final class Turns {
   private final Purger purger;
   private final StepKeys stepKeys;
   private final SlowTurns slow;
+  private final Postings postings;
 
   Turns(
       TurnContext context,
@@ -63,7 +68,9 @@ final class Turns {
       ScheduleBook schedules,
       Purger purger,
       StepKeys stepKeys,
-      SlowTurns slow) {
+      SlowTurns slow,
+      Postings postings) {
+    this.postings = postings;
     this.slow = slow;
     this.context = context;
     this.journal = journal;
@@ -135,14 +142,15 @@ final class Turns {
             returned = reply.state();
           }
           if (handler.kind() == Handler.Kind.QUERY) {
-            return new Done(
-                model, state, result, turn); // It stores nothing, so it can lose nothing.
+            // It stores nothing, so it can lose nothing.
+            return new Done(model, state, result, List.of(), turn);
           }
           byte[] written = turn.writeState(model, returned, state.length);
           return new Done(
               model,
               Failure.checkSize("the object's state", written, Request.MAX_BODY),
               result,
+              model.termsOf(returned),
               turn);
         });
   }
@@ -196,6 +204,9 @@ final class Turns {
       object.version = done.model().version();
       object.state = done.state();
       addEntry(object, done.model(), entry);
+    }
+    if (done.model().isIndexed()) {
+      postings.set(object.address, deletes ? List.of() : done.terms(), Owners.NEVER);
     }
     object.save(context.rows);
   }

@@ -9,6 +9,7 @@ import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.model.Handler;
+import dev.skald.core.model.IndexModel;
 import dev.skald.core.model.ObjectModel;
 import dev.skald.core.model.SagaModel;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -45,6 +47,7 @@ public final class OpenApi {
     api.document.withObjectProperty("info").put("title", app.name());
     catalog.objects().forEach(api::describeObject);
     catalog.sagas().stream().map(SagaModel::saga).forEach(api::describeSaga);
+    catalog.indexes().forEach(index -> api.describeIndex(index, catalog.object(index.type())));
     api.describeBatch();
     app.webhooks().forEach(webhook -> WebhookPaths.describe(api.document, webhook));
     return Json.write(api.document);
@@ -88,6 +91,24 @@ public final class OpenApi {
         batchEntries.add(batchEntry(handler));
       }
     }
+  }
+
+  /** {@code object} is null for an index of sagas. */
+  private void describeIndex(IndexModel index, @Nullable ObjectModel object) {
+    ObjectNode page = object == null ? reference("schemas", "SagaPage") : pageOf(object);
+    if (object != null) {
+      page.putArray("required").add("objects").add("next");
+      fields(page).remove("unavailable");
+      fields(page.withObject("/properties/objects/items"))
+          .set("typeHash", reference("schemas", "TypeHash"));
+    }
+    String path = "/v1/indexes/" + index.type() + "/" + index.name();
+    new Operation("get", path, index.type(), "find." + index.name(), "Look up " + index.name())
+        .values(index.fields())
+        .parameters("state", "cursor", "limit")
+        .answers(200, "A page, in order of key.", page)
+        .failsAs("409", "IndexFilling")
+        .finish();
   }
 
   private ObjectNode pageOf(ObjectModel object) {
@@ -224,6 +245,24 @@ public final class OpenApi {
     Operation parameters(String... names) {
       for (String name : names) {
         node.withArrayProperty("parameters").add(reference("parameters", name));
+      }
+      return this;
+    }
+
+    /** A query parameter that is given once for each of an index's fields. */
+    Operation values(List<String> fields) {
+      if (!fields.isEmpty()) {
+        ObjectNode schema =
+            Schemas.typed("array").put("minItems", fields.size()).put("maxItems", fields.size());
+        schema.set("items", Schemas.typed("string").put("minLength", 1));
+        node.withArrayProperty("parameters")
+            .addObject()
+            .put("name", "value")
+            .put("in", "query")
+            .put("required", true)
+            .put("description", "One for each of " + fields + ", in that order.")
+            .set("schema", schema);
+        curl.add("-G" + " -d value=a".repeat(fields.size()));
       }
       return this;
     }

@@ -12,6 +12,13 @@ import java.util.List;
 public final class JsonObject {
   private final Output out = new Output(64).u8('{');
 
+  /** Takes up what {@link #toBytes} gave. */
+  public static JsonObject of(byte[] written) {
+    JsonObject object = new JsonObject();
+    object.out.raw(written, 1, written.length - 2);
+    return object;
+  }
+
   /**
    * Takes JSON or a stored value. White space at its end is dropped, since it could break a line of
    * the feed.

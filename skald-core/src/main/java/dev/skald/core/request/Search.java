@@ -1,6 +1,8 @@
 package dev.skald.core.request;
 
 import dev.skald.core.model.Address;
+import dev.skald.core.model.IndexModel;
+import dev.skald.core.model.Term;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
@@ -36,8 +38,7 @@ public sealed interface Search {
    * @param status one of {@link #STATUSES}, or empty for any
    */
   record Sagas(String type, String prefix, String status, long from, long to) implements Search {
-    public static final List<String> STATUSES =
-        List.of("running", "compensating", "completed", "compensated");
+    public static final List<String> STATUSES = IndexModel.STATUSES;
 
     public boolean onlyUnfinished() {
       return status.equals("running") || status.equals("compensating");
@@ -92,12 +93,30 @@ public sealed interface Search {
     }
   }
 
+  /** Gives {@code {"entries": [{"key"}], "next"}} for one of a term's buckets, in order of key. */
+  record Entries(String type, Term term) implements Search {
+    @Override
+    public Output writeTo(Output out) {
+      return term.writeTo(out.u8(10).string(type));
+    }
+  }
+
+  /** Gives the row of an object or a saga if it has that term now, and otherwise no body. */
+  record Match(String type, String key, Term term, boolean withState) implements Search {
+    @Override
+    public Output writeTo(Output out) {
+      return term.writeTo(out.u8(11).string(type).string(key)).bool(withState);
+    }
+  }
+
   static Search read(Input in) {
     return switch (in.u8()) {
       case 0 -> new Objects(in.string(), in.string(), in.bool());
       case 1 -> new Sagas(in.string(), in.string(), in.string(), in.i64(), in.i64());
       case 2 -> new Schedules(in.string(), in.string());
       case 3 -> new Changes(in.string());
+      case 10 -> new Entries(in.string(), Term.read(in));
+      case 11 -> new Match(in.string(), in.string(), Term.read(in), in.bool());
       default -> throw new MalformedException("unknown kind of search");
     };
   }

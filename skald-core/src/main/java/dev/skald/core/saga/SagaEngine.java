@@ -14,6 +14,8 @@ import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.index.Owners;
+import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
@@ -21,6 +23,7 @@ import dev.skald.core.journal.Redactor;
 import dev.skald.core.json.AnswerTypes;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
+import dev.skald.core.model.IndexModel;
 import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.UnavailableCodeException;
 import dev.skald.core.request.JsonObject;
@@ -59,6 +62,7 @@ public final class SagaEngine {
   private final SagaRepeats repeats;
   private final Interventions interventions;
   private final PublishedResults published;
+  private final IndexedSagas indexed;
   private final FamilyInbox relatives;
 
   public SagaEngine(
@@ -66,7 +70,8 @@ public final class SagaEngine {
       Journal journal,
       Outbox outbox,
       CallIntake calls,
-      RefusedMessages refused) {
+      RefusedMessages refused,
+      Postings postings) {
     this.context = context;
     this.journal = journal;
     this.refused = refused;
@@ -80,6 +85,10 @@ public final class SagaEngine {
     repeats = new SagaRepeats(store, journal);
     interventions = new Interventions(context, store, planner, machine, outbox, refused, repeats);
     published = new PublishedResults(context, planner);
+    indexed = new IndexedSagas(context, store, planner, repeats, postings, this::rowOf);
+    if (context.catalog.indexes().stream().anyMatch(IndexModel::findsSagas)) {
+      store.indexer = indexed::changed;
+    }
     relatives = new FamilyInbox(context, store, planner, machine, machine.family);
   }
 
@@ -262,9 +271,15 @@ public final class SagaEngine {
 
   private @Nullable JsonObject match(Search.Sagas search, Address address) {
     SagaRow saga = search.names(address) ? store.load(address) : null;
-    if (saga == null || !search.matches(saga.status.label, saga.startedAt)) {
-      return null;
-    }
+    return saga != null && search.matches(saga.status.label, saga.startedAt) ? rowOf(saga) : null;
+  }
+
+  public Owners indexed() {
+    return indexed;
+  }
+
+  private JsonObject rowOf(SagaRow saga) {
+    Address address = saga.address;
     JsonObject json = new JsonObject().text("type", address.type()).text("id", address.key());
     if (saga.startedAt != 0) {
       json.number("startedAt", saga.startedAt);
@@ -307,6 +322,7 @@ public final class SagaEngine {
       throw new Failure(ResultCode.CONFLICT, "only a saga that has ended can be purged");
     }
     refused.erase(saga.address);
+    indexed.purged(saga.address);
     if (!saga.purged) {
       redactor.add(saga.address, saga.journal);
       saga.purged = true;

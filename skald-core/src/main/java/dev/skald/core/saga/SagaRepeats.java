@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 record SagaRepeats(SagaStore store, Journal journal) {
   boolean ofStart(RequestBody body, SagaRow saga, List<SagaModel> plans) throws Failure {
     return body.repeats(
-        saga.digest,
-        plans.stream().map(SagaModel::input).toList(),
-        () ->
-            saga.ended()
-                ? inJournal(
-                    saga,
-                    "",
-                    entry -> entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty())
-                : store.origin(saga).input());
+        saga.digest, plans.stream().map(SagaModel::input).toList(), () -> inputOf(saga));
+  }
+
+  /** Null once the saga has ended, and its journal has lost the start. */
+  byte @Nullable [] inputOf(SagaRow saga) throws Failure {
+    return saga.ended()
+        ? inJournal(
+            saga, "", entry -> entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty())
+        : store.origin(saga).input();
   }
 
   /** {@code canAskAgain} says whether the sender may be told to, while a long search goes on. */

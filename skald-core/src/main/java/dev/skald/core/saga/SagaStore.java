@@ -112,6 +112,9 @@ final class SagaStore {
   final RunningSagas running;
   final SagaWarmer warmer;
 
+  /** Hears of a running saga's changes, and of its end. It is null unless sagas are indexed. */
+  @Nullable Consumer<SagaRow> indexer;
+
   SagaStore(TurnContext context, Journal journal, Redactor redactor, Consumer<SagaRow> spilling) {
     this.spilling = spilling;
     this.context = context;
@@ -217,6 +220,9 @@ final class SagaStore {
 
   /** Saves its progress, and brings its timer and its listing as stalled up to date. */
   void save(SagaRow saga) {
+    if (indexer != null && !saga.ended()) {
+      indexer.accept(saga);
+    }
     if (!saga.isResident()) {
       saveAsRows(saga);
     } else if (saga.isPlain()) {
@@ -282,6 +288,9 @@ final class SagaStore {
 
   /** Removes all that only a running saga needs. */
   void retire(SagaRow saga) {
+    if (indexer != null) {
+      indexer.accept(saga);
+    }
     if (saga.isResident()) {
       resident.drop(saga);
       saga.wakeAt = 0; // It has had no timer.

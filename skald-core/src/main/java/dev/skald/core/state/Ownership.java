@@ -64,6 +64,8 @@ final class Ownership {
           RESTORES,
           MIGRATION,
           HISTORY,
+          INDEX_FILL,
+          INDEX_COVERAGE,
           BACKUP ->
           Clue.NONE;
       case CLIENT_KEY, SAGA -> Clue.EXPIRING_PREFIX;
@@ -79,10 +81,12 @@ final class Ownership {
           PARKED_EVENT,
           STALLED,
           REFUSED_MESSAGE,
+          INDEX_ENTRY,
+          INDEX_POSTED,
           QUARANTINE ->
           Clue.PREFIX;
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;
-      case SAGA_TIMER, PARKED_TIMER, PURGE, REFUSAL_ERASURE -> Clue.TIMER;
+      case SAGA_TIMER, PARKED_TIMER, INDEX_TIMER, PURGE, REFUSAL_ERASURE -> Clue.TIMER;
       case CALL -> Clue.VALUE;
       case DIRECTORY, BUILDS -> Clue.FIRST_SHARD;
     };

@@ -176,7 +176,10 @@ public final class Rows {
   }
 
   private static boolean isCacheable(Key key) {
-    return key.table() == Table.OBJECT.id() || key.table() == Table.COLLECTION.id();
+    int table = key.table();
+    return table == Table.OBJECT.id()
+        || table == Table.COLLECTION.id()
+        || table == Table.INDEX_POSTED.id();
   }
 
   private @Nullable Input throughCache(Key key) {

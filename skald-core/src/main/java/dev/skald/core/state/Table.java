@@ -87,7 +87,17 @@ public enum Table {
   /** How far the migration from an earlier format has got. */
   MIGRATION(39),
   /** When the shard, or one that sends to it, may have lost commits with a node. */
-  HISTORY(68);
+  HISTORY(68),
+  /** An index's entry: a term, and the key of an object or a saga that has it. */
+  INDEX_ENTRY(80),
+  /** The terms that an object or a saga has posted. */
+  INDEX_POSTED(81),
+  /** Indexed sagas by their expiry, and owners that could not be read by their next try. */
+  INDEX_TIMER(82),
+  /** The indexes that the shard's owners are in, and how far the filling of new ones has got. */
+  INDEX_FILL(83),
+  /** The hashes from which the shard has had all of an index's entries. */
+  INDEX_COVERAGE(84);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

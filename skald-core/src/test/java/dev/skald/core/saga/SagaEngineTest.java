@@ -28,6 +28,7 @@ import dev.skald.core.context.LoneShard;
 import dev.skald.core.context.SlowCode;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.deploy.Agreement;
+import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.json.Json;
@@ -153,7 +154,13 @@ public class SagaEngineTest {
     outbox = new Outbox(context, new Leaders(new ClusterMap(topology, List.of())), () -> topology);
     inbox = new Inbox(context, outbox::receive);
     sagas =
-        new SagaEngine(context, new Journal(context), outbox, calls, new RefusedMessages(context));
+        new SagaEngine(
+            context,
+            new Journal(context),
+            outbox,
+            calls,
+            new RefusedMessages(context),
+            new Postings(context, outbox));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Children;
+import dev.skald.api.Index;
 import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
@@ -20,6 +21,7 @@ import dev.skald.core.json.Json;
 import dev.skald.core.value.UnreadableException;
 import dev.skald.core.value.ValueCodec.Role;
 import dev.skald.core.wire.Format;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +43,8 @@ public final class Catalog {
   private final Map<String, ServiceModel> services = new LinkedHashMap<>();
   private final Map<Class<?>, ActionModel> actions = new HashMap<>();
   private final Map<Class<?>, Codec<Object>> valueCodecs = new ConcurrentHashMap<>();
+  private final Map<String, List<IndexModel>> indexesByType = new HashMap<>();
+  private final List<IndexModel> indexes;
   private final Set<String> prefixed;
   private final Codecs codecs;
   private final AnswerTypes answerTypes;
@@ -83,6 +87,8 @@ public final class Catalog {
             "There is no object type or saga " + type + " to place by prefix");
       }
     }
+    indexes = app.indexes().stream().map(this::addIndex).toList();
+    objects.values().forEach(object -> object.indexBy(indexesOf(object.name())));
     objects.values().forEach(this::hashAnswers);
     manifest = describe();
     digest = manifest.digest();
@@ -103,6 +109,21 @@ public final class Catalog {
           "Version %d of saga %s is a step of another, so add that same plan with app.saga"
               .formatted(child.version(), child.name()));
     }
+  }
+
+  private IndexModel addIndex(Index<?> index) {
+    String type = typeOf(index);
+    var versions = sagas.get(type);
+    IndexModel model =
+        versions == null
+            ? IndexModel.ofObjects(index, objectOf(index.stateType()))
+            : IndexModel.ofSagas(index, List.copyOf(versions.values()));
+    List<IndexModel> ofType = indexesByType.computeIfAbsent(type, unused -> new ArrayList<>());
+    if (ofType.stream().anyMatch(other -> other.name().equals(index.name()))) {
+      throw new IllegalArgumentException(type + " has two indexes named " + index.name());
+    }
+    ofType.add(model);
+    return model;
   }
 
   /** Now, since a type that Jackson can't describe must not fail a turn that has been applied. */
@@ -146,6 +167,24 @@ public final class Catalog {
   /** The address of an object or a saga. One made in any other way may lack its placement. */
   public Address address(String type, String key) {
     return byPrefix(type) ? Address.byPrefix(type, key) : new Address(type, key);
+  }
+
+  public List<IndexModel> indexes() {
+    return indexes;
+  }
+
+  public List<IndexModel> indexesOf(String type) {
+    return indexesByType.getOrDefault(type, List.of());
+  }
+
+  /** The object type or the saga that an index finds. Throws IllegalArgumentException if none. */
+  public String typeOf(Index<?> index) {
+    if (index.saga().isEmpty()) {
+      return objectOf(index.stateType()).name();
+    } else if (!sagas.containsKey(index.saga())) {
+      throw new IllegalArgumentException("There is no saga " + index.saga() + " to index");
+    }
+    return index.saga();
   }
 
   public boolean hasPrefixes() {

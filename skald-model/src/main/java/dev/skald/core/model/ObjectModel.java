@@ -12,6 +12,7 @@ import dev.skald.core.wire.Output;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class ObjectModel {
   private final @Nullable Object sharedInitial;
 
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
+  private @Nullable List<IndexModel> indexes;
 
   ObjectModel(ObjectType<?> type, Codecs codecs) {
     this.type = type;
@@ -102,5 +104,18 @@ public final class ObjectModel {
   /** The state as clients see it. */
   public byte[] show(Object state) {
     return codec.write(state);
+  }
+
+  void indexBy(List<IndexModel> declared) {
+    indexes = declared.isEmpty() ? null : declared;
+  }
+
+  public boolean isIndexed() {
+    return indexes != null;
+  }
+
+  /** What its indexes file that state under. */
+  public List<Term> termsOf(Object state) {
+    return indexes == null ? List.of() : IndexModel.termsOf(indexes, state);
   }
 }

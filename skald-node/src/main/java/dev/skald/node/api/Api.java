@@ -123,6 +123,7 @@ public final class Api implements Router {
     add(GET, "v1/objects/*/*/schedules", READ, finding::schedules);
     add(GET, "v1/objects/*", LIST, finding::objects);
     add(GET, "v1/sagas/*", LIST, finding::sagas);
+    add(GET, "v1/indexes/*/*", LIST, new IndexRoutes(core, views::catalog)::lookUp);
     add(GET, "v1/changes/*", LIST, finding::changes);
     add(GET, "v1/token", TOKEN, in -> now(describe(in.caller)));
     add(GET, "v1/openapi.json", TOKEN, in -> later(views::openApi));

@@ -32,11 +32,7 @@ final class Finding {
 
   Action objects(Incoming in) throws Rejection {
     in.allowOnly("prefix", "state", "cursor", "limit");
-    String state = in.parameter("state");
-    if (!List.of("", "true", "false").contains(state)) {
-      throw new Rejection(400, "state must be true or false");
-    }
-    Search search = new Search.Objects(in.segment(2), in.parameter("prefix"), state.equals("true"));
+    Search search = new Search.Objects(in.segment(2), in.parameter("prefix"), in.flag("state"));
     return list(in, search, "objects");
   }
 

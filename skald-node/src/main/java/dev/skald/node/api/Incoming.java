@@ -74,14 +74,28 @@ final class Incoming {
   }
 
   String parameter(String name) throws Rejection {
+    List<String> values = parameters(name);
+    return values.isEmpty() ? "" : values.getFirst();
+  }
+
+  boolean flag(String name) throws Rejection {
+    String value = parameter(name);
+    if (!List.of("", "true", "false").contains(value)) {
+      throw new Rejection(400, name + " must be true or false");
+    }
+    return value.equals("true");
+  }
+
+  List<String> parameters(String name) throws Rejection {
+    List<String> values = new ArrayList<>();
     for (String pair : query.split("&", -1)) {
       if (pair.startsWith(name + "=")) {
         // Browsers and most libraries write a space in a query as a plus sign.
         String value = pair.substring(name.length() + 1).replace('+', ' ');
-        return decode(value, true, "The parameter " + name);
+        values.add(decode(value, true, "The parameter " + name));
       }
     }
-    return "";
+    return values;
   }
 
   boolean hasParameter(String name) {

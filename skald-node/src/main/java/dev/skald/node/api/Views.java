@@ -2,6 +2,7 @@ package dev.skald.node.api;
 
 import dev.skald.core.host.CutReader;
 import dev.skald.core.model.Address;
+import dev.skald.core.model.Catalog;
 import dev.skald.node.http.Answer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,8 @@ public interface Views {
 
   /** Leaves out the shards if their version is the {@code known} one. */
   Answer routes(String known);
+
+  Catalog catalog();
 
   CutReader cuts();
 

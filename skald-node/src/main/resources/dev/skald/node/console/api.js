@@ -35,7 +35,8 @@ function failure(method, status, detail) {
  */
 export async function request(method, segments, query = {}, sent = undefined, headers = {}) {
   const path = segments.map(encodeURIComponent).join("/");
-  const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
+  const pairs = Object.entries(query).flatMap(([name, values]) => [values].flat().map((value) => [name, value]));
+  const search = new URLSearchParams(pairs.filter(([, value]) => value));
   let response, body;
   try {
     response = await fetch(`/v1/${path}${search.size ? `?${search}` : ""}`, {

@@ -1,4 +1,4 @@
-// Finding objects by the start of their key, and sagas by status and time.
+// Finding objects by the start of their key, sagas by status and time, and both through indexes.
 
 import { list } from "./api.js";
 import { card, el, empty, inline, link, muted, table } from "./dom.js";
@@ -19,7 +19,10 @@ const addressOf = (...parts) => `#/find/${parts.map(encodeURIComponent).join("/"
 export async function findPage({ cluster }, type = "", prefix = "", status = "", from = "", to = "", cursor = "") {
   const isSaga = cluster.sagas.includes(type);
   const form = searchForm(cluster, { type, prefix, status, from, to });
-  if (!type) return card("Find", "", form, empty("Choose a type."));
+  if (!type) {
+    const lookUps = cluster.indexes.map((index) => card(titleOf(index), "", lookUpForm(index, [])));
+    return el("div.stack", card("Find", "", form, empty("Choose a type.")), lookUps);
+  }
 
   const utc = (time) => time && `${time}Z`;
   const query = isSaga ? { prefix, status, from: utc(from), to: utc(to) } : { prefix, state: "true" };
@@ -31,6 +34,40 @@ export async function findPage({ cluster }, type = "", prefix = "", status = "",
   return card("Find", muted("In no useful order. Search again to refresh."), form, incomplete(found),
     table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, nothing),
     pager(addressOf(type, prefix, status, from, to), cursor, found.next, "First page", "Keep looking"));
+}
+
+const titleOf = (index) => `${index.type}: ${index.name}`;
+const lookUpAddress = (index, values) => `#/lookup/${[index.type, index.name, ...values].map(encodeURIComponent).join("/")}`;
+
+/** After the index's name come a value for each of its fields, and perhaps a cursor. */
+export async function lookUpPage({ cluster }, type, name, ...rest) {
+  const index = cluster.indexes.find((each) => each.type === type && each.name === name);
+  if (!index) return empty("There is no such index.");
+  const values = rest.slice(0, index.fields.length);
+  const cursor = rest[index.fields.length] ?? "";
+  const isSaga = cluster.sagas.includes(type);
+  const query = { value: values, state: "true" };
+  last.found ??= list(["indexes", type, name], isSaga ? "sagas" : "objects", PAGE, cursor, query, MOST_REQUESTS).catch((problem) => ({ problem }));
+  const found = await last.found;
+  const form = lookUpForm(index, values);
+  if (found.problem) return card(titleOf(index), "", form, el("p.banner.bad", found.problem.message));
+  return card(titleOf(index), muted("Look up again to refresh."), form,
+    table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, found.next ? "Nothing matches so far." : "Nothing matches."),
+    pager(lookUpAddress(index, values), cursor, found.next, "First page", "Next page"));
+}
+
+function lookUpForm(index, values) {
+  const form = el("form.search",
+    index.fields.map((field, i) =>
+      el("label.field", muted(field), el("input", { name: "value", required: true, defaultValue: values[i] ?? "" }))),
+    el("button.primary", "Look up"));
+  form.dataset.index = titleOf(index); // So that `show` keeps no other form, with its action, in this one's place.
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    last = {};
+    location.hash = lookUpAddress(index, new FormData(form).getAll("value"));
+  };
+  return form;
 }
 
 const SAGA_COLUMNS = [

@@ -2,7 +2,7 @@
 
 import { loadScopes, request, session } from "./api.js";
 import { el, empty, pageOf, show } from "./dom.js";
-import { findPage } from "./find.js";
+import { findPage, lookUpPage } from "./find.js";
 import { objectPage } from "./object.js";
 import { overviewPage } from "./overview.js";
 import { History } from "./rates.js";
@@ -18,6 +18,7 @@ const PAGES = new Map(Object.entries({
   running: runningPage,
   stalled: stalledPage,
   find: findPage,
+  lookup: lookUpPage,
   open: (state, type, key, cursor) =>
     type && key
       ? (state.cluster.sagas.includes(type) ? sagaPage : objectPage)(type, key, cursor)

@@ -3,8 +3,10 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.App;
+import dev.skald.api.Index;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.deploy.KeptKeys;
+import dev.skald.core.model.Catalog;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.node.TestLoops;
@@ -40,6 +42,15 @@ abstract class ApiFixture {
   @TempDir Path dir;
   final TestLoops loops = new TestLoops(1).start();
   final List<Request> seen = new CopyOnWriteArrayList<>();
+
+  record Purse(long cents) {}
+
+  private static final Catalog CATALOG =
+      new Catalog(
+          App.named("bank")
+              .object("wallet", new Purse(0))
+              .index(Index.of(Purse.class, "overdrawn").whereBelow("cents", 0)));
+
   volatile Function<Request, Response> core = request -> Response.ok(request.body());
 
   /** The core answers only once this is complete. */
@@ -71,7 +82,9 @@ abstract class ApiFixture {
                 (proxy, method, args) ->
                     method.getReturnType() == boolean.class
                         ? true
-                        : CompletableFuture.completedFuture(Answer.json(method.getName())));
+                        : method.getReturnType() == Catalog.class
+                            ? CATALOG
+                            : CompletableFuture.completedFuture(Answer.json(method.getName())));
     Core fake =
         new Core() {
           @Override

@@ -60,6 +60,7 @@ class ScopesTest extends ApiFixture {
       GET /v1/objects/wallet/c/schedules      | client support oncall
       GET /v1/objects/wallet                  | warehouse
       GET /v1/changes/wallet                  | warehouse
+      GET /v1/indexes/wallet/overdrawn        | warehouse
       GET /v1/objects/customer                |
       GET /v1/changes/customer                |
       GET /v1/sagas/checkout                  |

@@ -62,6 +62,11 @@ public final class Pace {
     return await(limit, outlook -> !outlook.busy && outlook.nextWorkDue == NEVER);
   }
 
+  /** Lets time pass until no message is on its way, or {@code limit}. Says if none is. */
+  public boolean deliver(Duration limit) {
+    return await(limit, outlook -> !outlook.busy);
+  }
+
   /** As {@link #settle}, but no schedule may be left either. */
   public boolean drain(Duration limit) {
     return await(limit, outlook -> !outlook.busy && outlook.nextDue == NEVER);

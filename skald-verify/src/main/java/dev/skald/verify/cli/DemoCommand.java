@@ -20,11 +20,12 @@ public final class DemoCommand extends Checking {
   @Override
   protected Verdict run(PrintStream out) throws IOException {
     out.println("Starting Tidewell, a marketplace, on three Skald nodes with a payment simulator.");
-    ClusterSpec spec = local.spec(3, List.of(), false, List.of()).light();
+    ClusterSpec spec =
+        local.spec(3, List.of(), false, List.of("--app", "customerIndex=true")).light();
     Verdict verdict = Trial.run(spec, local.seed(), out, trial -> new Demo(trial, out).run());
     if (verdict == Verdict.PASSED && !spec.keep()) {
       out.println("The nodes are stopped and their files deleted. For a cluster that stays up:");
-      out.println("  bin/skald up --dir my-cluster");
+      out.println("  bin/skald up --dir my-cluster --app customerIndex=true");
     }
     return verdict;
   }

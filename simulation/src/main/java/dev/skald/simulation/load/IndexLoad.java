@@ -1,0 +1,145 @@
+package dev.skald.simulation.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.index.Lookup;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.Search;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Indexes;
+import dev.skald.simulation.lab.Indexes.Probe;
+import dev.skald.testkit.cluster.Cluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Looks things up in the lab's {@link Indexes} while they change, and at the end compares them with
+ * scans.
+ */
+public final class IndexLoad implements Load {
+  private static final int PAGE = 7;
+
+  private final Client client;
+  private final Cluster cluster;
+  private final Catalog catalog;
+  private final RandomGenerator random;
+
+  public IndexLoad(Client client, Cluster cluster) {
+    this.client = client;
+    this.cluster = cluster;
+    catalog = new Catalog(cluster.app());
+    random = cluster.newRandom();
+  }
+
+  /** Audits a cluster whose work has ended, if it has the indexes. */
+  public static void auditAny(Client client, Cluster cluster) {
+    if (!cluster.app().indexes().isEmpty()) {
+      new IndexLoad(client, cluster).audit();
+    }
+  }
+
+  @Override
+  public void act() {
+    Probe probe = Indexes.PROBES.get(random.nextInt(Indexes.PROBES.size()));
+    Lookup.run(
+        catalog,
+        question(probe, ""),
+        client::once,
+        page -> {
+          if (page.status() != 409 && !Client.worthRepeating(page)) {
+            keysIn(page, probe);
+          }
+        });
+  }
+
+  @Override
+  public void audit() {
+    long found = 0;
+    Map<String, List<JsonNode>> scans = new HashMap<>();
+    for (Probe probe : Indexes.PROBES) {
+      List<String> expected =
+          scans.computeIfAbsent(probe.type(), this::scan).stream()
+              .filter(probe.wanted())
+              .map(IndexLoad::keyOf)
+              .sorted()
+              .toList();
+      Invariant.INDEXES_AGREE.requireEqual(describe(probe), lookUp(probe), expected);
+      found += expected.size();
+    }
+    Invariant.INDEXES_AGREE.requireEqual(
+        "The number of entries", FinalState.count(cluster, Table.INDEX_ENTRY), found);
+  }
+
+  private List<String> lookUp(Probe probe) {
+    List<String> keys = new ArrayList<>();
+    String cursor = "";
+    do {
+      List<Response> page = new ArrayList<>();
+      Lookup.run(
+          catalog,
+          question(probe, cursor),
+          (requests, done) -> done.accept(client.ask(requests)),
+          page::add);
+      keys.addAll(keysIn(page.getFirst(), probe));
+      cursor = Json.tree(page.getFirst().body()).path("next").stringValue("");
+    } while (!cursor.isEmpty());
+    return keys;
+  }
+
+  private List<JsonNode> scan(String type) {
+    Search search =
+        catalog.saga(type) == null
+            ? new Search.Objects(type, "", true)
+            : new Search.Sagas(type, "", "", Long.MIN_VALUE, Long.MAX_VALUE);
+    List<JsonNode> rows = new ArrayList<>();
+    String cursor = "";
+    do {
+      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      JsonNode page = client.askOk(new Request.Find(hash, search, cursor, 1000));
+      rowsOf(page).forEach(rows::add);
+      cursor = page.path("next").stringValue("");
+    } while (!cursor.isEmpty());
+    return rows;
+  }
+
+  /** Checks that each row belongs there. */
+  private static List<String> keysIn(Response page, Probe probe) {
+    Invariant.INDEXES_AGREE.require(
+        page.status() == 200, () -> describe(probe) + " fails: " + new String(page.body(), UTF_8));
+    List<String> keys = new ArrayList<>();
+    for (JsonNode row : rowsOf(Json.tree(page.body()))) {
+      Invariant.INDEXES_AGREE.require(
+          probe.wanted().test(row), () -> describe(probe) + " has " + row);
+      keys.add(keyOf(row));
+    }
+    return keys;
+  }
+
+  private static Lookup.Question question(Probe probe, String cursor) {
+    return new Lookup.Question(
+        probe.type(), probe.index().name(), probe.values(), true, cursor, PAGE);
+  }
+
+  private static JsonNode rowsOf(JsonNode page) {
+    return page.path(page.has("sagas") ? "sagas" : "objects");
+  }
+
+  private static String keyOf(JsonNode row) {
+    return row.path(row.has("id") ? "id" : "key").asString();
+  }
+
+  private static String describe(Probe probe) {
+    return "The index " + probe.index().name() + " of " + probe.type() + " at " + probe.values();
+  }
+}

@@ -1,0 +1,215 @@
+package dev.skald.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Index;
+import dev.skald.api.Turn;
+import dev.skald.core.index.Lookup;
+import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Response;
+import dev.skald.core.state.Table;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.load.Client;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Pace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Indexes that are added, changed and removed while nodes fail and shards split. */
+class IndexFaultsTest {
+  private static final int CARDS = 150;
+  private static final int COLOURS = 3;
+
+  public record Card(int colour, int size) {
+    @Exposed
+    public record Paint(int colour, int size) implements Event<Card> {
+      @Override
+      public Card apply(Card card, Turn<Card> turn) {
+        if (size == 0) {
+          turn.delete();
+        }
+        return new Card(colour, size);
+      }
+    }
+  }
+
+  private static final App PLAIN = App.named("cards").object("card", new Card(0, 0));
+  private static final App BY_COLOUR = PLAIN.index(Index.of(Card.class, "it").by("colour"));
+  private static final App BY_SIZE = PLAIN.index(Index.of(Card.class, "it").by("size"));
+  private static final Catalog CATALOG = new Catalog(BY_COLOUR);
+
+  private Cluster cluster;
+  private Client client;
+  private RandomGenerator random;
+
+  private void start(App app, int shards, long seed) {
+    Settings cramped = new Settings(Duration.ofHours(2), 8 << 10, 64);
+    cluster = new Cluster(app, new Layout(3, 1, shards, cramped), seed, null);
+    client = new Client(cluster);
+    random = cluster.newRandom();
+    paint(CARDS);
+    finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void anIndexEndsRightWhicheverBuildsHaveLed(long seed) {
+    start(seed % 2 == 0 ? PLAIN : BY_COLOUR, 3, seed);
+    Nemesis nemesis =
+        new Nemesis(cluster, EnumSet.of(Fault.BAD_NETWORK, Fault.PARTITION, Fault.SPLIT), 700);
+    nemesis.start();
+    for (int round = 0; round < 12; round++) {
+      restart(
+          cluster.node(random.nextInt(3)),
+          List.of(PLAIN, BY_COLOUR, BY_SIZE).get(random.nextInt(3)));
+      paint(20);
+      cluster.time().runFor(random.nextInt(100, 1500));
+    }
+    nemesis.heal();
+    deploy(BY_COLOUR);
+    assertWhole();
+
+    deploy(PLAIN);
+    for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_COVERAGE)) {
+      assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void theFirstAnswerOfANewIndexIsWhole(long seed) {
+    start(PLAIN, 5, seed);
+    List<String> expected = cardsOf(1);
+    Nemesis nemesis = new Nemesis(cluster, EnumSet.of(Fault.BAD_NETWORK, Fault.SPLIT), 200);
+    nemesis.start();
+    cluster.nodes().forEach(node -> restart(node, BY_COLOUR));
+    Response answer = lookUp(1);
+    for (int tries = 0; answer.status() == 409 && tries < 20_000; tries++) {
+      cluster.time().runFor(2);
+      answer = lookUp(1);
+    }
+    assertThat(keysIn(answer)).isNotEmpty().isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void anIndexIsFilledAgainOnceANodeIsGivenUp(long seed) {
+    start(BY_COLOUR, 3, seed);
+    cluster.node(1).crash();
+    paint(CARDS);
+    cluster.time().runUntil(client::idle, 60_000);
+    cluster.node(0).losePower();
+    cluster.node(2).losePower();
+    cluster.node(2).disk().wipe();
+    List<Node> left = List.of(cluster.node(1), cluster.node(2));
+    left.forEach(Node::start);
+    cluster.assumeLost(cluster.node(0), left);
+    cluster.node(0).start();
+    finish();
+    assertWhole();
+  }
+
+  @Test
+  void oneValueIsSpreadOverEightShardsAndAsksNoOthers() {
+    start(BY_COLOUR, 24, 1);
+    Set<Integer> asked = new HashSet<>();
+    Lookup.run(
+        CATALOG,
+        question(1),
+        (requests, done) ->
+            requests.forEach(request -> asked.add(cluster.topology().shardOf(request.hash()).id())),
+        unused -> {});
+    assertThat(asked).hasSize(8);
+    for (int i = 0; i < CARDS; i++) {
+      client.persist(client.call("card", "c" + i, new Card.Paint(1, 1)));
+    }
+    finish();
+    FinalState.awaitCheckpoints(cluster);
+    for (int shard : asked) {
+      assertThat(cluster.node(0).disk().rows(shard).keySet())
+          .filteredOn(key -> key[0] == Table.INDEX_ENTRY.id())
+          .hasSizeBetween(CARDS / 20, CARDS / 4);
+    }
+  }
+
+  private void paint(int cards) {
+    for (int i = 0; i < cards; i++) {
+      Card.Paint paint = new Card.Paint(random.nextInt(1, COLOURS + 1), random.nextInt(5));
+      client.persist(client.call("card", "c" + random.nextInt(CARDS), paint));
+    }
+  }
+
+  private static void restart(Node node, App build) {
+    node.crash();
+    node.install(build);
+    node.start();
+  }
+
+  private void deploy(App build) {
+    cluster.nodes().forEach(node -> restart(node, build));
+    finish();
+  }
+
+  private void finish() {
+    assertThat(cluster.time().runUntil(() -> client.idle() && cluster.healthy(), 120_000)).isTrue();
+    assertThat(new Pace(cluster).drain(Duration.ofMinutes(5))).as(cluster::describe).isTrue();
+  }
+
+  private void assertWhole() {
+    int cards = 0;
+    for (int colour = 1; colour <= COLOURS; colour++) {
+      List<String> expected = cardsOf(colour);
+      assertThat(keysIn(lookUp(colour))).isNotEmpty().isEqualTo(expected);
+      cards += expected.size();
+    }
+    assertThat(FinalState.count(cluster, Table.INDEX_ENTRY)).isEqualTo(cards);
+    assertThat(FinalState.count(cluster, Table.INDEX_POSTED)).isEqualTo(cards);
+  }
+
+  private List<String> cardsOf(int colour) {
+    List<String> keys = IntStream.range(0, CARDS).mapToObj(i -> "c" + i).sorted().toList();
+    List<Card> cards = client.states("card", keys, Card.class);
+    return IntStream.range(0, CARDS)
+        .filter(i -> cards.get(i).colour() == colour)
+        .mapToObj(keys::get)
+        .toList();
+  }
+
+  private static Lookup.Question question(int colour) {
+    return new Lookup.Question("card", "it", List.of(Integer.toString(colour)), false, "", 1000);
+  }
+
+  private Response lookUp(int colour) {
+    List<Response> page = new ArrayList<>();
+    Lookup.run(
+        CATALOG,
+        question(colour),
+        (requests, done) -> done.accept(client.ask(requests)),
+        page::add);
+    return page.getFirst();
+  }
+
+  private static List<String> keysIn(Response page) {
+    assertThat(page.status()).as(new String(page.body(), UTF_8)).isEqualTo(200);
+    return Json.tree(page.body()).path("objects").findValuesAsString("key");
+  }
+}

@@ -1,0 +1,152 @@
+package dev.skald.core.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.Context;
+import dev.skald.core.context.Failure;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.Term;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.request.Search;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.List;
+
+/** The way in to a shard's part of the indexes, for messages, look-ups and background work. */
+public final class IndexEngine {
+  private final Context context;
+  private final Postings postings;
+  private final Owners objects;
+  private final Owners sagas;
+  private final Coverage coverage;
+  private final Fill fill;
+
+  /** {@code sagaKeys} pages through {@link Table#SAGA}, with the sagas that are resident. */
+  public IndexEngine(
+      Context context,
+      Outbox outbox,
+      Postings postings,
+      Owners objects,
+      Owners sagas,
+      KeyPage.Source sagaKeys) {
+    this.context = context;
+    this.postings = postings;
+    this.objects = objects;
+    this.sagas = sagas;
+    coverage = new Coverage(context.rows);
+    fill = new Fill(context, outbox, postings, sagaKeys, this::refresh);
+  }
+
+  public void receive(Envelope.IndexEntry entry) {
+    Key key = entryKey(entry.destination(), entry.term(), entry.key().getBytes(UTF_8));
+    if (entry.present()) {
+      context.rows.put(key, new Row.Raw(new Output(1).varint(entry.history()).finish()));
+    } else {
+      context.rows.delete(key);
+    }
+  }
+
+  public void receive(Envelope.IndexCoverage notice) {
+    coverage.receive(notice);
+  }
+
+  /** A page of the entries that a term has at that hash. */
+  public Response entries(int hash, Term term, String cursor, int limit) throws Failure {
+    int percent = coverage.percent(term.index(), fill.history());
+    if (percent < 100) {
+      throw stillFilling(percent + "% of the cluster has finished");
+    }
+    Key prefix = entryKey(hash, term, Bytes.EMPTY);
+    Key end = prefix.endOfPrefix();
+    int skip = prefix.bytes().length;
+    KeyPage page = context.rows.page(entryKey(hash, term, placeOf(cursor)), end, limit);
+    List<JsonObject> entries =
+        page.keys().stream()
+            .map(key -> new JsonObject().text("key", new String(rest(key, skip), UTF_8)))
+            .toList();
+    Key next = page.next();
+    byte[] place = next != null && next.compareTo(end) < 0 ? rest(next, skip) : null;
+    return Response.ok(Cursors.page("entries", entries, place));
+  }
+
+  private static byte[] placeOf(String cursor) throws Failure {
+    try {
+      return Cursors.decode(cursor);
+    } catch (MalformedException notOurs) {
+      throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
+    }
+  }
+
+  private static byte[] rest(Key key, int skip) {
+    return key.from(skip).copyRest().toBytes();
+  }
+
+  /** An owner's row if it has the term now, and otherwise an empty body. */
+  public Response match(Search.Match search) throws Failure {
+    Address owner = context.catalog.address(search.type(), search.key());
+    if (!fill.isWhole(search.term().index())) {
+      throw stillFilling("a shard has just been led by a build that lacks it");
+    }
+    boolean has = postings.of(owner).terms().contains(search.term());
+    JsonObject row = has ? ownersOf(owner).rowOf(owner, search.withState()) : null;
+    return Response.ok(row == null ? Bytes.EMPTY : row.toBytes());
+  }
+
+  private static Failure stillFilling(String detail) {
+    return new Failure(ResultCode.CONFLICT, "the index is still being filled: " + detail);
+  }
+
+  /** Posts the owner's terms as they are now, and says whether they could be read. */
+  public boolean refresh(Address owner) {
+    try {
+      Owners.Reading reading = ownersOf(owner).readTerms(owner);
+      List<Term> terms = reading.terms() != null ? reading.terms() : postings.of(owner).terms();
+      postings.set(owner, terms, reading.expiresAt());
+      return true;
+    } catch (Failure unreadable) {
+      postings.fail(owner, postings.of(owner).terms(), unreadable);
+      return false;
+    }
+  }
+
+  private Owners ownersOf(Address owner) {
+    return context.catalog.saga(owner.type()) != null ? sagas : objects;
+  }
+
+  public boolean hasWork() {
+    return fill.nextDue() <= context.passed() || postings.firstDue() != null;
+  }
+
+  /** Takes back expired sagas' entries, tries unreadable owners again, and goes on filling. */
+  public void run() {
+    for (Address owner; (owner = postings.firstDue()) != null && context.hasRoom(); ) {
+      refresh(owner);
+    }
+    while (fill.nextDue() <= context.passed() && context.hasRoom()) {
+      fill.advance();
+    }
+  }
+
+  public void tick() {
+    fill.tick();
+  }
+
+  /** When the filling goes on, or the end of time if it is done. */
+  public long nextFillDue() {
+    return Math.max(context.passed(), fill.nextDue());
+  }
+
+  private static Key entryKey(int hash, Term term, byte[] owner) {
+    return Key.of(term.writeTo(Table.INDEX_ENTRY.key().i32(hash)).raw(owner));
+  }
+}

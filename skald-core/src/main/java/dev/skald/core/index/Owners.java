@@ -1,0 +1,25 @@
+package dev.skald.core.index;
+
+import dev.skald.core.context.Failure;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.Term;
+import dev.skald.core.request.JsonObject;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's objects, or its sagas, as indexes need them. */
+public interface Owners {
+  /** The expiry of an object, or of a saga that is running. */
+  long NEVER = Long.MAX_VALUE;
+
+  /** {@code terms} is null for an ended saga whose input is gone, which keeps those that it has. */
+  record Reading(@Nullable List<Term> terms, long expiresAt) {
+    public static final Reading NOTHING = new Reading(List.of(), NEVER);
+  }
+
+  /** Works out an owner's terms from what is stored. */
+  Reading readTerms(Address owner) throws Failure;
+
+  /** An owner's row in the answer to a look-up, or null if it is gone. */
+  @Nullable JsonObject rowOf(Address owner, boolean withState);
+}

@@ -1,0 +1,142 @@
+package dev.skald.core.index;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.BatchContext;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.StalledWork;
+import dev.skald.core.model.Address;
+import dev.skald.core.model.Term;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.wire.Bytes;
+import dev.skald.core.wire.Input;
+import dev.skald.core.wire.Output;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes the terms that each of a shard's objects and sagas has posted, and posts every change. So
+ * taking an entry back needs neither the owner's earlier state nor the index's definition.
+ */
+public final class Postings {
+  /**
+   * @param dueAt when its owner expires, or is to be read again
+   * @param failures how often in a row its owner could not be read
+   */
+  record Posted(List<Term> terms, long dueAt, int failures) implements Row {
+    static final Posted NONE = new Posted(List.of(), Owners.NEVER, 0);
+
+    static Posted read(Input in) {
+      return new Posted(in.list(Term::read), in.i64(), in.varint());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(terms.size());
+      terms.forEach(term -> term.writeTo(out));
+      out.i64(dueAt).varint(failures);
+    }
+  }
+
+  private final BatchContext context;
+  private final Outbox outbox;
+  private final DueQueue timers;
+
+  /** That of the {@link Fill}. */
+  int history;
+
+  public Postings(BatchContext context, Outbox outbox) {
+    this.context = context;
+    this.outbox = outbox;
+    timers = context.newQueue(Table.INDEX_TIMER.key());
+  }
+
+  /** The owner has just these terms, from this batch until it expires. */
+  public void set(Address owner, List<Term> terms, long expiresAt) {
+    replace(owner, terms.isEmpty() ? Posted.NONE : new Posted(terms, dueTime(expiresAt), 0));
+  }
+
+  /** A saga outlives its expiry if the retention has been raised since it ended. */
+  private long dueTime(long expiresAt) {
+    if (expiresAt == Owners.NEVER) {
+      return expiresAt;
+    }
+    return 1
+        + (expiresAt >= context.passed()
+            ? expiresAt
+            : context.passed() + context.retentionMillis() / 4);
+  }
+
+  /** The owner can't be read. It has only those terms, and is stalled, until it can. */
+  public void fail(Address owner, List<Term> kept, Failure cause) {
+    int failures = of(owner).failures() + 1;
+    replace(owner, new Posted(kept, context.time.retryTime(failures), failures));
+    context.stalledWork.report(
+        owner, StalledWork.Kind.INDEX, "", cause.reason(), failures, Bytes.EMPTY);
+  }
+
+  /** Takes back the owner's entries in all but those indexes. */
+  void keepOnly(Address owner, List<Long> indexes) {
+    Posted posted = of(owner);
+    List<Term> kept =
+        posted.terms().stream().filter(term -> indexes.contains(term.index())).toList();
+    boolean gone = kept.isEmpty() && posted.failures() == 0;
+    replace(owner, gone ? Posted.NONE : new Posted(kept, posted.dueAt(), posted.failures()));
+  }
+
+  Posted of(Address owner) {
+    return requireNonNullElse(context.rows.get(keyOf(owner), Posted::read), Posted.NONE);
+  }
+
+  private void replace(Address owner, Posted next) {
+    Posted last = of(owner);
+    if (last.equals(next)) {
+      return;
+    }
+    postDifference(owner, last, next, false);
+    postDifference(owner, next, last, true);
+    if (last.dueAt() != next.dueAt() && last.dueAt() != Owners.NEVER) {
+      timers.remove(timerOf(owner, last));
+    }
+    if (last.dueAt() != next.dueAt() && next.dueAt() != Owners.NEVER) {
+      timers.add(timerOf(owner, next), Row.Raw.EMPTY);
+    }
+    if (last.failures() > 0 && next.failures() == 0) {
+      context.stalledWork.clear(owner, StalledWork.Kind.INDEX, "");
+    }
+    if (next.equals(Posted.NONE)) {
+      context.rows.delete(keyOf(owner));
+    } else if (last.equals(Posted.NONE)) {
+      context.rows.insert(keyOf(owner), next);
+    } else {
+      context.rows.put(keyOf(owner), next);
+    }
+  }
+
+  private void postDifference(Address owner, Posted these, Posted less, boolean present) {
+    for (Term term : these.terms()) {
+      if (!less.terms().contains(term)) {
+        outbox.post(
+            new Envelope.IndexEntry(term.hashFor(owner), term, owner.key(), present, history));
+      }
+    }
+  }
+
+  @Nullable Address firstDue() {
+    Key timer = timers.firstDue(context.passed());
+    return timer == null ? null : Address.read(timers.rest(timer));
+  }
+
+  private Key timerOf(Address owner, Posted posted) {
+    return Key.of(owner.writeTo(timers.key(posted.dueAt())));
+  }
+
+  private static Key keyOf(Address owner) {
+    return Key.of(Table.INDEX_POSTED.key(owner));
+  }
+}

@@ -1,0 +1,200 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Index;
+import dev.skald.api.ObjectType;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.model.Catalog;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What an application sees of its indexes. */
+class IndexTest {
+  enum Stage {
+    OPEN,
+    PAID,
+    CLOSED
+  }
+
+  record Buyer(String name) {}
+
+  record Order(Optional<Buyer> buyer, Stage stage, long owed) {
+    @Exposed
+    record Place(String name, Stage stage, long owed) implements Event<Order> {
+      @Override
+      public Order apply(Order order, Turn<Order> turn) {
+        return new Order(Optional.of(new Buyer(name)), stage, owed);
+      }
+    }
+
+    @Exposed
+    record Forget() implements Event<Order> {
+      @Override
+      public Order apply(Order order, Turn<Order> turn) {
+        turn.delete();
+        return order;
+      }
+    }
+
+    record Pay() implements Step<Order> {
+      @Override
+      public Order apply(Order order, Turn<Order> turn) {
+        return new Order(order.buyer, Stage.PAID, order.owed);
+      }
+
+      @Override
+      public Order undo(Order order, Turn<Order> turn) {
+        return new Order(order.buyer, Stage.OPEN, order.owed);
+      }
+    }
+  }
+
+  record Payment(String order) {}
+
+  private static final Saga<Payment, Boolean> PAYMENT =
+      Saga.of(
+          "payment",
+          Payment.class,
+          plan -> {
+            plan.step("pay", (it, done) -> new Order.Pay().to(it.order()));
+            plan.awaitSignal("review", Boolean.class, Duration.ofDays(30));
+            return plan.alongside().awaitSignal("audit", Boolean.class, Duration.ofDays(30));
+          });
+
+  private static final Order NO_ORDER = new Order(Optional.empty(), Stage.OPEN, 0);
+  private static final App PLAIN = App.named("shop").object("order", NO_ORDER).saga(PAYMENT);
+  private static final Index<Order> ANY = Index.of(Order.class, "it");
+  private static final Index<Order> BY_STAGE =
+      Index.of(Order.class, "byStage").by("buyer.name", "stage");
+  private static final Index<Void> WAITING = Index.of(PAYMENT, "waiting").by("awaiting");
+  private static final Index<Void> BY_ORDER =
+      Index.of(PAYMENT, "byOrder").by("input.order", "status");
+  private static final App INDEXED = PLAIN.index(BY_STAGE).index(WAITING).index(BY_ORDER);
+
+  @Test
+  void followsTurnsStepsUndosAndDeletions() {
+    Sim.explore(
+        5,
+        () -> INDEXED,
+        sim -> {
+          sim.send(new Order.Place("ada", Stage.OPEN, 5), "b");
+          sim.send(new Order.Place("ada", Stage.OPEN, 5), "a");
+          sim.send(new Order.Place("bob", Stage.OPEN, 5), "c");
+          assertThat(sim.find(BY_STAGE, "ada", Stage.OPEN)).containsExactly("a", "b");
+
+          SagaRun<Boolean> payment = sim.start(PAYMENT, "p", new Payment("a"));
+          assertThat(sim.find(BY_STAGE, "ada", Stage.PAID)).containsExactly("a");
+          assertThat(sim.find(WAITING, "review")).containsExactly("p");
+          assertThat(sim.find(WAITING, "audit")).containsExactly("p");
+          payment.signal("review", true);
+          assertThat(sim.find(WAITING, "review")).isEmpty();
+          assertThat(sim.find(WAITING, "audit")).containsExactly("p");
+
+          payment.cancel();
+          sim.send(new Order.Forget(), "b");
+          assertThat(sim.find(BY_STAGE, "ada", Stage.OPEN)).containsExactly("a");
+          assertThat(sim.find(WAITING, "audit")).isEmpty();
+          assertThat(sim.find(BY_ORDER, "a", "running")).isEmpty();
+          assertThat(sim.find(BY_ORDER, "a", "compensated")).containsExactly("p");
+        });
+  }
+
+  @Test
+  void aNewIndexHasWhatCameBeforeIt() throws Refusal {
+    Sim sim = Sim.of(PLAIN);
+    sim.send(new Order.Place("ada", Stage.OPEN, 5), "a");
+    sim.start(PAYMENT, "ended", new Payment("a")).cancel();
+    sim.settle();
+    sim.start(PAYMENT, "waits", new Payment("a"));
+    sim.upgrade(INDEXED);
+    assertThat(sim.find(BY_STAGE, "ada", Stage.PAID)).containsExactly("a");
+    assertThat(sim.find(WAITING, "review")).containsExactly("waits");
+    assertThat(sim.find(BY_ORDER, "a", "compensated")).containsExactly("ended");
+    sim.advance(Duration.ofDays(2));
+    assertThat(sim.find(BY_ORDER, "a", "compensated")).isEmpty();
+  }
+
+  @Test
+  void aChangedConditionTakesEffectUnderTheSameName() throws Refusal {
+    Sim sim = Sim.of(PLAIN);
+    sim.send(new Order.Place("ada", Stage.OPEN, -1), "a");
+    sim.send(new Order.Place("bob", Stage.PAID, 0), "b");
+    sim.send(new Order.Place("", Stage.CLOSED, 1), "c");
+    assertThat(foundBy(sim, ANY)).isEqualTo("abc");
+    assertThat(foundBy(sim, ANY.whereBelow("owed", 0))).isEqualTo("a");
+    assertThat(foundBy(sim, ANY.whereBelow("owed", 1))).isEqualTo("ab");
+    assertThat(foundBy(sim, ANY.whereAbove("owed", 0))).isEqualTo("c");
+    assertThat(foundBy(sim, ANY.where("stage", Stage.OPEN, Stage.CLOSED))).isEqualTo("ac");
+    assertThat(foundBy(sim, ANY.whereNot("buyer.name", "ada"))).isEqualTo("bc");
+    assertThat(foundBy(sim, ANY.whereAbsent("buyer.name"))).isEqualTo("c");
+    assertThat(foundBy(sim, ANY.wherePresent("buyer.name").whereAbove("owed", -1))).isEqualTo("b");
+  }
+
+  private static String foundBy(Sim sim, Index<Order> index) {
+    sim.upgrade(PLAIN.index(index));
+    return String.join("", sim.find(index));
+  }
+
+  record OldOrder(Optional<Buyer> buyer, Stage stage, long owed) {}
+
+  @Test
+  void aMigrationRefillsItAndOneThatFailsKeepsItFilling() throws Refusal {
+    Index<Order> byDebt = ANY.by("owed");
+    Sim sim = Sim.of(PLAIN.index(byDebt));
+    sim.send(new Order.Place("ada", Stage.OPEN, 6), "a");
+
+    sim.upgrade(dividedBy(0).index(byDebt));
+    sim.advance(Duration.ofSeconds(1));
+    assertThat(sim.stalled()).singleElement().asString().startsWith("order/a: index: ");
+    assertThatThrownBy(() -> sim.find(byDebt, 6)).hasMessageContaining("still being filled");
+
+    sim.upgrade(dividedBy(2).index(byDebt));
+    assertThat(sim.find(byDebt, 6)).isEmpty();
+    assertThat(sim.find(byDebt, 3)).containsExactly("a");
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  private static App dividedBy(int divisor) {
+    OldOrder initial = new OldOrder(Optional.empty(), Stage.OPEN, 0);
+    return App.named("shop")
+        .object(
+            ObjectType.of("order", NO_ORDER)
+                .withMigration(
+                    initial, old -> new Order(old.buyer(), old.stage(), old.owed() / divisor)))
+        .saga(PAYMENT);
+  }
+
+  @Test
+  void mistakesInADeclarationAreNamed() {
+    Map.of(
+            ANY.by("buyer.nmae"),
+            "Buyer has only [name]",
+            ANY.by("buyer"),
+            "must be text",
+            ANY.whereBelow("stage", 1),
+            "stage must be a whole number",
+            ANY.where("stage", "open"),
+            "must be one of [OPEN, PAID, CLOSED]",
+            WAITING.where("awaiting", "pay"),
+            "must be one of [review, audit]",
+            Index.of(Buyer.class, "it"),
+            "No object type has the state",
+            BY_STAGE,
+            "two indexes named byStage")
+        .forEach(
+            (index, message) ->
+                assertThatThrownBy(() -> new Catalog(PLAIN.index(BY_STAGE).index(index)))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining(message));
+  }
+}
