@@ -211,6 +211,28 @@ class SoundLoadTest {
     assertServedFrom(market, rolled + 25_000);
   }
 
+  /** As when the burst itself leaves the nodes short of CPU. */
+  @Test
+  void aBurstIsNotHeldToTheEarlierRateByStallsDuringIt() {
+    Market market = new Market(seed, 3, 3, Duration.ofSeconds(30), 0, 0);
+    market.cluster.network().keepOrder();
+    market.shelves = true;
+    market.rate = 100;
+    market.run(10);
+    market.rate = 500;
+    long burst = market.run(2);
+    for (int i = 0; i < 6; i++) {
+      market.cluster.node(i % 3).pause();
+      market.run(0.5);
+      market.cluster.node(i % 3).resume();
+      market.run(0.5);
+    }
+    market.rate = 0;
+    long ended = market.run(4);
+
+    assertThat(market.p99(burst, ended)).as("%s", market).isLessThan(4000);
+  }
+
   @Test
   void aBurstIsServedOnceARecoveryHasRunItsTime() {
     assertABurstIsServedAfterARecovery(market -> {});

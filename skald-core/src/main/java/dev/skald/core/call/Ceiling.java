@@ -110,7 +110,7 @@ final class Ceiling {
 
   /** How many new calls come together by chance. On a quiet shard that is more than a burst. */
   private double chance() {
-    return Math.max(0, Math.sqrt(perSecond) / 2 - 1);
+    return Math.max(0, 0.6 * Math.sqrt(perSecond) - 2);
   }
 
   private boolean hasRoom(double spareTokens, double mostInASecond) {

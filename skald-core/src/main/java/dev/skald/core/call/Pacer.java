@@ -61,7 +61,11 @@ final class Pacer {
   private long secondEnd;
   private int calls;
   private boolean disturbed;
+  private boolean serviceSlow;
   private boolean serviceFull;
+
+  /** The new calls of the last second, if they were not paced and passed the ceiling, or else 0. */
+  private int lastBurst;
 
   /** For how long the service, or an outage's missing clients, have kept calls few. */
   private long starvedMillis;
@@ -183,6 +187,7 @@ final class Pacer {
   /** For so long until now the shard has had no leader, stood still or been unable to commit. */
   void heldUp(long millis, long now) {
     if (millis > HOLD_UP_MILLIS && applies()) {
+      normal.raiseForBacklog(lastBurst);
       if (millis >= OUTAGE_MILLIS) {
         afterOutage = true;
         starvedMillis = millis;
@@ -215,7 +220,7 @@ final class Pacer {
 
   /** So many calls have been in flight for much longer than usual. */
   void overdue(int inFlight) {
-    disturbed |= inFlight > normal.perSecond() * HOLD_UP_MILLIS / 1000;
+    serviceSlow |= inFlight > normal.perSecond() * HOLD_UP_MILLIS / 1000;
   }
 
   /**
@@ -286,10 +291,12 @@ final class Pacer {
     if (starved) {
       fault(starvedMillis, now);
     }
-    normal.secondEnded(calls, !disturbed || !applies(), backlog);
+    boolean burst = calls > CEILING * normal.perSecond() + 2 * Math.sqrt(normal.perSecond());
+    lastBurst = burst && !recovering && !serviceSlow ? calls : 0;
+    normal.secondEnded(calls, !(disturbed || serviceSlow) || !applies(), backlog);
     ceiling.secondEnded();
     secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
     calls = 0;
-    disturbed = serviceFull = false;
+    disturbed = serviceSlow = serviceFull = false;
   }
 }
