@@ -61,6 +61,28 @@ That is just what happens to the survivors of a host's death. Tokens are now tak
 
 **That 25 ms of room is enough for new calls.** On a shard of 50 calls a second, chance bunches them by more, and 4 of 60 seeds had a wait over 100 ms. With room that grows as the square root of the rate, the worst of the 60 was 90 ms.
 
+**That ending a recovery frees a burst.** Nodes of one core stalled again and again under a surge, and accepted checkouts waited for up to 29 s. In simulation, each stall's delayed calls drained by the rate from before the burst,
+since no second was calm. A fault now takes the last second's rate if that had passed the ceiling. The simulated p99 fell from over 5 s to 1.4 s.
+
+## On real nodes
+
+These are single runs of the independent driver at full size, on a quiet machine, with four cores for each node. The first build is 248466f1's rule. The second, 4e9a8435, has the mend for slow commits, and also changes to start-up and to peers' links.
+
+| workload | ceiling | provider's peak | p99 of the period that must be normal, ms |
+| --- | --- | --- | --- |
+| `host-death` | 1.5 | 1.27, 1.39 | |
+| `restart-at-peak` | 1.5 | 1.15, 1.23 | 770, 4,219 |
+| `slow-host`, first build | 1.5 | 1.06 | 31 |
+| `dead-then-restart` | 2 | 1.45, 1.46 | 19, 19 |
+| `power-cut` | 2 | 1.90, 1.95 | 7,090, 4,497 |
+| `surge`, at three times the load | | | 159, 90 |
+| `surge`, after the overload | | | 22, 22 |
+| `flash-sale`, second build | | | 21 |
+
+`power-cut` uses all of its ceiling, so only a shorter gap than those runs' 9.7 and 8.1 s can make it pass.
+`restart-at-peak` stayed far under its ceiling while checkouts waited. The two nodes that were left seem to have been out of CPU, but we did not trace it.
+Pacing may add to that, since a held-back call becomes a row, and a commit of 200 ms leaves only 1.2 of the ceiling of 1.5.
+
 ## The lucky tests
 
 | test | cause | mend |
