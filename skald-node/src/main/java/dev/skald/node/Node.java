@@ -107,7 +107,8 @@ final class Node {
             () -> clusterMap.isRemoved(config.node()));
     // These mostly load classes and native code, so they go beside the recovery of the log.
     CompletableFuture<Catalog> catalog = meanwhile(() -> new Catalog(app));
-    CompletableFuture<Metrics> meters = meanwhile(Metrics::new);
+    CompletableFuture<Metrics> meters =
+        meanwhile(() -> new Metrics(() -> resultOf(catalog).measures()));
     cleanUp.push(() -> meters.join().close());
     Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
     Backups.checkSecrets(config);

@@ -70,6 +70,16 @@ class AlertsTest {
         shop.client().send(new Stock.Restock(10), "secret-key");
         await("count(skald_steady == 1) == 3 unless on () " + ALERTS);
 
+        // A rate needs two scrapes with a checkout between them.
+        for (int ended = 1;
+            ended <= 20 && query("rate(skald_step_seconds_count[1m]) > 0").isEmpty();
+            ended++) {
+          shop.client()
+              .run(
+                  SAGA, "secret-key" + ended, Shop.cart("secret-key", "ZZ"), Duration.ofMinutes(1));
+          await("sum(skald_saga_seconds_count{type='checkout'}) == " + ended);
+        }
+
         shop.setProviderFailing(true);
         shop.client().start(SAGA, "secret-key", Shop.cart("secret-key", "GB"));
         cluster.kill("n3");
@@ -104,7 +114,7 @@ class AlertsTest {
     assertThat(dashboard.findValuesAsString("expr")).isNotEmpty();
     for (String panel : dashboard.findValuesAsString("expr")) {
       String filled = panel.replace("$job", "skald").replace("$__rate_interval", "1m");
-      await("last_over_time((" + filled + ")[1m:1s])");
+      await("last_over_time((" + filled + ")[5m:1s])");
     }
   }
 

@@ -316,6 +316,13 @@ public final class Calls implements CallIntake {
     context.afterCommit(flight::launch);
   }
 
+  private void measure(InFlightCall flight, Ending ending, long now) {
+    ServiceModel service = flight.calls().model;
+    if (service != null) {
+      context.durations.add(service.measureOfAttempt(ending.outcome()), now - flight.launchedAt());
+    }
+  }
+
   private void track(InFlightCall flight) {
     flight.index = flights.size();
     flights.add(flight);
@@ -393,6 +400,7 @@ public final class Calls implements CallIntake {
       }
       InFlightCall flight = ended.remove();
       Ending ending = flight.ending();
+      measure(flight, ending, now);
       untrack(flight);
       settling.add(flight);
       context.afterEventualCommit(settling::remove);

@@ -3,6 +3,7 @@ package dev.skald.core.call;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import dev.skald.core.context.Failure;
+import dev.skald.core.model.Measures;
 import dev.skald.core.port.NotSentException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -39,6 +40,13 @@ sealed interface Ending {
     /** The application's code threw before it could ask the service. */
     APPLICATION,
     OTHER
+  }
+
+  default Measures.Outcome outcome() {
+    if (this instanceof Failed) {
+      return Measures.Outcome.FAILED;
+    }
+    return this instanceof Refused ? Measures.Outcome.REFUSED : Measures.Outcome.APPLIED;
   }
 
   static Failed failed(Throwable cause, boolean metOverload, boolean neverSent) {

@@ -14,6 +14,7 @@ public sealed class TurnContext extends BatchContext permits Context {
   public final Catalog catalog;
   public final SlowCode slowCode;
   public final Observer observer;
+  public final Observer.Durations durations;
   public final Counters counters;
   public final Pauses pauses;
   public final UserCode user;
@@ -32,6 +33,7 @@ public sealed class TurnContext extends BatchContext permits Context {
     this.agreement = agreement;
     this.slowCode = slowCode;
     this.observer = observer;
+    durations = observer.durations();
     this.counters = counters;
 
     pauses = new Pauses(rows, slowCode, time::now);

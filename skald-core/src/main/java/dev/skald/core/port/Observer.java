@@ -4,6 +4,17 @@ package dev.skald.core.port;
 public interface Observer {
   Observer NONE = new Observer() {};
 
+  /** Counts work as it ends, before its commit. */
+  interface Durations {
+    /** {@code measure} is a position among the catalog's measures. */
+    void add(int measure, long millis);
+  }
+
+  /** The counters of the calling thread, which no other may use beside it. */
+  default Durations durations() {
+    return (measure, millis) -> {};
+  }
+
   /**
    * A piece of a traced saga's work, in epoch milliseconds. {@code trace} is a TraceContext's text.
    */

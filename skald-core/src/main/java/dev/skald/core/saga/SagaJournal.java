@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.model.Address;
+import dev.skald.core.model.Measures;
+import dev.skald.core.model.SagaModel;
 import dev.skald.core.wire.Bytes;
 
-/** Writes the entry in a saga's journal for each thing that {@link SagaMachine} does. */
+/** Records what {@link SagaMachine} does: in the saga's journal, its trace and the metrics. */
 final class SagaJournal {
   private final TurnContext context;
   private final SagaStore store;
@@ -33,8 +35,30 @@ final class SagaJournal {
     String name = planner.stepName(saga, branch.step);
     store.record(
         saga, new Entry(branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
+    measure(saga, branch, branch.target, verdict);
+  }
+
+  /** A wait has had its signal, whose own entry tells of that. */
+  void waited(SagaRow saga, Branch wait) {
+    measure(saga, wait, wait.target, Entry.Verdict.APPLIED);
+  }
+
+  private void measure(SagaRow saga, Branch branch, Address target, Entry.Verdict verdict) {
+    SagaModel plan = planner.planOf(saga);
+    if (plan != null) {
+      Measures.Outcome outcome =
+          switch (verdict) {
+            case APPLIED -> Measures.Outcome.APPLIED;
+            case REFUSED -> Measures.Outcome.REFUSED;
+            case UNDONE -> Measures.Outcome.UNDONE;
+            case DROPPED -> Measures.Outcome.DROPPED;
+            default -> Measures.Outcome.FAILED;
+          };
+      context.durations.add(plan.measureOfStep(branch.step, outcome), context.now() - saga.phaseAt);
+    }
     if (!saga.trace.isEmpty()) {
-      context.span(saga.trace, name, branch.target, verdict.label(), saga.phaseAt);
+      context.span(
+          saga.trace, planner.stepName(saga, branch.step), target, verdict.label(), saga.phaseAt);
     }
   }
 
@@ -43,7 +67,7 @@ final class SagaJournal {
     String name = planner.stepName(saga, saga.branches.get(index).step);
     store.record(saga, new Entry(child, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
     if (verdict != Entry.Verdict.STARTED) {
-      context.span(saga.trace, name, child, verdict.label(), saga.phaseAt);
+      measure(saga, saga.branches.get(index), child, verdict);
     }
   }
 
@@ -71,6 +95,11 @@ final class SagaJournal {
   void ended(SagaRow saga) {
     boolean completed = saga.status == SagaRow.Status.COMPLETED;
     own(saga, "", completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED, saga.result);
+    // It can be undone without its own version of the plan.
+    SagaModel plan = saga.plan != null ? saga.plan : context.catalog.saga(saga.address.type());
+    if (plan != null) {
+      context.durations.add(plan.measureOfEnd(completed), context.now() - saga.startedAt);
+    }
   }
 
   private void own(SagaRow saga, String step, Entry.Verdict verdict, byte[] detail) {

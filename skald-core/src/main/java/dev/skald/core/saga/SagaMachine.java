@@ -191,6 +191,7 @@ final class SagaMachine {
     journal.signalled(saga, sender, signal.name(), value);
     for (Branch branch : saga.branches) {
       if (branch.step == signal.step()) {
+        journal.waited(saga, branch);
         saga.endWait(branch, context.now());
       }
     }
@@ -497,6 +498,7 @@ final class SagaMachine {
         case SIGNAL, OPTIONAL_SIGNAL -> {
           branch.time = context.now() + model.step(branch.step).timeout().toMillis();
           if (saga.signal(model.step(branch.step).name()) != null) {
+            journal.waited(saga, branch);
             saga.endWait(branch, context.now());
           }
         }

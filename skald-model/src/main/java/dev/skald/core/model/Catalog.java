@@ -47,6 +47,7 @@ public final class Catalog {
   private final List<IndexModel> indexes;
   private final Set<String> prefixed;
   private final Codecs codecs;
+  private final Measures measures = new Measures();
   private final AnswerTypes answerTypes;
   private final Manifest manifest;
   private final long digest;
@@ -71,12 +72,12 @@ public final class Catalog {
       Declarations.putOnce(
           versions,
           saga.version(),
-          new SagaModel(saga, codecs, childType),
+          new SagaModel(saga, codecs, childType, measures),
           saga.name() + " version");
     }
     children.forEach(this::requireDeclared);
     for (Service<?> service : app.services()) {
-      ServiceModel model = new ServiceModel(service, codecs);
+      ServiceModel model = new ServiceModel(service, codecs, measures);
       Declarations.putOnce(services, service.name(), model, "service");
       model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
     }
@@ -197,6 +198,11 @@ public final class Catalog {
 
   public AnswerTypes answerTypes() {
     return answerTypes;
+  }
+
+  /** All that metrics time, in order of position. */
+  public List<Measures.Measure> measures() {
+    return measures.all();
   }
 
   public Manifest manifest() {

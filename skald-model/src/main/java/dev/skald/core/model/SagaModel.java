@@ -41,9 +41,11 @@ public final class SagaModel {
   private final Terms terms;
   private final String part;
   private final boolean childType;
+  private final int endMeasures;
+  private final int[] stepMeasures;
 
   @SuppressWarnings("unchecked") // The input always comes from this saga's own codec.
-  SagaModel(Saga<?, ?> declared, Codecs codecs, boolean childType) {
+  SagaModel(Saga<?, ?> declared, Codecs codecs, boolean childType, Measures measures) {
     this.childType = childType;
     saga = (Saga<Object, Object>) declared;
     input = codecs.codec(saga.inputType());
@@ -55,6 +57,11 @@ public final class SagaModel {
         new Terms(
             saga.version(), shapeOf(saga), saga.deadline().toMillis(), saga.independentUndos());
     part = Parts.plan(saga.name(), terms.version(), terms.shape());
+    endMeasures = measures.add(Measures.Kind.SAGA, saga.name(), "");
+    stepMeasures =
+        saga.steps().stream()
+            .mapToInt(step -> measures.add(Measures.Kind.STEP, declared.name(), step.name()))
+            .toArray();
   }
 
   /** It covers its children's plans, so a build that has a plan has the whole tree's. */
@@ -106,6 +113,15 @@ public final class SagaModel {
   /** Its name in a manifest. */
   public String part() {
     return part;
+  }
+
+  /** A position among the {@link Measures}. */
+  public int measureOfEnd(boolean completed) {
+    return completed ? endMeasures : endMeasures + 1;
+  }
+
+  public int measureOfStep(int step, Measures.Outcome outcome) {
+    return stepMeasures[step] + outcome.ordinal();
   }
 
   public Terms terms() {

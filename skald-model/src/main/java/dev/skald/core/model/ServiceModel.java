@@ -16,7 +16,10 @@ public final class ServiceModel {
   private final Service<?> service;
   private final Map<String, ActionModel> actions = new LinkedHashMap<>();
 
-  ServiceModel(Service<?> service, Codecs codecs) {
+  private final int attemptMeasures;
+
+  ServiceModel(Service<?> service, Codecs codecs, Measures measures) {
+    attemptMeasures = measures.add(Measures.Kind.ATTEMPT, service.name(), "");
     this.service = service;
     for (Class<?> type : Declarations.nested(service.type(), Action.class)) {
       if (!Json.typeArgument(type, Action.class, 0).getRawClass().isInstance(service.instance())) {
@@ -51,6 +54,11 @@ public final class ServiceModel {
 
   public Service<?> service() {
     return service;
+  }
+
+  /** A position among the {@link Measures}. */
+  public int measureOfAttempt(Measures.Outcome outcome) {
+    return attemptMeasures + outcome.ordinal();
   }
 
   public Collection<ActionModel> actions() {

@@ -1,5 +1,6 @@
 package dev.skald.node.monitor;
 
+import dev.skald.core.model.Measures;
 import dev.skald.core.port.Observer;
 import dev.skald.core.shard.ShardStatus;
 import io.micrometer.core.instrument.DistributionSummary;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A node's Prometheus metrics, as docs/monitoring.md lists them. */
@@ -41,12 +43,17 @@ public final class Metrics implements Observer, AutoCloseable {
   private final DistributionSummary batches =
       DistributionSummary.builder("skald.batch").baseUnit("bytes").register(registry);
 
-  public Metrics() {
+  private final BusinessMeters business;
+
+  /** {@code measures} is asked last, so that a node can make its catalog meanwhile. */
+  public Metrics(Supplier<List<Measures.Measure>> measures) {
     collector.bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    business = new BusinessMeters(measures.get());
+    registry.getPrometheusRegistry().register(business);
   }
 
   public RequestMeters requests() {
@@ -60,6 +67,11 @@ public final class Metrics implements Observer, AutoCloseable {
   public void counter(String name, LongSupplier total) {
     // The registry holds its source weakly, and its function strongly.
     FunctionCounter.builder(name, this, self -> (double) total.getAsLong()).register(registry);
+  }
+
+  @Override
+  public Durations durations() {
+    return business.ofThisThread();
   }
 
   @Override

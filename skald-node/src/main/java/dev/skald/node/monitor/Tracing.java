@@ -74,6 +74,11 @@ public final class Tracing implements Observer, AutoCloseable {
   }
 
   @Override
+  public Durations durations() {
+    return next.durations();
+  }
+
+  @Override
   public void committed(int shard, int bytes, long nanos) {
     next.committed(shard, bytes, nanos);
   }
