@@ -2,9 +2,11 @@ package dev.skald.api;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -52,18 +54,26 @@ public final class Plan<I> {
    *     its children's results
    */
   public record Entry<I>(
-      String name, Kind kind, int stage, Maker<I> work, Class<?> signalType, Duration timeout) {}
+      String name,
+      Kind kind,
+      int stage,
+      Maker<I> work,
+      Class<?> signalType,
+      Duration timeout,
+      StepOptions<I> options) {}
 
   /** A result that clients may read while the saga runs. */
   public record Published(String name, Result<?> result) {}
 
   private final List<Entry<I>> entries = new ArrayList<>();
   private final List<Published> published = new ArrayList<>();
+  private final Set<String> names = new HashSet<>();
   private Duration deadline = Duration.ofSeconds(30);
   private boolean independentUndos;
   private boolean exposed = true;
   private String fairBy = "";
   private boolean joinLastStage;
+  private boolean built;
   private int stages;
   private int firstFinalStage = Saga.NEVER;
 
@@ -112,25 +122,30 @@ public final class Plan<I> {
   }
 
   /** Adds a step. */
-  public <R> Result<R> step(String name, BiFunction<I, Progress, Work<R>> work) {
-    return add(name, Kind.ONE, (input, done) -> List.of(work.apply(input, done)));
+  public <R> Planned.Single<I, R, R> step(String name, BiFunction<I, Progress, Work<R>> work) {
+    return new Planned.Single<>(this, add(name, Kind.ONE, one(work)), work);
   }
 
   /**
    * Adds a step that runs only if {@code condition} holds. Its result is present if it ran, even if
    * that is {@code Void}, unless it gave null for a result of another type.
    */
-  public <R> Result<Optional<R>> stepIf(
+  public <R> Planned.Single<I, R, Optional<R>> stepIf(
       String name, BiPredicate<I, Progress> condition, BiFunction<I, Progress, Work<R>> work) {
-    return add(
-        name,
-        Kind.OPTIONAL,
-        (input, done) ->
-            condition.test(input, done) ? List.of(work.apply(input, done)) : List.of());
+    return new Planned.Single<>(this, add(name, Kind.OPTIONAL, oneIf(condition, work)), work);
+  }
+
+  private Maker<I> one(BiFunction<I, Progress, ?> work) {
+    return (input, done) -> List.of(work.apply(input, done));
+  }
+
+  private Maker<I> oneIf(BiPredicate<I, Progress> condition, BiFunction<I, Progress, ?> work) {
+    return (input, done) ->
+        condition.test(input, done) ? List.of(work.apply(input, done)) : List.of();
   }
 
   /** Adds a step that runs once for each of {@code items}, in parallel. */
-  public <T, R> Result<List<R>> each(
+  public <T, R> Planned.Group<I, List<R>> each(
       String name, Function<I, List<T>> items, Function<T, Work<R>> work) {
     return all(
         name,
@@ -145,20 +160,22 @@ public final class Plan<I> {
   }
 
   /** Adds a step that runs all the given work in parallel. */
-  public <R> Result<List<R>> all(String name, BiFunction<I, Progress, List<Work<R>>> work) {
-    return add(name, Kind.EACH, work::apply);
+  public <R> Planned.Group<I, List<R>> all(
+      String name, BiFunction<I, Progress, List<Work<R>>> work) {
+    return new Planned.Group<>(this, add(name, Kind.EACH, work::apply));
   }
 
   /**
    * Adds a step that runs another saga, up to its point of no return or its end. The child then
    * completes or is undone with this saga. {@link Saga#childId} gives its id.
    */
-  public <C> Result<Void> child(String name, Saga<C, ?> saga, BiFunction<I, Progress, C> input) {
+  public <C> Planned.Group<I, Void> child(
+      String name, Saga<C, ?> saga, BiFunction<I, Progress, C> input) {
     return addChildren(name, Kind.CHILD, only(saga, input), Void.class);
   }
 
   /** The same, with the child's result, which must not come from one of its final steps. */
-  public <C, R> Result<R> child(
+  public <C, R> Planned.Group<I, R> child(
       String name, Saga<C, R> saga, BiFunction<I, Progress, C> input, Class<R> resultType) {
     return addChildren(name, Kind.CHILD, only(saga, input), resultType);
   }
@@ -167,7 +184,7 @@ public final class Plan<I> {
    * As {@link #child}, once for each of {@code inputs}, in parallel. {@code itemName} gives each a
    * name of its own, which becomes part of its id.
    */
-  public <C> Result<Void> children(
+  public <C> Planned.Group<I, Void> children(
       String name,
       Saga<C, ?> saga,
       BiFunction<I, Progress, List<C>> inputs,
@@ -176,7 +193,7 @@ public final class Plan<I> {
   }
 
   /** The same, with the children's results, in the order of their inputs. */
-  public <C, R> Result<List<R>> children(
+  public <C, R> Planned.Group<I, List<R>> children(
       String name,
       Saga<C, R> saga,
       BiFunction<I, Progress, List<C>> inputs,
@@ -203,7 +220,8 @@ public final class Plan<I> {
                 .toList());
   }
 
-  private <R> Result<R> addChildren(String name, Kind kind, Children<I> work, Class<?> resultType) {
+  private <R> Planned.Group<I, R> addChildren(
+      String name, Kind kind, Children<I> work, Class<?> resultType) {
     if (firstFinalStage != Saga.NEVER) {
       throw new IllegalStateException(
           "Step "
@@ -213,7 +231,7 @@ public final class Plan<I> {
     if (resultType != Void.class) {
       work.requireEarlyResult(name);
     }
-    return add(name, kind, work, resultType, Duration.ZERO);
+    return new Planned.Group<>(this, add(name, kind, work, resultType, Duration.ZERO));
   }
 
   /**
@@ -221,12 +239,12 @@ public final class Plan<I> {
    * {@code timeout}. A signal that comes early is kept. The saga's {@link #deadline} begins anew
    * when the wait ends.
    */
-  public <R> Result<R> awaitSignal(String name, Class<R> type, Duration timeout) {
+  public <R> Planned.Wait<I, R, R> awaitSignal(String name, Class<R> type, Duration timeout) {
     return addWait(name, Kind.SIGNAL, (input, done) -> true, type, timeout);
   }
 
   /** As {@link #awaitSignal}, if {@code condition} holds. Otherwise its result is empty. */
-  public <R> Result<Optional<R>> awaitSignalIf(
+  public <R> Planned.Wait<I, R, Optional<R>> awaitSignalIf(
       String name, BiPredicate<I, Progress> condition, Class<R> type, Duration timeout) {
     return addWait(name, Kind.CONDITIONAL_SIGNAL, condition, type, timeout);
   }
@@ -235,18 +253,18 @@ public final class Plan<I> {
    * As {@link #awaitSignal}, but after {@code timeout} the saga goes on, with an empty result. It
    * may come after {@link #pointOfNoReturn}.
    */
-  public <R> Result<Optional<R>> awaitSignalOrContinue(
+  public <R> Planned.Wait<I, R, Optional<R>> awaitSignalOrContinue(
       String name, Class<R> type, Duration timeout) {
     return awaitSignalOrContinue(name, (input, done) -> true, type, timeout);
   }
 
   /** The same, but it waits only if {@code condition} holds. */
-  public <R> Result<Optional<R>> awaitSignalOrContinue(
+  public <R> Planned.Wait<I, R, Optional<R>> awaitSignalOrContinue(
       String name, BiPredicate<I, Progress> condition, Class<R> type, Duration timeout) {
     return addWait(name, Kind.OPTIONAL_SIGNAL, condition, type, timeout);
   }
 
-  private <R> Result<R> addWait(
+  private <S, R> Planned.Wait<I, S, R> addWait(
       String name, Kind kind, BiPredicate<I, Progress> condition, Class<?> type, Duration timeout) {
     Names.checkPositive("The time-out", timeout);
     if (kind != Kind.OPTIONAL_SIGNAL && firstFinalStage != Saga.NEVER) {
@@ -258,7 +276,7 @@ public final class Plan<I> {
           "Step " + name + " could not tell a Void signal from none; use a record with no fields");
     }
     Maker<I> wanted = (input, done) -> condition.test(input, done) ? List.of(name) : List.of();
-    return add(name, kind, wanted, type, timeout);
+    return new Planned.Wait<>(this, add(name, kind, wanted, type, timeout));
   }
 
   /**
@@ -309,32 +327,30 @@ public final class Plan<I> {
   }
 
   /** Adds a step that needs no undo, which is allowed only after {@link #pointOfNoReturn}. */
-  public <R> Result<R> finish(String name, BiFunction<I, Progress, FinalWork<R>> work) {
-    return addFinal(name, Kind.ONE, (input, done) -> List.of(work.apply(input, done)));
+  public <R> Planned.Final<I, R, R> finish(
+      String name, BiFunction<I, Progress, FinalWork<R>> work) {
+    return new Planned.Final<>(this, addFinal(name, Kind.ONE, one(work)), work);
   }
 
   /** As {@link #finish}, but only if {@code condition} holds. */
-  public <R> Result<Optional<R>> finishIf(
+  public <R> Planned.Final<I, R, Optional<R>> finishIf(
       String name, BiPredicate<I, Progress> condition, BiFunction<I, Progress, FinalWork<R>> work) {
-    return addFinal(
-        name,
-        Kind.OPTIONAL,
-        (input, done) ->
-            condition.test(input, done) ? List.of(work.apply(input, done)) : List.of());
+    return new Planned.Final<>(this, addFinal(name, Kind.OPTIONAL, oneIf(condition, work)), work);
   }
 
   /** As {@link #finish}, for any number of pieces of work in parallel. */
   public <R> Result<List<R>> finishAll(
       String name, BiFunction<I, Progress, List<? extends FinalWork<R>>> work) {
-    return addFinal(name, Kind.EACH, work::apply);
+    return new Planned.Group<>(this, addFinal(name, Kind.EACH, work::apply));
   }
 
   /** As {@link #finish}, for an action. */
-  public <R> Result<R> action(String name, BiFunction<I, Progress, Action<?, R>> action) {
+  public <R> Planned.Final<I, R, R> action(
+      String name, BiFunction<I, Progress, Action<?, R>> action) {
     return finish(name, action::apply);
   }
 
-  private <R> Result<R> addFinal(String name, Kind kind, Maker<I> work) {
+  private int addFinal(String name, Kind kind, Maker<I> work) {
     if (firstFinalStage == Saga.NEVER) {
       throw new IllegalStateException(
           "Step " + name + " has no undo, so it must come after pointOfNoReturn()");
@@ -342,26 +358,59 @@ public final class Plan<I> {
     return add(name, kind, work);
   }
 
-  private <R> Result<R> add(String name, Kind kind, Maker<I> work) {
+  private int add(String name, Kind kind, Maker<I> work) {
     return add(name, kind, work, Void.class, Duration.ZERO);
   }
 
-  private <R> Result<R> add(
-      String name, Kind kind, Maker<I> work, Class<?> signalType, Duration timeout) {
-    Names.check("step", name);
-    if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
-      throw new IllegalArgumentException("Two steps are named " + name);
-    }
+  /** Gives the new step's index. */
+  private int add(String name, Kind kind, Maker<I> work, Class<?> signalType, Duration timeout) {
+    takeName(name);
     if (!joinLastStage) {
       stages++;
     }
     joinLastStage = false;
-    entries.add(new Entry<>(name, kind, stages - 1, work, signalType, timeout));
-    return new Result.OfStep<>(entries.size() - 1);
+    entries.add(new Entry<>(name, kind, stages - 1, work, signalType, timeout, StepOptions.none()));
+    return entries.size() - 1;
+  }
+
+  /** Steps and fallbacks share their names, since calls' keys are made from those. */
+  void takeName(String name) {
+    Names.check("step", name);
+    if (!names.add(name)) {
+      throw new IllegalArgumentException("Two steps are named " + name);
+    }
+  }
+
+  Entry<I> entry(int index) {
+    return entries.get(index);
+  }
+
+  void set(int index, StepOptions<I> options) {
+    Entry<I> old = entry(index);
+    if (built) {
+      throw new IllegalStateException("Step " + old.name + " can't change once its saga is made");
+    }
+    entries.set(
+        index,
+        new Entry<>(old.name, old.kind, old.stage, old.work, old.signalType, old.timeout, options));
+  }
+
+  void requireUndoable(int index, String whatItMay) {
+    if (entry(index).stage >= firstFinalStage) {
+      throw new IllegalStateException(
+          "Step %s may %s, so it must come before pointOfNoReturn()"
+              .formatted(entry(index).name, whatItMay));
+    }
   }
 
   <O> Saga<I, O> build(String name, int version, Class<I> inputType, Result<O> result) {
+    built = true;
     for (Entry<I> entry : entries) {
+      if (entry.options.limit().compareTo(deadline) > 0) {
+        throw new IllegalArgumentException(
+            "Saga %s needs a deadline of at least %s, which is the time limit of its step %s"
+                .formatted(name, entry.options.limit(), entry.name));
+      }
       if (entry.work() instanceof Children<I> children) {
         children.requireWaitsWithin(deadline, name);
       }

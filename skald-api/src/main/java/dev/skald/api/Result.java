@@ -13,7 +13,12 @@ public sealed interface Result<R> {
   }
 
   /** The result of the plan's step at {@code index}. */
-  record OfStep<R>(int index) implements Result<R> {}
+  sealed interface OfStep<R> extends Result<R> permits Planned, FellBack {
+    int index();
+  }
+
+  /** Made by {@link Planned.Single#fellBack}. */
+  record FellBack(int index) implements OfStep<Boolean> {}
 
   /** Made by {@link #map}. */
   record Mapped<F, R>(Result<F> from, Function<F, R> function) implements Result<R> {}

@@ -5,6 +5,8 @@ import dev.skald.core.json.Json;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -63,6 +65,23 @@ public final class SagaRun<O> {
     return report().path("reason").asString("");
   }
 
+  /**
+   * What its journal still holds, oldest first, such as "charge#2 refused" and "backup applied".
+   */
+  public List<String> timeline() {
+    List<String> lines = new ArrayList<>();
+    String cursor = "";
+    do {
+      JsonNode page = caller.expectSuccess(Request.journal(type, id, cursor, 100));
+      for (JsonNode entry : page.path("entries")) {
+        lines.add(
+            (entry.path("message").asString("") + " " + entry.path("outcome").asString()).strip());
+      }
+      cursor = page.path("next").asString("");
+    } while (!cursor.isEmpty());
+    return lines.reversed();
+  }
+
   /** Why the saga can't go on for now, if it can't. */
   public Optional<String> stalled() {
     return report().optional("stalled").map(JsonNode::asString);
@@ -70,7 +89,8 @@ public final class SagaRun<O> {
 
   /**
    * Sends the signal that a step of that name waits for. Returns false if it is too late, because
-   * the saga is being undone, has gone on without it or has had another value.
+   * the saga is being undone, has gone on without it or has had another value, or if its wait
+   * passes it over.
    */
   public boolean signal(String name, Object value) {
     return wasInTime(Request.signal(type, id, name, Json.validText(Json.writeRequest(value))));

@@ -66,11 +66,15 @@ final class SagaCommand extends ClusterCommand {
     if (status.path("purged").asBoolean(false)) {
       screen.line("  It has been purged, so its input, results and steps are gone.");
     }
-    for (String field : List.of("parent", "step", "childrenLeft", "reason", "stalled", "result")) {
+    for (String field :
+        List.of("parent", "step", "childrenLeft", "reason", "refusal", "stalled", "result")) {
       String value = Text.of(status.path(field));
       if (!value.isEmpty()) {
         screen.line("  %-8s %s".formatted(field + ":", value));
       }
+    }
+    if (status.has("nextRoundAt")) {
+      screen.line("  next round: " + Text.time(status.path("nextRoundAt")));
     }
   }
 }

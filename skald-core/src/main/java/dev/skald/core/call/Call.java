@@ -43,7 +43,7 @@ public record Call(
   private static final int MOST_SHOWN = 4096;
 
   // One byte holds the purpose, and says which of these the call has.
-  private static final int PURPOSE = 3;
+  private static final int PURPOSE = 7;
   private static final int RESULT = 8;
   private static final int CALLBACK = 16;
   private static final int TRACE = 32;
@@ -59,7 +59,9 @@ public record Call(
     /** A saga's step after its point of no return, where a refusal settles nothing. */
     FINAL_STEP,
     /** The undo of a saga's step. */
-    UNDO
+    UNDO,
+    /** As FINAL_STEP, but its plan has something to follow a refusal. */
+    FINAL_TRY
   }
 
   private static final Purpose[] PURPOSES = Purpose.values();
@@ -209,7 +211,7 @@ public record Call(
   }
 
   boolean mayBeRefused() {
-    return purpose == Purpose.ACTION || purpose == Purpose.STEP;
+    return purpose == Purpose.ACTION || purpose == Purpose.STEP || purpose == Purpose.FINAL_TRY;
   }
 
   /** The action's name and, unless they are the call's own, the keys that its service has seen. */

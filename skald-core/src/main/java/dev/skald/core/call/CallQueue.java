@@ -28,7 +28,7 @@ enum CallQueue {
   static CallQueue heldBack(Call call) {
     return switch (call.purpose()) {
       case STEP -> HELD_STEPS;
-      case ACTION, FINAL_STEP -> HELD_ACTIONS;
+      case ACTION, FINAL_STEP, FINAL_TRY -> HELD_ACTIONS;
       case UNDO -> UNDOS;
     };
   }

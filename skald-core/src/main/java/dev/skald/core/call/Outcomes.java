@@ -145,7 +145,8 @@ final class Outcomes {
   static boolean hasNoAttemptLeft(Call call, Retry policy) {
     History history = call.history();
     return policy.maxAttempts() > 0
-        && (call.purpose() == Call.Purpose.ACTION || call.purpose() == Call.Purpose.FINAL_STEP)
+        && call.purpose() != Call.Purpose.STEP
+        && call.purpose() != Call.Purpose.UNDO
         && history.attempts() >= Math.max(policy.maxAttempts(), history.attemptsGranted());
   }
 

@@ -239,7 +239,9 @@ public sealed interface Envelope {
        * The step needs another build, and must be sent again. Nothing was recorded under its key.
        * {@code detail} is the reason and then the step's message, each after its length.
        */
-      DEFERRED
+      DEFERRED,
+      /** As REFUSED, but not by its handler's choice, so no fallback or round follows. */
+      FAILED
     }
 
     @Override

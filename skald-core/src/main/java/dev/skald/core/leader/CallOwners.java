@@ -56,7 +56,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public long deadline(Call step) {
-    return sagas.deadline(step.owner());
+    return sagas.deadline(step.owner(), step.key().branch());
   }
 
   @Override

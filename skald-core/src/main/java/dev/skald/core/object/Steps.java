@@ -71,7 +71,7 @@ final class Steps {
   private void take(ObjectRow object, Envelope.Step step, StepId key) {
     try {
       if (object.parkedEvents > Events.QUOTA) {
-        throw new Refusal("the object has too many events waiting");
+        throw new Failure(ResultCode.BUSY, "the object has too many events waiting");
       }
       Turns.Done done = run(object, step);
       // After the point of no return it could only be refused for ever.
@@ -122,7 +122,13 @@ final class Steps {
               reason));
       outbox.post(
           new Envelope.StepReply(
-              step.saga(), step.key(), Envelope.StepReply.Kind.REFUSED, "", reason));
+              step.saga(),
+              step.key(),
+              no instanceof Refusal
+                  ? Envelope.StepReply.Kind.REFUSED
+                  : Envelope.StepReply.Kind.FAILED,
+              "",
+              reason));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.skald.core.saga;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.model.Address;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
 import dev.skald.core.wire.Output;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +32,23 @@ final class Branch {
     UNDOING,
     /** Its undo failed, and is to be sent again. */
     TO_UNDO_AGAIN,
-    /** Nothing of it remains. */
+    /** Nothing of it remains. Unless its saga is being undone, another try has taken its place. */
     CLOSED,
     /** Its children are completing, after which it is applied again. */
-    FINISHING
+    FINISHING,
+    /** Its plan has yet to say which try follows. See {@link Tries}. */
+    REFUSED,
+    /** It was refused, and the next round is not yet due. */
+    RESTING,
+    /** Its plan has yet to give the work of the round that is due. */
+    RESTED
   }
 
   private static final Kind[] KINDS = Kind.values();
   private static final State[] STATES = State.values();
+
+  /** Added to the kind of a branch that has a {@link Try}. */
+  private static final int HAS_TRY = 0x80;
 
   final int step;
   final int stage;
@@ -50,13 +60,18 @@ final class Branch {
   State state = State.PENDING;
   boolean hasDetail;
 
-  /** A call's ticket, a signal's time-out, or when to send again. */
+  /** A call's ticket, a signal's time-out, the end of a rest, or when to send again. */
   long time;
 
   int failures;
 
   /** Why it keeps failing, or empty. */
   String stall = "";
+
+  /**
+   * Null unless its step has options. A resident saga's records hold it only as it was launched.
+   */
+  @Nullable Try attempt;
 
   /** A resident saga holds all its details here. A spilled one has them in rows. */
   SagaStore.@Nullable Detail detail;
@@ -73,16 +88,27 @@ final class Branch {
   }
 
   static Branch read(Input in) {
-    Branch branch = new Branch(in.varint(), in.varint(), in.oneOf(KINDS), Address.read(in));
+    int step = in.varint();
+    int stage = in.varint();
+    int tagged = in.u8();
+    if ((tagged & ~HAS_TRY) >= KINDS.length) {
+      throw new MalformedException("no branch has the kind " + tagged);
+    }
+    Branch branch = new Branch(step, stage, KINDS[tagged & ~HAS_TRY], Address.read(in));
     branch.readState(in);
     branch.failures = in.varint();
     branch.stall = in.string();
+    branch.attempt = (tagged & HAS_TRY) != 0 ? Try.read(in) : null;
     return branch;
   }
 
   void writeTo(Output out) {
-    target.writeTo(out.varint(step).varint(stage).u8(kind.ordinal()));
+    target.writeTo(
+        out.varint(step).varint(stage).u8(kind.ordinal() | (attempt != null ? HAS_TRY : 0)));
     writeState(out).varint(failures).string(stall);
+    if (attempt != null) {
+      attempt.writeTo(out);
+    }
   }
 
   void readState(Input in) {
@@ -98,9 +124,26 @@ final class Branch {
 
   /** Whether {@link #time} is when something must be done. */
   boolean timed() {
-    return state == State.TO_RESEND
-        || state == State.TO_UNDO_AGAIN
-        || (isWait() && state == State.PENDING);
+    return state == State.TO_RESEND || state == State.TO_UNDO_AGAIN || pausesDeadline();
+  }
+
+  /** Whether its plan has it wait, until {@link #time} at the latest. */
+  boolean pausesDeadline() {
+    return state == State.RESTING || (isWait() && state == State.PENDING);
+  }
+
+  /** When its step's time limit will have its saga undone, if that is still undecided. */
+  long limitAt() {
+    return attempt != null
+            && attempt.limitAt() != 0
+            && (state == State.PENDING || state == State.TO_RESEND)
+        ? attempt.limitAt()
+        : Long.MAX_VALUE;
+  }
+
+  /** 0 unless it is a fallback or a further round. */
+  int tryNumber() {
+    return attempt == null ? 0 : attempt.number();
   }
 
   boolean isWait() {

@@ -145,7 +145,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
         }
       }
     }
-    return saga.awaitedStep() >= 0 || !saga.stalled(true).isEmpty();
+    return saga.branches.stream().anyMatch(Branch::pausesDeadline) || !saga.stalled(true).isEmpty();
   }
 
   void reportRefusal(SagaRow saga) {

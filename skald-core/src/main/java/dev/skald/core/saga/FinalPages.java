@@ -108,7 +108,8 @@ record FinalPages(int done, int left, int first) {
             (page, found) -> {
               List<Branch> branches = stored(rows, saga, page).list(Branch::read);
               for (int place = 0; place < branches.size(); place++) {
-                if (steps.test(branches.get(place).step)) {
+                if (steps.test(branches.get(place).step)
+                    && branches.get(place).state != Branch.State.CLOSED) {
                   Key key = detailKey(saga, page, place);
                   found.accept(
                       new Applied(branches.get(place), rows.get(key, SagaStore.Detail::read)));

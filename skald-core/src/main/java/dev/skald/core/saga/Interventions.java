@@ -24,6 +24,9 @@ final class Interventions {
   static final String ALREADY_RAN =
       "a saga with that id already ran, and its outcome is no longer kept";
 
+  private static final String PASSED_OVER =
+      "the signal was passed over, since it does not meet its wait's condition";
+
   private static final byte[] NO_RESULT = Stored.ofNull();
 
   /** Gives a signal's value as it is to be stored, for the step that waits for it. */
@@ -62,18 +65,22 @@ final class Interventions {
     SagaRow saga = openToClients(request.address());
     undoIfOverdue(saga);
     RequestBody body = RequestBody.fromClient(context, saga.address, "", request.body());
-    signal(
-        saga,
-        request.name(),
-        body,
-        Entry.client(request.caller()),
-        true,
-        (plan, step) -> {
-          if (!request.mayBeEarly() && !awaits(saga, step)) {
-            throw new Failure(ResultCode.BUSY, "the saga is not yet waiting for that signal");
-          }
-          return body.read(plan.signalCodec(step)).json();
-        });
+    boolean taken =
+        signal(
+            saga,
+            request.name(),
+            body,
+            Entry.client(request.caller()),
+            true,
+            (plan, step) -> {
+              if (!request.mayBeEarly() && !awaits(saga, step)) {
+                throw new Failure(ResultCode.BUSY, "the saga is not yet waiting for that signal");
+              }
+              return body.read(plan.signalCodec(step)).json();
+            });
+    if (!taken) {
+      throw new Failure(ResultCode.CONFLICT, PASSED_OVER);
+    }
     return saga;
   }
 
@@ -159,23 +166,41 @@ final class Interventions {
   }
 
   private boolean canJudge(SagaRow saga, Envelope.Signal message) {
-    return planner.planOf(saga) != null
-        && context.catalog.saga(message.saga().type(), message.version()) != null;
+    SagaModel plan = planner.planOf(saga);
+    if (plan == null) {
+      return false;
+    }
+    try {
+      planner.matches(saga, plan, plan.signalStep(message.name()), valueOf(message, plan));
+      return true;
+    } catch (Failure no) {
+      return !mustWait(no);
+    }
+  }
+
+  private static boolean mustWait(Failure no) {
+    return no.code() == ResultCode.UNKNOWN || no.needsAnotherBuild();
   }
 
   private void take(Envelope.Signal message) {
     try {
-      signal(
-          existing(message.saga()),
-          message.name(),
-          RequestBody.fromHandler(context, message.saga(), message.value()),
-          message.from().toString(),
-          false,
-          (plan, step) -> valueOf(message, plan));
-      confirm(message.saga(), message.replyTo());
+      boolean taken =
+          signal(
+              existing(message.saga()),
+              message.name(),
+              RequestBody.fromHandler(context, message.saga(), message.value()),
+              message.from().toString(),
+              false,
+              (plan, step) -> valueOf(message, plan));
+      if (taken) {
+        confirm(message.saga(), message.replyTo());
+      } else if (message.replyTo()
+          != null) { // The plan expects such signals, so no operator is told.
+        outbox.post(message.replyTo().refused(message.saga(), PASSED_OVER));
+      }
     } catch (Failure no) {
       String what = "signal " + message.name() + " from " + message.from();
-      SagaRow saga = no.code() == ResultCode.UNKNOWN ? store.load(message.saga()) : null;
+      SagaRow saga = mustWait(no) ? store.load(message.saga()) : null;
       if (saga == null || saga.ended()) {
         refuse(message.saga(), message, message.replyTo(), what, message.value(), no.reason());
       } else if (!defer(saga, message, what + " waits: " + no.reason())) {
@@ -230,8 +255,11 @@ final class Interventions {
     }
   }
 
-  /** Takes each signal once. A repeat succeeds whatever has become of the saga since. */
-  private void signal(
+  /**
+   * Takes each signal once. A repeat succeeds whatever has become of the saga since. Returns false
+   * if its wait passes it over.
+   */
+  private boolean signal(
       SagaRow saga, String name, RequestBody body, String sender, boolean canAskAgain, Value value)
       throws Failure {
     SagaRow.Signal earlier = saga.signal(name);
@@ -239,7 +267,7 @@ final class Interventions {
       if (!repeats.ofSignal(body, saga, earlier, plansOf(saga), canAskAgain)) {
         throw new Failure(ResultCode.CONFLICT, "that signal has come already, with another body");
       }
-      return;
+      return true;
     }
     if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
       throw new Failure(
@@ -262,7 +290,12 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
+    if (!planner.matches(saga, plan, step, stored)) {
+      machine.passOver(saga, name, stored, sender, PASSED_OVER);
+      return false;
+    }
     machine.signal(saga, new SagaRow.Signal(step, name, body.digest()), stored, sender);
+    return true;
   }
 
   /** The newest stands in for an ended saga's own, if that is not known or has been retired. */

@@ -4,9 +4,11 @@ import dev.skald.api.Action;
 import dev.skald.api.Children;
 import dev.skald.api.FinalWork;
 import dev.skald.api.Plan;
+import dev.skald.api.Planned;
 import dev.skald.api.Progress;
 import dev.skald.api.Refusal;
 import dev.skald.api.Result;
+import dev.skald.api.StepOptions;
 import dev.skald.api.Work;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.Failure;
@@ -40,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
@@ -97,18 +100,26 @@ final class Planner {
         + " of its plan, or has changed its steps";
   }
 
-  /** The name of the first step of the saga's next stage. */
+  /** The name of the first step of the saga's next stage, or empty. */
   static String nextStep(SagaRow saga, SagaModel model) {
     return model.saga().steps().stream()
         .filter(step -> step.stage() == saga.stages)
+        .map(Plan.Entry::name)
         .findFirst()
-        .orElseThrow()
-        .name();
+        .orElse("");
   }
 
   String stepName(SagaRow saga, int step) {
     SagaModel model = planOf(saga);
     return model == null ? "step " + (step + 1) : model.step(step).name();
+  }
+
+  /** That of its step, unless it is a fallback or a further round. */
+  String tryName(SagaRow saga, Branch branch) {
+    SagaModel model = planOf(saga);
+    return model == null || branch.tryNumber() == 0
+        ? stepName(saga, branch.step)
+        : model.laterTry(branch.step, branch.tryNumber()).label();
   }
 
   /** Caches the parsed input for later steps, but only if it is immutable. */
@@ -161,6 +172,46 @@ final class Planner {
           requireStaying(saga, pieces);
           return pieces;
         });
+  }
+
+  /** Whether that try of a step in the running stage is to follow a refusal. */
+  boolean wants(SagaRow saga, SagaModel model, StepOptions.Try<Object> next, String refusal)
+      throws Failure {
+    Done done = new Done(saga, model, saga.stages - 1);
+    return context.user.runFirmly(
+        saga.address,
+        stageOf(saga),
+        () -> next.wanted().apply(inputOf(saga, model), done, refusal));
+  }
+
+  /** The work of such a try. */
+  Piece pieceOf(
+      SagaRow saga, SagaModel model, int step, StepOptions.Try<Object> next, String refusal)
+      throws Failure {
+    Done done = new Done(saga, model, saga.stages - 1);
+    return context.user.runFirmly(
+        saga.address,
+        stageOf(saga),
+        () -> {
+          Object work = next.work().apply(inputOf(saga, model), done, refusal);
+          Piece piece = piece(step, model.step(step), work);
+          checkLimits(saga, List.of(piece));
+          requireStaying(saga, List.of(piece));
+          return piece;
+        });
+  }
+
+  /** Whether a wait takes that stored signal. */
+  boolean matches(SagaRow saga, SagaModel model, int step, byte[] signal) throws Failure {
+    var condition = model.step(step).options().matching();
+    return condition.isEmpty()
+        || context.user.runFirmly(
+            saga.address,
+            UserCode.inputOf("match", signal),
+            () ->
+                condition
+                    .get()
+                    .test(inputOf(saga, model), model.signalCodec(step).fromStore(signal)));
   }
 
   /** Work that the next build could neither do nor undo waits for that build to plan it afresh. */
@@ -439,7 +490,8 @@ final class Planner {
       calls += piece.branch().kind == Branch.Kind.CALL ? 1 : 0;
     }
     for (Branch branch : saga.branches) {
-      calls += branch.kind == Branch.Kind.CALL ? 1 : 0;
+      boolean refused = branch.state == Branch.State.CLOSED || Tries.canAdvance(branch);
+      calls += branch.kind == Branch.Kind.CALL && !refused ? 1 : 0;
     }
     if (FinalPages.branchesOf(saga) + pieces.size()
             > (decided ? MAX_DECIDED_BRANCHES : MAX_BRANCHES)
@@ -470,7 +522,7 @@ final class Planner {
 
   /** Whether that shows without running any of the application's code. */
   private static boolean hasNoResult(SagaRow saga, SagaModel model) {
-    return model.saga().result() instanceof Result.OfStep<?> step
+    return model.saga().result() instanceof Planned<?, ?> step
         && model.step(step.index()).kind() == Plan.Kind.ONE
         && !saga.branches.isEmpty()
         && saga.branches.getLast().step == step.index()
@@ -512,10 +564,18 @@ final class Planner {
     private final SagaRow saga;
     private final SagaModel model;
 
+    /** How many stages' results may be read. */
+    private final int stages;
+
     /** Leads to those read before it. A race between a function's threads only costs a decoding. */
     private volatile @Nullable StepResults lastRead;
 
     Done(SagaRow saga, SagaModel model) {
+      this(saga, model, saga.stages);
+    }
+
+    Done(SagaRow saga, SagaModel model, int stages) {
+      this.stages = stages;
       this.saga = saga;
       this.model = model;
     }
@@ -540,16 +600,40 @@ final class Planner {
       return switch (result) {
         case Result.Mapped<?, ?> mapped ->
             ((Function<@Nullable Object, ?>) mapped.function()).apply(value(mapped.from()));
-        case Result.OfStep<?> step -> stepValue(step.index());
+        case Planned<?, ?> step -> stepValue(step.index());
+        case Result.FellBack step -> fellBack(step.index());
       };
     }
 
-    private @Nullable Object stepValue(int step) {
+    private boolean fellBack(int step) {
+      String own = pastStep(step).name();
+      return Stream.concat(
+              pagedOut(step).stream().map(FinalPages.Applied::branch), saga.branches.stream())
+          .anyMatch(
+              branch ->
+                  branch.step == step
+                      && branch.tryNumber() > 0
+                      && !model.laterTry(step, branch.tryNumber()).name().equals(own));
+    }
+
+    private List<FinalPages.Applied> pagedOut(int step) {
+      return saga.pages == null
+          ? List.of()
+          : context.user.useShard(
+              () -> FinalPages.applied(context.rows, saga, of -> of == step).toList());
+    }
+
+    private Plan.Entry<Object> pastStep(int step) {
       Plan.Entry<Object> entry = model.step(step);
-      if (entry.stage() >= saga.stages) {
+      if (entry.stage() >= stages) {
         throw new IllegalStateException(
             "The result of " + entry.name() + " is used before that step has run");
       }
+      return entry;
+    }
+
+    private @Nullable Object stepValue(int step) {
+      Plan.Entry<Object> entry = pastStep(step);
       StepResults earlier = lastRead;
       while (earlier != null && earlier.step != step) {
         earlier = earlier.previous;
@@ -569,9 +653,7 @@ final class Planner {
       StepResults results = new StepResults(step, lastRead);
       List<@Nullable Object> values = new ArrayList<>(1);
       if (saga.pages != null) {
-        for (FinalPages.Applied done :
-            context.user.useShard(
-                () -> FinalPages.applied(context.rows, saga, of -> of == step).toList())) {
+        for (FinalPages.Applied done : pagedOut(step)) {
           values.add(results.add(decoderOf(done.branch(), done.detail(), ifVoid)));
         }
       }
@@ -579,7 +661,7 @@ final class Planner {
         Branch branch = saga.branches.get(i);
         if (branch.step == step && branch.kind == Branch.Kind.CHILDREN) {
           children.results(saga, model, i).forEach(decoder -> values.add(results.add(decoder)));
-        } else if (branch.step == step) {
+        } else if (branch.step == step && branch.state != Branch.State.CLOSED) {
           values.add(
               results.add(decoderOf(branch, branch.hasDetail ? detailOf(saga, i) : null, ifVoid)));
         }
@@ -596,6 +678,10 @@ final class Planner {
         }
         byte[] signal = context.user.useShard(() -> store.signal(saga, branch.step));
         return () -> model.signalCodec(branch.step).fromStore(signal);
+      }
+      if (branch.tryNumber() > 0
+          && !model.laterTry(branch.step, branch.tryNumber()).givesResult()) {
+        return () -> null;
       }
       if (detail == null || detail.result().length == 0) {
         return () -> ifVoid;

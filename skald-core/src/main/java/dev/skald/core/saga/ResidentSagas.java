@@ -143,10 +143,22 @@ final class ResidentSagas extends Resident {
       defer(RECORD_BYTES);
     }
     if (saga.recordedStatus != null && saga.recordedStatus != saga.status) {
-      saga.recordedStatus = null;
-      record(DROPPED).varint(saga.number);
-      defer(saga.residentBytes);
+      recordAfresh(saga);
     }
+  }
+
+  /** Only a step's time limit moves it, and only a whole record holds it. */
+  void setWake(SagaRow saga, long time) {
+    if (saga.wakeAt != time && saga.recordedStatus != null) {
+      recordAfresh(saga);
+    }
+    saga.wakeAt = time;
+  }
+
+  private void recordAfresh(SagaRow saga) {
+    saga.recordedStatus = null;
+    record(DROPPED).varint(saga.number);
+    defer(saga.residentBytes);
   }
 
   void drop(SagaRow saga) {

@@ -46,7 +46,7 @@ final class SagaAdmission {
     if (outbox.full()) {
       throw new Failure(ResultCode.BUSY, "the shard has too many messages still to deliver");
     }
-    long deadline = model.terms().deadlineMillis();
+    long deadline = model.tightestMillis();
     if (bottlenecks.isEmpty()
         && !outbox.anyBehind()
         && calls.allAdmit(saga.address.hash(), deadline)) {

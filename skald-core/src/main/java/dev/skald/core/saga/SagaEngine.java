@@ -211,6 +211,7 @@ public final class SagaEngine {
         "step",
         saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
     machine.family.describe(saga, json);
+    Tries.describe(saga, json);
     return markDecided(saga, json)
         .text("reason", saga.reason)
         .text("stalled", saga.ended() ? "" : stalled(saga));
@@ -387,6 +388,7 @@ public final class SagaEngine {
                   ? null
                   : new SagaStore.Detail(reply.handler(), Bytes.EMPTY, reply.detail()));
       case REFUSED -> machine.refused(saga, index, new String(reply.detail(), UTF_8));
+      case FAILED -> machine.notApplied(saga, index, new String(reply.detail(), UTF_8));
       case DEFERRED -> {
         Input detail = new Input(reply.detail());
         String reason = detail.string();
@@ -449,8 +451,10 @@ public final class SagaEngine {
     return running(address).status == SagaRow.Status.COMPENSATING;
   }
 
-  public long deadline(Address address) {
-    return running(address).deadline();
+  /** When the saga will give up on that branch. */
+  public long deadline(Address address, int branch) {
+    SagaRow saga = running(address);
+    return Math.min(saga.deadline(), saga.branches.get(branch).limitAt());
   }
 
   /** For a shard that has no leader yet. The saga must be running. */

@@ -29,10 +29,15 @@ final class SagaJournal {
     store.record(saga, new Entry(sender, name, "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
   }
 
+  void passedOver(SagaRow saga, String sender, String name, byte[] value, String why) {
+    store.record(
+        saga, new Entry(sender, name, "", value, Entry.Verdict.DROPPED, why.getBytes(UTF_8)));
+  }
+
   /** Records what became of a branch, which also ends a span of the saga's trace. */
   void branch(SagaRow saga, int index, Entry.Verdict verdict, byte[] detail) {
     Branch branch = saga.branches.get(index);
-    String name = planner.stepName(saga, branch.step);
+    String name = planner.tryName(saga, branch);
     store.record(
         saga, new Entry(branch.target, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
     measure(saga, branch, branch.target, verdict);
@@ -72,7 +77,7 @@ final class SagaJournal {
   }
 
   void resolved(SagaRow saga, int index, String callKey, String finding) {
-    String step = planner.stepName(saga, saga.branches.get(index).step);
+    String step = planner.tryName(saga, saga.branches.get(index));
     store.record(
         saga,
         new Entry(

@@ -36,6 +36,7 @@ final class SagaMachine {
   private final Outbox outbox;
   private final CallIntake calls;
   private final DeferredMessages deferred;
+  private final Tries tries;
   final Family family;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
@@ -58,6 +59,7 @@ final class SagaMachine {
     this.tellWaiters = tellWaiters;
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
+    tries = new Tries(context, planner);
     family = new Family(context, outbox, journal);
   }
 
@@ -84,9 +86,7 @@ final class SagaMachine {
     branch.settle(Branch.State.APPLIED);
     journal.branch(
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
-    if (saga.status == SagaRow.Status.RUNNING
-        && !wasStalled
-        && !allAre(saga, Branch.State.APPLIED)) {
+    if (saga.status == SagaRow.Status.RUNNING && !wasStalled && !allApplied(saga)) {
       // Nothing else has changed, and looking at every branch for each reply would be quadratic.
       store.saveProgress(saga);
     } else {
@@ -94,7 +94,43 @@ final class SagaMachine {
     }
   }
 
+  /** A branch's handler or service has refused it, which is final for its key. */
   void refused(SagaRow saga, int index, String reason) {
+    Branch branch = saga.branches.get(index);
+    if (branch.state == Branch.State.PENDING
+        && saga.status != SagaRow.Status.COMPENSATING
+        && Tries.takeRefusal(branch, reason)) {
+      journal.branch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
+      tryNext(saga);
+      proceed(saga);
+    } else {
+      notApplied(saga, index, reason);
+    }
+  }
+
+  /** Follows each refusal with its step's next try, or with the rest before that. */
+  private void tryNext(SagaRow saga) {
+    SagaModel model = planner.planOf(saga);
+    saga.stall = "";
+    if (model == null) {
+      stall(saga, Planner.lacking(saga));
+      return;
+    }
+    for (int i = 0; i < saga.branches.size() && saga.status != SagaRow.Status.COMPENSATING; i++) {
+      Branch branch = saga.branches.get(i);
+      try {
+        Tries.Next next = Tries.canAdvance(branch) ? tries.advance(saga, model, branch) : null;
+        if (next != null) {
+          launch(saga, model, List.of(next.piece()), next.number());
+        }
+      } catch (Failure failure) {
+        planFailed(saga, model.step(branch.step).name(), failure);
+      }
+    }
+  }
+
+  /** A branch has had no effect, and no other try may take its place. */
+  void notApplied(SagaRow saga, int index, String reason) {
     Branch branch = saga.branches.get(index);
     if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
       return;
@@ -182,8 +218,7 @@ final class SagaMachine {
     saga.branches.stream()
         .filter(other -> other.kind == Branch.Kind.OBJECT)
         .forEach(other -> other.stall = "");
-    branch.stall =
-        what + planner.stepName(saga, branch.step) + " on " + branch.target + ": " + reason;
+    branch.stall = what + planner.tryName(saga, branch) + " on " + branch.target + ": " + reason;
   }
 
   void signal(SagaRow saga, SagaRow.Signal signal, byte[] value, String sender) {
@@ -196,6 +231,11 @@ final class SagaMachine {
       }
     }
     proceed(saga);
+  }
+
+  void passOver(SagaRow saga, String signal, byte[] value, String sender, String why) {
+    journal.passedOver(saga, sender, signal, value, why);
+    store.saveProgress(saga);
   }
 
   void cancel(SagaRow saga, String sender) {
@@ -230,12 +270,18 @@ final class SagaMachine {
 
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
   void wake(SagaRow saga, boolean retryNow) {
-
+    tries.endDueRests(saga);
     long earliest =
         context.restores.earliestDeadline(
             saga.epoch, saga.startedAt, saga.waitsForListedCall(), context.now());
     if (earliest != 0) {
       saga.postponeTo(earliest);
+    }
+    for (Branch branch : saga.branches) {
+      if (branch.limitAt() <= context.passed()) {
+        String step = planner.stepName(saga, branch.step);
+        decideToUndo(saga, step, "its step " + step + " did not end within its time limit");
+      }
     }
     if (saga.deadline() <= context.passed()) {
       decideToUndo(
@@ -256,12 +302,9 @@ final class SagaMachine {
         decideToUndo(saga, planner.stepName(saga, branch.step), "its signal did not come in time");
       }
     }
-    if (saga.status != SagaRow.Status.COMPENSATING && !allAre(saga, Branch.State.APPLIED)) {
-      // It has no use for its plan just now, but will need it.
-      saga.stall = "";
-      if (planner.planOf(saga) == null) {
-        stall(saga, Planner.lacking(saga));
-      }
+    if (saga.status != SagaRow.Status.COMPENSATING && !allApplied(saga)) {
+      tryNext(
+          saga); // Even with no refusal, this shows whether it lacks the plan that it will need.
     }
     proceed(saga);
   }
@@ -347,7 +390,7 @@ final class SagaMachine {
 
   private void goForward(SagaRow saga) {
     SagaModel launched = null;
-    while (!saga.ended() && allAre(saga, Branch.State.APPLIED)) {
+    while (!saga.ended() && allApplied(saga)) {
       SagaModel model = planner.planOf(saga);
       if (model == null) {
         stall(saga, Planner.lacking(saga));
@@ -362,7 +405,7 @@ final class SagaMachine {
           decideOrPrepare(saga, model);
         } else if (saga.hasPagesLeft()) {
           freeKeys(saga, saga.stages - 1, false);
-          launch(saga, model, FinalPages.turn(context.rows, saga));
+          launch(saga, model, FinalPages.turn(context.rows, saga), 0);
           launched = model;
         } else if (saga.stages == model.stages()) {
           saga.result = planner.result(saga, model);
@@ -374,25 +417,29 @@ final class SagaMachine {
           boolean fits =
               saga.branches.size() + pieces.size() <= Planner.MAX_BRANCHES || pieces.isEmpty();
           saga.stages++;
-          launch(saga, model, fits ? pieces : FinalPages.begin(context.rows, saga, pieces));
+          launch(saga, model, fits ? pieces : FinalPages.begin(context.rows, saga, pieces), 0);
           launched = model;
         }
         saga.stall = "";
         saga.failures = 0;
       } catch (Failure failure) {
-        if (failure.code() == ResultCode.REFUSED) {
-          decideToUndo(saga, Planner.nextStep(saga, model), failure.reason());
-        } else if (failure.needsAnotherBuild()) {
-          stall(saga, failure.reason());
-        } else {
-          stall(saga, "its plan failed: " + failure.reason());
-          decideToUndo(saga, "", saga.stall);
-        }
+        planFailed(saga, Planner.nextStep(saga, model), failure);
         return;
       }
     }
     if (launched != null && !launched.saga().published().isEmpty() && saga.awaitedStep() >= 0) {
       tellWaiters.accept(saga);
+    }
+  }
+
+  private void planFailed(SagaRow saga, String step, Failure failure) {
+    if (failure.code() == ResultCode.REFUSED) {
+      decideToUndo(saga, step, failure.reason());
+    } else if (failure.needsAnotherBuild()) {
+      stall(saga, failure.reason());
+    } else {
+      stall(saga, "its plan failed: " + failure.reason());
+      decideToUndo(saga, "", saga.stall);
     }
   }
 
@@ -440,16 +487,16 @@ final class SagaMachine {
       return context.now();
     }
     for (Branch branch : saga.branches) {
-      if (branch.kind != Branch.Kind.OBJECT) {
+      if (branch.kind != Branch.Kind.OBJECT || branch.tryNumber() > 0) {
         return saga.phaseAt;
       }
     }
     return saga.startedAt;
   }
 
-  private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces) {
+  private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces, int tryNumber) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
-    long since = readySince(saga);
+    long since = tryNumber > 0 ? context.now() : readySince(saga);
 
     saga.phaseAt = context.now();
     int first = saga.branches.size();
@@ -457,6 +504,7 @@ final class SagaMachine {
     for (int index = first; index < saga.branches.size(); index++) {
       Planner.Piece piece = pieces.get(index - first);
       Branch branch = piece.branch();
+      branch.attempt = Try.of(model.step(branch.step).options(), tryNumber, saga.phaseAt);
       admission.launched(model, branch);
       saga.messageBytes += Planner.size(saga, piece);
       switch (branch.kind) {
@@ -477,7 +525,7 @@ final class SagaMachine {
           }
         }
         case CALL -> {
-          Call.Purpose purpose = finishing ? Call.Purpose.FINAL_STEP : Call.Purpose.STEP;
+          Call.Purpose purpose = finishing ? finalPurpose(branch) : Call.Purpose.STEP;
           branch.time =
               calls.add(
                   branch.target.type(),
@@ -506,6 +554,12 @@ final class SagaMachine {
     }
   }
 
+  private static Call.Purpose finalPurpose(Branch branch) {
+    return branch.attempt == null || branch.attempt.last()
+        ? Call.Purpose.FINAL_STEP
+        : Call.Purpose.FINAL_TRY;
+  }
+
   /** It goes by the kind of step, since the number of its calls may differ after a restore. */
   private CallKey keyOf(SagaRow saga, SagaModel model, Planner.Piece call) {
     Plan.Entry<Object> step = model.step(call.branch().step);
@@ -513,7 +567,7 @@ final class SagaMachine {
     boolean only = step.kind() != Plan.Kind.EACH;
     CallKey key;
     if (only) {
-      key = context.names.ofOnlyCall(saga.address, step.name());
+      key = context.names.ofOnlyCall(saga.address, planner.tryName(saga, call.branch()));
     } else if (name != null) {
       key =
           context.names.ofCallInStep(
@@ -539,6 +593,8 @@ final class SagaMachine {
           || branch.state == Branch.State.APPLIED
           || branch.state == Branch.State.TO_RESEND) {
         beginUndo(saga, i);
+      } else if (branch.state == Branch.State.RESTING || Tries.canAdvance(branch)) {
+        Tries.close(branch);
       }
       if (branch.state != Branch.State.CLOSED) {
         openStage = Math.max(openStage, branch.stage);
@@ -633,9 +689,11 @@ final class SagaMachine {
     tellWaiters.accept(saga);
   }
 
-  private static boolean allAre(SagaRow saga, Branch.State state) {
+  /** Of a saga that is going forward. A try that was refused is closed, and does not count. */
+  private static boolean allApplied(SagaRow saga) {
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
-      if (saga.branches.get(i).state != state) {
+      Branch.State state = saga.branches.get(i).state;
+      if (state != Branch.State.APPLIED && state != Branch.State.CLOSED) {
         return false;
       }
     }

@@ -51,7 +51,13 @@ record SagaRepeats(SagaStore store, Journal journal) {
       throws Failure {
     try {
       // A step's entry has the same name, but also a key.
-      return inJournal(saga, name, entry -> entry.message().equals(name) && entry.key().isEmpty());
+      return inJournal(
+          saga,
+          name,
+          entry ->
+              entry.message().equals(name)
+                  && entry.key().isEmpty()
+                  && entry.outcome() == Entry.Verdict.APPLIED);
     } catch (Failure unfinished) {
       if (canAskAgain) {
         throw unfinished;

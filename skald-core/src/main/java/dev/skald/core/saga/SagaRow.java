@@ -197,7 +197,10 @@ final class SagaRow implements Row {
   boolean isPlain() {
     for (int i = 0; i < branches.size(); i++) {
       Branch branch = branches.get(i);
-      if (branch.isWait() || branch.failures > 0 || !branch.stall.isEmpty()) {
+      if (branch.isWait()
+          || branch.state == Branch.State.RESTING
+          || branch.failures > 0
+          || !branch.stall.isEmpty()) {
         return false;
       }
     }
@@ -229,22 +232,40 @@ final class SagaRow implements Row {
   long deadline() {
     long from = Math.max(startedAt, restartedAt);
     for (Branch branch : branches) {
-      from = branch.isWait() && branch.timed() ? Math.max(from, branch.time) : from;
+      from = branch.pausesDeadline() ? Math.max(from, branch.time) : from;
     }
     return from + terms.deadlineMillis();
+  }
+
+  /** The earliest of its steps' time limits. */
+  long limitAt() {
+    long earliest = Long.MAX_VALUE;
+    for (int i = 0; i < branches.size(); i++) {
+      earliest = Math.min(earliest, branches.get(i).limitAt());
+    }
+    return earliest;
   }
 
   /** A wait is over, with or without its signal, and the deadline begins anew. */
   void endWait(Branch wait, long now) {
     wait.settle(Branch.State.APPLIED);
+    restartDeadline(now);
+  }
+
+  void restartDeadline(long now) {
     restartedAt = Math.max(restartedAt, now);
   }
 
-  /** Moves its deadline, and the time-outs of its waits, to no sooner than {@code time}. */
+  /**
+   * Moves its deadline, its time limits and the time-outs of its waits to no sooner than {@code
+   * time}.
+   */
   void postponeTo(long time) {
     for (Branch branch : branches) {
       if (branch.isWait() && branch.timed()) {
         branch.time = Math.max(branch.time, time);
+      } else if (branch.attempt != null) {
+        branch.attempt = branch.attempt.postponedTo(time);
       }
     }
     restartedAt = Math.max(restartedAt, time - terms.deadlineMillis());
@@ -262,6 +283,7 @@ final class SagaRow implements Row {
                 branch ->
                     branch.step != step
                         || branch.state == Branch.State.APPLIED
+                        || branch.state == Branch.State.CLOSED
                         || branch.state == Branch.State.FINISHING);
   }
 
@@ -322,7 +344,7 @@ final class SagaRow implements Row {
     if (timeStands()) {
       return retryAt;
     }
-    long wake = status == Status.RUNNING ? deadline() : Long.MAX_VALUE;
+    long wake = status == Status.RUNNING ? Math.min(deadline(), limitAt()) : Long.MAX_VALUE;
     wake = stall.isEmpty() && !isHeld() ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
       wake = branch.timed() ? Math.min(wake, branch.time) : wake;
@@ -500,6 +522,10 @@ final class SagaRow implements Row {
     for (Branch branch : branches) {
       chars += branch.stall.length();
       bytes += PART_NUMBER_BYTES + branch.target.size();
+      if (branch.attempt != null) {
+        chars += branch.attempt.refusal().length();
+        bytes += PART_NUMBER_BYTES;
+      }
     }
     return bytes + MOST_BYTES_A_CHAR * chars;
   }

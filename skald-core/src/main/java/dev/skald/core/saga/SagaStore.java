@@ -226,8 +226,12 @@ final class SagaStore {
     if (!saga.isResident()) {
       saveAsRows(saga);
     } else if (saga.isPlain()) {
-      saga.wakeAt =
-          saga.status == SagaRow.Status.RUNNING ? saga.startedAt + saga.terms.deadlineMillis() : 0;
+      if (saga.status == SagaRow.Status.RUNNING) {
+        resident.setWake(
+            saga, Math.min(saga.startedAt + saga.terms.deadlineMillis(), saga.limitAt()));
+      } else {
+        saga.wakeAt = 0;
+      }
       saveProgress(saga);
     } else {
       spill(saga);
@@ -266,7 +270,7 @@ final class SagaStore {
   private void addTimer(SagaRow saga) {
     Key timer = timerKey(saga);
     timers.add(timer, Row.Raw.EMPTY);
-    if (saga.wakeAt == saga.deadline()
+    if (saga.wakeAt == Math.min(saga.deadline(), saga.limitAt())
         && saga.awaitedStep() < 0
         && deadlines.size() < context.settings.queueWindow()) {
       deadlines.add(timer);

@@ -172,7 +172,7 @@ public class SagaEngineTest {
     electLeader();
     shard.beginRound(context, 29_000);
     assertThat(sagas.anyDeadlineDue()).isFalse();
-    assertThat(sagas.nextDue()).isEqualTo(sagas.deadline(SAGA));
+    assertThat(sagas.nextDue()).isEqualTo(sagas.deadline(SAGA, 0));
     shard.beginRound(context, 1000);
     assertThat(sagas.anyDeadlineDue()).isTrue();
     sagas.runDeadlines();

@@ -3,6 +3,7 @@ package dev.skald.core.model;
 import dev.skald.api.Children;
 import dev.skald.api.Plan;
 import dev.skald.api.Saga;
+import dev.skald.api.StepOptions;
 import dev.skald.core.deploy.Parts;
 import dev.skald.core.json.Codec;
 import dev.skald.core.json.Json;
@@ -40,6 +41,7 @@ public final class SagaModel {
   private final List<Codec<Object>> signals = new ArrayList<>();
   private final Terms terms;
   private final String part;
+  private final long tightestMillis;
   private final boolean childType;
   private final int endMeasures;
   private final int[] stepMeasures;
@@ -56,6 +58,7 @@ public final class SagaModel {
     terms =
         new Terms(
             saga.version(), shapeOf(saga), saga.deadline().toMillis(), saga.independentUndos());
+    tightestMillis = tightestOf(saga, terms.deadlineMillis());
     part = Parts.plan(saga.name(), terms.version(), terms.shape());
     endMeasures = measures.add(Measures.Kind.SAGA, saga.name(), "");
     stepMeasures =
@@ -73,6 +76,13 @@ public final class SagaModel {
         Saga<?, ?> child = children.saga();
         shape.string(child.name()).varint(child.version()).i32(shapeOf(child));
         shape.bool(step.signalType() == Void.class);
+      }
+      for (StepOptions.Try<?> later : step.options().laterTries()) {
+        shape.string("or " + later.label()).bool(later.givesResult());
+      }
+      if (step.options().matching().isPresent()) {
+        shape.string(
+            "if matching"); // Later steps rely on it, so no build may take just any signal.
       }
     }
     return (int) Bytes.hash(shape.array(), 0, shape.size());
@@ -166,6 +176,28 @@ public final class SagaModel {
 
   public Plan.Entry<Object> step(int index) {
     return saga.steps().get(index);
+  }
+
+  /** A step's fallback or round. Its own work is number 0. */
+  public StepOptions.Try<Object> laterTry(int step, int number) {
+    return step(step).options().laterTries().get(number - 1);
+  }
+
+  /** The least of its deadline and its steps' time limits. */
+  public long tightestMillis() {
+    return tightestMillis;
+  }
+
+  private static long tightestOf(Saga<?, ?> saga, long bound) {
+    for (Plan.Entry<?> step : saga.steps()) {
+      if (!step.options().limit().isZero()) {
+        bound = Math.min(bound, step.options().limit().toMillis());
+      }
+      if (step.work() instanceof Children<?> children) {
+        bound = tightestOf(children.saga(), bound);
+      }
+    }
+    return bound;
   }
 
   public int stages() {

@@ -83,8 +83,9 @@ function event(entry, i, entries) {
   ], bar);
 }
 
-function waiting({ status, step, parent, childrenLeft }) {
+function waiting({ status, step, parent, childrenLeft, nextRoundAt }) {
   if (status !== "running" && status !== "compensating") return null;
+  if (nextRoundAt) return item("now", "plain", "…", el("strong", `The next round is due at ${instant(nextRoundAt)} UTC`));
   const what = status === "running" ? `Waiting for ${step ?? (parent ? "its parent" : "a step")}` : "Waiting for undos";
   return item("now", "plain", "…", el("strong", childrenLeft ? `${what} (children left: ${count(childrenLeft)})` : what));
 }

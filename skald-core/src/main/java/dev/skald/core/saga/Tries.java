@@ -1,0 +1,96 @@
+package dev.skald.core.saga;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.api.StepOptions;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.model.SagaModel;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.ResultCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what follows the refusal of a step that has fallbacks or rounds. Each try is a new
+ * branch, and so has a key of its own. The refused one is closed as that begins, so a step always
+ * has one branch that is not. See journal/tries.md.
+ */
+record Tries(TurnContext context, Planner planner) {
+  /** The work of the try with that number. */
+  record Next(int number, Planner.Piece piece) {}
+
+  /** Keeps a branch's refusal for {@link #advance}, if another try may follow it. */
+  static boolean takeRefusal(Branch branch, String reason) {
+    Try refused = branch.attempt;
+    if (refused == null || refused.last()) {
+      return false;
+    }
+    branch.settle(Branch.State.REFUSED);
+    branch.attempt = refused.withRefusal(Failure.shorten(reason));
+    return true;
+  }
+
+  /** The deadline begins anew now, so a late timer costs no saga its round. */
+  void endDueRests(SagaRow saga) {
+    for (Branch branch : saga.branches) {
+      if (branch.state == Branch.State.RESTING && branch.time <= context.passed()) {
+        branch.settle(Branch.State.RESTED);
+        saga.restartDeadline(context.now());
+      }
+    }
+  }
+
+  static boolean canAdvance(Branch branch) {
+    return branch.state == Branch.State.REFUSED || branch.state == Branch.State.RESTED;
+  }
+
+  /**
+   * Closes a refused branch, and gives the work to launch in its place. Null if it must rest first.
+   *
+   * @throws Failure with the refusal, if no later try is wanted
+   */
+  @Nullable Next advance(SagaRow saga, SagaModel model, Branch branch) throws Failure {
+    Try refused = requireNonNull(branch.attempt);
+    boolean rested = branch.state == Branch.State.RESTED;
+    int number = rested ? refused.number() + 1 : choose(saga, model, branch, refused);
+    StepOptions.Try<Object> next = model.laterTry(branch.step, number);
+    if (!rested && !next.rest().isZero()) {
+      branch.state = Branch.State.RESTING;
+      branch.time = context.now() + next.rest().toMillis();
+      return null;
+    }
+    Planner.Piece piece = planner.pieceOf(saga, model, branch.step, next, refused.refusal());
+    close(branch);
+    return new Next(number, piece);
+  }
+
+  static void close(Branch refused) {
+    refused.settle(Branch.State.CLOSED);
+    refused.attempt = requireNonNull(refused.attempt).withRefusal("");
+  }
+
+  private int choose(SagaRow saga, SagaModel model, Branch branch, Try refused) throws Failure {
+    List<StepOptions.Try<Object>> tries = model.step(branch.step).options().laterTries();
+    for (int number = refused.number() + 1; number <= tries.size(); number++) {
+      StepOptions.Try<Object> next = model.laterTry(branch.step, number);
+      // A round is left out with the try before it.
+      if ((next.round() == 1 || number == refused.number() + 1)
+          && planner.wants(saga, model, next, refused.refusal())) {
+        return number;
+      }
+    }
+    throw new Failure(ResultCode.REFUSED, refused.refusal());
+  }
+
+  /** Adds to a saga's status why it rests, and until when. */
+  static void describe(SagaRow saga, JsonObject status) {
+    for (Branch branch : saga.branches) {
+      if (branch.state == Branch.State.RESTING) {
+        status.text("refusal", requireNonNull(branch.attempt).refusal());
+        status.number("nextRoundAt", branch.time);
+        return;
+      }
+    }
+  }
+}
