@@ -63,11 +63,28 @@ class ColdNodeTest {
           all.forEach(Node::crash);
           stage.time.runFor(3000);
           all.forEach(ColdNodeTest::startCold);
-          stage.time.runFor(1000);
+          stage.time.runFor(3000);
           assertThat(all).allMatch(node -> leading(node) == SHARDS / 3);
           all.getFirst().host().rejoinPacer().setCold(false);
           stage.time.runFor(5000);
           assertThat(all).allMatch(node -> leading(node) == SHARDS / 3);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void amongColdNodesOneThatMissedTheElectionsClaimsItsShardsWhileCold(int seed) {
+    Stage.play(
+        LAYOUT,
+        seed,
+        stage -> {
+          Node late = stage.cluster.node(1);
+          crashFor(stage, late, 5000);
+          stage.others(late).forEach(Node::crash);
+          stage.others(late).forEach(ColdNodeTest::startCold);
+          stage.time.runFor(2000);
+          startCold(late);
+          assertThat(stage.time.runUntil(() -> leading(late) == SHARDS / 3, 5000)).isTrue();
         });
   }
 

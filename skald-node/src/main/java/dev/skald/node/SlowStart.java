@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class SlowStart implements Core {
   static final int TICK_MILLIS = 20;
 
-  private static final int DOUBLING_TICKS = 16;
+  private static final int DOUBLING_TICKS = 25;
   private static final int DOUBLINGS = 6;
 
   /** The rate begins to rise once the node leads a shard, or else after this long. */
@@ -27,6 +27,8 @@ final class SlowStart implements Core {
 
   /** A saga counts as so many calls. At first each lane lets that much in at each tick. */
   private static final int SAGA = 4;
+
+  private static final int CALL_IN_BULK = 2;
 
   private record Waiting(int cost, Runnable submit) {}
 
@@ -81,8 +83,8 @@ final class SlowStart implements Core {
     Request first = requests.getFirst();
     boolean start = first instanceof Request.Start;
     Lane lane = start ? starts : first.hash() == requests.getLast().hash() ? toOneObject : toMany;
-    lane.waiting.add(
-        new Waiting(start ? SAGA : requests.size(), () -> core.submit(requests, hurried, done)));
+    int cost = start ? SAGA : requests.size() * (lane.equals(toMany) ? CALL_IN_BULK : 1);
+    lane.waiting.add(new Waiting(cost, () -> core.submit(requests, hurried, done)));
     lane.release();
   }
 

@@ -22,7 +22,7 @@ class SlowStartTest {
     backlog.forEach(this::submit);
     pass(500, true);
     assertThat(admitted).hasSizeBetween(25, 100);
-    pass(2000, true);
+    pass(2500, true);
     assertThat(admitted).isEqualTo(backlog);
     backlog.forEach(this::submit);
     assertThat(admitted).hasSize(2 * backlog.size());
@@ -42,7 +42,7 @@ class SlowStartTest {
   @Test
   void itEndsOnANodeThatNeverLeads() {
     backlog.forEach(this::submit);
-    pass(3500, false);
+    pass(4000, false);
     assertThat(admitted).isEqualTo(backlog);
   }
 

@@ -70,7 +70,7 @@ public final class RejoinPacer {
 
   /** Takes the node's turn at claiming a leadership, if one is due. */
   public synchronized boolean mayClaim(long now) {
-    if (cold || now < nextClaim) {
+    if (now < nextClaim) {
       return false;
     }
     nextClaim = now + claimGap;

@@ -252,6 +252,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean wouldRatherFollow() {
+    return context.wouldRatherFollow();
+  }
+
+  @Override
   public boolean reluctant(int node) {
     LeaderState leading = leaderState();
     return leading != null && leading.progress(node).reluctant();

@@ -175,6 +175,9 @@ public interface Replica {
   /** Says whether this node would rather not lead. It then campaigns last, and tells its leader. */
   void setReluctant(boolean reluctant);
 
+  /** Whether it is reluctant, or is cold beside a peer that was warm when it started. */
+  boolean wouldRatherFollow();
+
   /** Whether this replica leads, and the follower {@code node} would rather not. */
   boolean reluctant(int node);
 

@@ -25,6 +25,7 @@ final class LeaderPlacement {
 
   private final Environment env;
   private final Loop loop;
+  private boolean hasLed;
   private boolean preparing;
   private long restUntil;
   private long claimedUntil;
@@ -46,17 +47,23 @@ final class LeaderPlacement {
   void tick(ShardSpec spec, Replica replica, CheckpointPolicy checkpoints) {
     long now = loop.millis();
     int leader = replica.leader();
+    hasLed |= leader == env.node();
     if (!spec.isOn(env.node()) || leader == env.node() || leader == Replica.NOBODY) {
       return;
     }
     if (replica.behind()) {
       env.rejoinPacer().behind(now);
+    } else if (env.rejoinPacer().cold()) {
+      // Among cold nodes, a loop that led two shards would hold everyone up.
+      if (spec.nodes().getFirst() == env.node() && !hasLed && !replica.wouldRatherFollow()) {
+        claim(spec, leader);
+      }
     } else if (preparing) {
       if (!checkpoints.hurrying()) {
         preparing = false;
         restUntil = now + REST_MILLIS;
         env.rejoinPacer().claimed(now);
-        loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
+        claim(spec, leader);
       }
     } else if (spec.nodes().getFirst() == env.node()
         && now >= restUntil
@@ -65,6 +72,10 @@ final class LeaderPlacement {
       preparing = true;
       checkpoints.hurry();
     }
+  }
+
+  private void claim(ShardSpec spec, int leader) {
+    loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
   }
 
   void claimedBy(int node) {
