@@ -55,7 +55,7 @@ class Described:
             body = takes["example"] if body is None else body
             if status != 400:
                 self.validate(body, takes["schema"])
-        target = path.format(**given["path"]) + "?" + urlencode(given["query"])
+        target = path.format(**given["path"]) + "?" + urlencode(given["query"], doseq=True)
         answer = self.node.request(method, target, body, given["header"])
         assert answer.status == status, answer.data
         response = resolved(operation["responses"][str(status)], self.document)
@@ -80,7 +80,20 @@ def test_real_answers_fit_the_description(node):
     assert api.ask("filing.list", 200, headers={"status": "completed", "from": "0"})["sagas"]
     for name in ("filing.list", "purse.list", "purse.changes"):
         api.ask(name, 200)
+    look_up(api)
     assert set(api.operations) - api.succeeded == {"stream"}  # It has no JSON answer.
+
+
+def look_up(api):
+    api.ask("purse.call.fill", 200, {"cents": 77}, key="described")
+    for owner, index, value, field in (
+        ("purse", "byCents", "77", "objects"),
+        ("filing", "byNotebook", "described", "sagas"),
+    ):
+        path = f"/v1/indexes/{owner}/{index}?value={value}"
+        until(lambda path=path, field=field: api.node.request("GET", path).json().get(field))
+        assert api.ask(f"{owner}.find.{index}", 200, value=[value], state="true")[field]
+        api.ask(f"{owner}.find.{index}", 400, value=[value, value])
 
 
 def call_objects(api):

@@ -1,4 +1,11 @@
-export { Client, type IndexPage, type IndexValue, type JournalEntry, type JournalPage, type SagaStatus } from "./client.js";
+export {
+  Client,
+  type IndexPage,
+  type IndexValue,
+  type JournalEntry,
+  type JournalPage,
+  type SagaStatus,
+} from "./client.js";
 export { prepare, type Call, type CallOptions } from "./call.js";
 export { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
 export { Decimal, type Json } from "./json.js";
