@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +149,26 @@ class LedgerTest {
             return items;
           });
 
+  private static final Saga<String, String> INSTALMENTS =
+      Saga.of(
+          "instalments",
+          String.class,
+          plan ->
+              IntStream.range(0, 40)
+                  .mapToObj(i -> plan.step("pay" + i, (name, done) -> new Till.Charge(name + i)))
+                  .toList()
+                  .getLast());
+
+  private static final Saga<String, Void> LOAN =
+      Saga.of(
+          "loan",
+          String.class,
+          plan -> {
+            plan.deadline(Duration.ofSeconds(20));
+            plan.step("fee", (name, done) -> new Till.Charge(name));
+            return plan.child("repay", INSTALMENTS, (name, done) -> name);
+          });
+
   private static final List<Till> BUILDS =
       List.of(
           new Till("", false),
@@ -203,9 +224,7 @@ class LedgerTest {
     provider.setMoods(() -> random.nextInt(4) == 0 ? Provider.Mood.CONFLICT : Provider.Mood.NORMAL);
     Collections.shuffle(purchases, random);
     purchases.subList(0, PURCHASES / 2).forEach(client::askOk);
-    for (int hash = 0; hash < Topology.HASHES; ) {
-      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
-    }
+    releaseCalls(client);
     purchases.subList(PURCHASES / 2, PURCHASES).forEach(client::askOk);
     cluster.time().runFor(2000);
     provider.setMoods(() -> Provider.Mood.NORMAL);
@@ -236,9 +255,7 @@ class LedgerTest {
     Client client = new Client(cluster);
     Provider provider = oldProvider.continuedIn(cluster);
     baskets.reversed().forEach(client::askOk);
-    for (int hash = 0; hash < Topology.HASHES; ) {
-      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
-    }
+    releaseCalls(client);
     new Pace(cluster).settle(Duration.ofHours(1));
 
     for (int i = 0; i < baskets.size(); i++) {
@@ -250,6 +267,37 @@ class LedgerTest {
             .map(Provider.Charge::stands)
             .containsExactly(kept);
       }
+    }
+  }
+
+  @Test
+  void aChildThatStartsAfterARestoreSharesItsRootsExtraTime() throws IOException {
+    Cluster old = start(1, null);
+    Provider oldProvider = new Provider(old);
+    oldProvider.setMoods(() -> Provider.Mood.DROP_REPLY);
+    new Client(old).askOk(Request.start("loan", "l", Json.write("ada"), 0));
+
+    Cluster cluster = start(2, new Snapshot.Taker(old).take());
+    Client client = new Client(cluster);
+    cluster
+        .outside()
+        .serve(
+            Provider.ADDRESS.getHost(),
+            any -> {
+              CompletableFuture<FakeResponse> answer = new CompletableFuture<>();
+              cluster.time().afterMillis(1000, () -> answer.complete(FakeResponse.json(200, new Till.Id("c"))));
+              return answer;
+            });
+    releaseCalls(client);
+    new Pace(cluster).settle(Duration.ofHours(1));
+
+    assertThat(client.askOk(Request.inspect("loan", "l")).path("status").asString())
+        .isEqualTo("completed");
+  }
+
+  private static void releaseCalls(Client client) {
+    for (int at = 0; at < Topology.HASHES; ) {
+      at = client.askOk(new Request.ReleaseCalls(at)).path("end").asInt();
     }
   }
 
@@ -270,7 +318,7 @@ class LedgerTest {
         .service(Service.of("till", Till.class, till))
         .saga(BUY)
         .saga(ITEM)
-        .saga(BASKET);
+        .saga(BASKET).saga(INSTALMENTS).saga(LOAN);
   }
 
   private static Request purchase(int number) {
