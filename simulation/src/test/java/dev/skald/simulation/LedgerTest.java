@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -284,7 +285,7 @@ class LedgerTest {
         .serve(
             Provider.ADDRESS.getHost(),
             any -> {
-              CompletableFuture<FakeResponse> answer = new CompletableFuture<>();
+              CompletableFuture<Http.Response> answer = new CompletableFuture<>();
               cluster.time().afterMillis(1000, () -> answer.complete(FakeResponse.json(200, new Till.Id("c"))));
               return answer;
             });
