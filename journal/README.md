@@ -18,6 +18,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Comparing builds by their shapes](upgrade-shapes.md) | A union of shapes forgets which fields were stored together. |
 | [Cron expressions](cron.md) | A small parser of our own was safer than a library that depended on the locale. |
 | [Deleting](deleting.md) | A deletion must wait while a saga could still undo a step on that object. |
+| [Child sagas](child-sagas.md) | A child that waits for its root makes a tree atomic, and one that is held up must make way for its siblings. |
 | [Waiting for people](waiting-for-people.md) | A plan should name the results that clients may see, since others can be secrets. |
 | [Signed webhooks](webhooks.md) | A fresh signature does not make a fresh event, and 200 for a late one loses a payment. |
 | [Deploys](deploys.md) | "This build can't do it" must never be read as "the application said no". |

@@ -267,6 +267,16 @@ class LedgerTest {
         assertThat(provider.charges(BASKET.childId("b" + i, "items", item)))
             .map(Provider.Charge::stands)
             .containsExactly(kept);
+        String child = "item/" + BASKET.childId("b" + i, "items", item);
+        assertThat(
+                client
+                    .askOk(Request.journal("basket", "b" + i, "", 100))
+                    .path("entries")
+                    .valueStream())
+            .filteredOn(entry -> entry.path("sender").asString().equals(child))
+            .map(entry -> entry.path("outcome").asString())
+            .isEqualTo(
+                kept ? List.of("applied", "started") : List.of("undone", "applied", "started"));
       }
     }
   }
@@ -286,7 +296,10 @@ class LedgerTest {
             Provider.ADDRESS.getHost(),
             any -> {
               CompletableFuture<Http.Response> answer = new CompletableFuture<>();
-              cluster.time().afterMillis(1000, () -> answer.complete(FakeResponse.json(200, new Till.Id("c"))));
+              cluster
+                  .time()
+                  .afterMillis(
+                      1000, () -> answer.complete(FakeResponse.json(200, new Till.Id("c"))));
               return answer;
             });
     releaseCalls(client);
@@ -319,7 +332,9 @@ class LedgerTest {
         .service(Service.of("till", Till.class, till))
         .saga(BUY)
         .saga(ITEM)
-        .saga(BASKET).saga(INSTALMENTS).saga(LOAN);
+        .saga(BASKET)
+        .saga(INSTALMENTS)
+        .saga(LOAN);
   }
 
   private static Request purchase(int number) {
