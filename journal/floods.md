@@ -65,6 +65,9 @@ That first misfired on idle queues, whose rate is tiny: one small batch and a st
 
 The same count shares out a shard or a service that starts on other shards need. The first hold there is still unfair, since nothing has been counted: 35 of 45 others were refused in that second, and none after it.
 
+An independent tester flooded cold nodes with batches and wide sagas together, and 22% to 41% of quiet calls were refused. Once the queue of calls has no room, batches now wait in the
+queue for heavy calls. In one run, that left 8 of 164.
+
 We twice blamed this rule for 37% to 59% of another token's checkouts being refused. The driver's two tokens had no names, and so were one.
 
 ## The gaps in service

@@ -14,6 +14,7 @@ import java.util.Set;
 /** Sorts clients' requests into queues, so that a flood of one kind gets only that kind refused. */
 final class Admission {
   private static final int MAX_HEAVY_OBJECTS = 64;
+  private static final int SMALL_BATCH = 8;
 
   /** A leader's first sagas may have to load their code, and run it before it is compiled. */
   private static final int COLD_STARTS = 200;
@@ -23,7 +24,10 @@ final class Admission {
   final RequestQueue statuses;
   final RequestQueue calls;
 
-  /** Calls to the objects that have congested {@link #calls}, so that only those are refused. */
+  /**
+   * The batches, and the calls to single objects, that have congested {@link #calls}. Other calls
+   * then need not wait behind them.
+   */
   final RequestQueue heavyCalls;
 
   private final Set<Address> heavy = new HashSet<>();
@@ -62,6 +66,9 @@ final class Admission {
   }
 
   private RequestQueue queueForCalls(List<Request> requests) {
+    if (requests.size() > SMALL_BATCH && (calls.crowded() || heavyCalls.crowded())) {
+      return heavyCalls;
+    }
     return !heavy.isEmpty() && requests.stream().allMatch(this::isHeavy) ? heavyCalls : calls;
   }
 

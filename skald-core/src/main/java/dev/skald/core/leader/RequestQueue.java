@@ -376,6 +376,11 @@ final class RequestQueue {
     }
   }
 
+  /** Whether it has lately had no room. */
+  boolean crowded() {
+    return sharing;
+  }
+
   long bytes() {
     return waitingBytes;
   }
