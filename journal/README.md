@@ -75,6 +75,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [One budget for calls](one-budget-for-calls.md) | Each kind of call needs its own queue, and pacing must not feed on its own backlog. |
 | [The protections, switched off](protections-off.md) | At twice the capacity, they cut an undo's p99 from seconds to tens of milliseconds. |
 | [The bad days](bad-days.md) | A benchmark can flatter: ours would have passed a cluster that refused everything. |
+| [Floods](floods.md) | A refusal costs too much for all of a deep flood to be answered at once. Whoever has lately had most is refused first. |
+| [Bulk work](bulk-work.md) | It is slowed at its source, by a window that follows its receivers. |
 | [Admission by quotas](admission.md) | A collapse that a fast machine hides shows on one that is slowed on purpose. These rules were replaced. |
 | [Pacing by modes](pacing-by-modes.md) | Guessing at stalls took about forty constants. This design was replaced. |
 | [Leasing permits](leasing-permits.md) | Few frames, no waits and a full limit can't all be had, so bound the frames. |
