@@ -139,7 +139,7 @@ public class PrefixesTest {
     }
     List<String> listed = new ArrayList<>();
     for (ShardSpec shard : cluster.topology().shards()) {
-      var all = new Request.Find(shard.id(), new Search.Objects("note", "", false), "", 100);
+      var all = new Request.Find(shard.id(), new Search.Objects("note", "", false, false), "", 100);
       client.askOk(all).path("objects").forEach(row -> listed.add(row.path("key").asString()));
     }
     assertThat(listed).containsExactlyInAnyOrderElementsOf(KEYS);

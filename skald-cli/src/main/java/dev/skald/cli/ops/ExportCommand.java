@@ -1,5 +1,9 @@
 package dev.skald.cli.ops;
 
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.io.IOException;
@@ -10,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 @CommandLine.Command(
     name = "export",
-    description = "Print every object of a type, as one line of JSON each.")
+    description = "Print every object of a type, with its collections, as lines of JSON.")
 final class ExportCommand extends RemoteCommand {
   private static final int TRIES_OF_A_PAGE = 5;
 
@@ -29,7 +33,7 @@ final class ExportCommand extends RemoteCommand {
   @Override
   int run(Transport cluster) throws IOException {
     HttpCall objects =
-        HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true");
+        HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true").query("collections", "true");
     long unreadable = 0;
     boolean finished = false;
     out().endTornLine();
@@ -39,7 +43,7 @@ final class ExportCommand extends RemoteCommand {
         if (!page.path("unavailable").isEmpty()) {
           return fail(FAILED, 503, "these shards did not answer: " + page.path("unavailable"));
         }
-        if (!out().jsonLines(page.path("objects"))) {
+        if (!print(cluster, page.path("objects"))) {
           return fail(FAILED, 500, "the output could not be written");
         }
         unreadable += page.path("objects").valueStream().filter(row -> row.has("error")).count();
@@ -57,7 +61,23 @@ final class ExportCommand extends RemoteCommand {
         : fail(FAILED, 500, unreadable + " object(s) have \"error\" in place of \"state\"");
   }
 
-  /** A listing passes over a shard that does not answer, but an export must not. */
+  /** Each page of a large collection gets a line, after its object's. False if a write failed. */
+private boolean print(Transport cluster, JsonNode objects) {
+List<JsonNode> lines = new ArrayList<>();
+for (JsonNode object : objects) {
+lines.add(object);
+String more = Text.of(object.path("more"));
+((ObjectNode) object).remove("more");
+while (!more.isEmpty()) {
+String key = object.path("key").asString();
+JsonNode page = cluster.send(HttpCall.object("GET", type, key, "collections").page(more, Paging.LARGEST_PAGE)).join();
+if (!page.path("entries").isEmpty()) { lines.add(JsonNodeFactory.instance.objectNode().put("key", key).set("entries", page.path("entries"))); }
+if (!out().jsonLines(lines)) { return false; }
+lines.clear();
+more = Text.of(page.path("next")); } }
+return out().jsonLines(lines); }
+
+/** A listing passes over a shard that does not answer, but an export must not. */
   private static JsonNode wholePage(Transport cluster, HttpCall call) {
     JsonNode page = cluster.send(call).join();
     for (int i = 1; i < TRIES_OF_A_PAGE && !page.path("unavailable").isEmpty(); i++) {

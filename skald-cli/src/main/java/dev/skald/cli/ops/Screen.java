@@ -55,7 +55,7 @@ final class Screen {
   }
 
   /** A line for each of an array's values. Returns whether all that was ever printed got out. */
-  boolean jsonLines(JsonNode values) {
+  boolean jsonLines(Iterable<JsonNode> values) {
     values.forEach(value -> out.println(Text.inert(ASCII.writeValueAsString(value))));
     return !out.checkError();
   }

@@ -1,5 +1,6 @@
 package dev.skald.core.context;
 
+import java.util.function.IntPredicate;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -52,11 +53,14 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
-    Key end = Key.of(table.key()).endOfPrefix();
+    return ofShard(context, source, table, cursor, rows -> rows >= limit, field, describe); }
+
+/** The same, for rows whose cost varies. {@code isFull} is given the number of rows so far. */
+public static Response ofShard(BatchContext context, KeyPage.Source source, Table table, String cursor, IntPredicate isFull, String field, Function<Key, @Nullable JsonObject> describe) throws Failure {
+Key end = Key.of(table.key()).endOfPrefix();
     Key from = after(table.key(), cursor);
     KeyPage keys = endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
-    return page(keys, 1, limit, field, describe, Cursors.before(context.shard.end()));
-  }
+    return page(keys, 1, isFull, field, describe, Cursors.before(context.shard.end())); }
 
   /**
    * All types share the table, so a cursor must not spell out the row at which the page happened to
@@ -88,20 +92,19 @@ public final class Scan {
     int length = prefix.size();
     Key end = Key.of(prefix).endOfPrefix();
     KeyPage keys = context.rows.page(after(prefix, cursor), end, ROWS_EXAMINED);
-    return page(keys, length, limit, field, describe, null);
+    return page(keys, length, rows -> rows >= limit, field, describe, null);
   }
 
   private static Response page(
       KeyPage page,
-      int prefixLength,
-      int limit,
+      int prefixLength, IntPredicate isFull,
       String field,
       Function<Key, @Nullable JsonObject> describe,
       byte @Nullable [] afterLast) {
     List<Key> keys = page.keys();
     List<JsonObject> rows = new ArrayList<>();
     int at = 0;
-    for (int bytes = 0; at < keys.size() && rows.size() < limit && bytes < PAGE_BYTES; at++) {
+    for (int bytes = 0; at < keys.size() && !isFull.test(rows.size()) && bytes < PAGE_BYTES; at++) {
       JsonObject row = describe.apply(keys.get(at));
       if (row != null) {
         rows.add(row);

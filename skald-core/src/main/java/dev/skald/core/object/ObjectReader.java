@@ -63,16 +63,20 @@ public final class ObjectReader implements Owners {
 
   public Response find(Search.Objects search, String cursor, int limit) throws Failure {
     ObjectModel model = model(search.type());
-    return Scan.ofShard(
-        context, Table.OBJECT, cursor, limit, "objects", key -> describe(model, search, key));
-  }
+    CollectionReader collections = new CollectionReader(context, model);
+return Scan.ofShard(context, context.rows::page, Table.OBJECT, cursor, rows -> rows >= limit || collections.hasReadEnough(), "objects", key -> describe(model, search, key, collections)); }
 
-  private @Nullable JsonObject describe(ObjectModel model, Search.Objects search, Key key) {
+public Response collections(Search.Collections search, String cursor, int limit) throws Failure {
+CollectionReader reader = new CollectionReader(context, model(search.type()));
+return reader.page(ObjectRow.load(context.rows, context.catalog.address(search.type(), search.key())), cursor, limit); }
+
+  private @Nullable JsonObject describe(ObjectModel model, Search.Objects search, Key key, CollectionReader collections) {
     Address address = Address.read(key.from(Table.OWNER_AT));
     if (!address.type().equals(search.type()) || !address.key().startsWith(search.prefix())) {
       return null;
     }
-    return rowOf(model, address, search.withState());
+    JsonObject row = rowOf(model, address, search.withState());
+return row != null && search.withCollections() ? collections.addFirst(ObjectRow.load(context.rows, address), row) : row;
   }
 
   @Override

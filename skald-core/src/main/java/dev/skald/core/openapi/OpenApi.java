@@ -76,8 +76,9 @@ public final class OpenApi {
         .parameters("cursor", "limit")
         .answers(200, "A page of schedules.", reference("schemas", "SchedulePage"))
         .finish();
-    new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
-        .parameters("prefix", "state", "cursor", "limit")
+    new Operation("get", path + "/collections", name, "collections", "List the collections' entries").parameters("cursor", "limit").answers(200, "A page of entries.", reference("schemas", "CollectionPage")).finish();
+new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
+        .parameters("prefix", "state", "collections", "cursor", "limit")
         .answers(200, "A page of objects, in no useful order.", pageOf(object))
         .finish();
     new Operation("get", "/v1/changes/" + name, name, "changes", "Follow the changes")
@@ -117,7 +118,7 @@ public final class OpenApi {
         .set("key", Schemas.typed("string"))
         .set("number", schemas.of(long.class).put("description", "Of its last journal entry."))
         .set("state", schemas.of(object.stateType()))
-        .set("error", described("string", "Why this build can't read the state."));
+        .set("error", described("string", "Why this build can't read the state.")).set("entries", reference("schemas", "CollectionEntries")).set("more", described("string", "The cursor of its collections' other entries."));
     ObjectNode page = record("objects", "unavailable", "next");
     fields(page)
         .set("objects", Schemas.typed("array").set("items", row))

@@ -34,7 +34,7 @@ public final class Placing {
     return switch (request) {
       case Request.Addressed r when catalog.byPrefix(r.address().type()) ->
           readdress(r, Address.byPrefix(r.address().type(), r.address().key()));
-      case Request.Find r when r.search() instanceof Search.Schedules of ->
+      case Request.Find r when r.search() instanceof Search.OfObject of ->
           new Request.Find(catalog.address(of.type(), of.key()).hash(), of, r.cursor(), r.limit());
       default -> request;
     };

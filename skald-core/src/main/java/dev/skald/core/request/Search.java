@@ -18,11 +18,14 @@ public sealed interface Search {
   /** Throws IllegalArgumentException if a part of it is beyond the limits. */
   default void check() {}
 
-  /** Gives {@code {"objects": [{"key", "number", "state"?, "error"?}], "next"}}. */
-  record Objects(String type, String prefix, boolean withState) implements Search {
+/** It goes to the shard of one object. */
+sealed interface OfObject extends Search { String key(); }
+
+  /** Gives {@code {"objects": [{"key", "number", "state"?, "error"?, "entries"?, "more"?}], "next"}}. */
+  record Objects(String type, String prefix, boolean withState, boolean withCollections) implements Search {
     @Override
     public Output writeTo(Output out) {
-      return out.u8(0).string(type).string(prefix).bool(withState);
+      return out.u8(0).string(type).string(prefix).bool(withState).bool(withCollections);
     }
 
     @Override
@@ -69,8 +72,14 @@ public sealed interface Search {
     }
   }
 
-  /** Gives {@code {"schedules": [...], "next"}} for one object. */
-  record Schedules(String type, String key) implements Search {
+  /** Gives {@code {"entries": [{"collection", "key", "value"}], "next"}} for one object. */
+record Collections(String type, String key) implements OfObject {
+@Override public Output writeTo(Output out) { return out.u8(4).string(type).string(key); }
+
+@Override public void check() { Address.checkKey("The key", key); } }
+
+/** Gives {@code {"schedules": [...], "next"}} for one object. */
+  record Schedules(String type, String key) implements OfObject {
     @Override
     public Output writeTo(Output out) {
       return out.u8(2).string(type).string(key);
@@ -111,10 +120,10 @@ public sealed interface Search {
 
   static Search read(Input in) {
     return switch (in.u8()) {
-      case 0 -> new Objects(in.string(), in.string(), in.bool());
+      case 0 -> new Objects(in.string(), in.string(), in.bool(), in.bool());
       case 1 -> new Sagas(in.string(), in.string(), in.string(), in.i64(), in.i64());
       case 2 -> new Schedules(in.string(), in.string());
-      case 3 -> new Changes(in.string());
+      case 3 -> new Changes(in.string()); case 4 -> new Collections(in.string(), in.string());
       case 10 -> new Entries(in.string(), Term.read(in));
       case 11 -> new Match(in.string(), in.string(), Term.read(in), in.bool());
       default -> throw new MalformedException("unknown kind of search");

@@ -1,5 +1,7 @@
 package dev.skald.core.model;
 
+import dev.skald.api.Keyed;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.Message;
@@ -28,7 +30,9 @@ public final class ObjectModel {
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
   private @Nullable List<IndexModel> indexes;
 
-  ObjectModel(ObjectType<?> type, Codecs codecs) {
+  private final Map<String, Keyed<?>> collections = new TreeMap<>();
+
+ObjectModel(ObjectType<?> type, Codecs codecs) {
     this.type = type;
     if (!stateType().isRecord()) {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
@@ -50,6 +54,9 @@ public final class ObjectModel {
       Handler handler = Handler.of(type.name(), stateType(), message, codecs);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
     }
+Declarations.collections(stateType()).forEach((name, valueTypes) -> {
+// A class around several states may have another's collection of that name.
+if (valueTypes.size() == 1) { collections.put(name, new Keyed<>(name, valueTypes.iterator().next())); } });
   }
 
   public String name() {
@@ -68,7 +75,10 @@ public final class ObjectModel {
     return handlers.get(name);
   }
 
-  public Duration journalRetention(Duration otherwise) {
+  /** By name, those whose constants tell their values' type. */
+public Map<String, Keyed<?>> collections() { return collections; }
+
+public Duration journalRetention(Duration otherwise) {
     return type.journalRetention().orElse(otherwise);
   }
 

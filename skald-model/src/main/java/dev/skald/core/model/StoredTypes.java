@@ -19,17 +19,7 @@ record StoredTypes(Schema schema) {
             handler.resultCodec());
       }
     }
-    Declarations.collections(object.stateType())
-        .forEach(
-            (name, valueTypes) -> {
-              // A class around several states may have another's collection of that name.
-              if (valueTypes.size() == 1) {
-                add(
-                    "the values of collection " + object.name() + "." + name,
-                    Use.ENTRY,
-                    entryCodecs.apply(valueTypes.iterator().next()));
-              }
-            });
+    object.collections().forEach((name, collection) -> add("the values of collection " + object.name() + "." + name, Use.ENTRY, entryCodecs.apply(collection.valueType())));
   }
 
   void add(ActionModel action) {

@@ -58,11 +58,13 @@ class ScopesTest extends ApiFixture {
       POST /v1/objects/%2A/c/%2A              | client
       GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse oncall
       GET /v1/objects/wallet/c/schedules      | client support oncall
+      GET /v1/objects/wallet/c/collections    | client support warehouse oncall
       GET /v1/objects/wallet                  | warehouse
       GET /v1/changes/wallet                  | warehouse
       GET /v1/indexes/wallet/overdrawn        | warehouse
       GET /v1/objects/customer                |
       GET /v1/changes/customer                |
+      GET /v1/changes/checkout                |
       GET /v1/sagas/checkout                  |
       GET /metrics                            | prometheus
       GET /v1/admin/cluster                   | support oncall
