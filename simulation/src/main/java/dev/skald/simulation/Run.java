@@ -10,6 +10,7 @@ import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.CustomerLoad;
 import dev.skald.simulation.load.Dice;
+import dev.skald.simulation.load.FeedLoad;
 import dev.skald.simulation.load.IndexLoad;
 import dev.skald.simulation.load.Load;
 import dev.skald.simulation.load.Operator;
@@ -102,6 +103,10 @@ final class Run {
     boolean drills = restores && !recipe.faults().contains(Fault.CLOCK_STEP);
     List<Load> loads = chooseLoads(drills);
     RestoreDrill drill = drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst()) : null;
+    // A wrong clock can end a cursor's retention.
+    if (!drills && !recipe.faults().contains(Fault.CLOCK_STEP) && random.nextInt(3) == 0) {
+      loads.addAll(FeedLoad.ofEachType(world.client(), world.cluster().newRandom()));
+    }
     if (recipe.hangChance() > 0) {
       operator.arrive();
     }

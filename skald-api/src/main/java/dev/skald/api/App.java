@@ -16,7 +16,8 @@ public record App(
     List<Conversion<?, ?>> conversions,
     List<Webhook<?>> webhooks,
     List<String> placedByPrefix,
-    List<Index<?>> indexes) {
+    List<Index<?>> indexes,
+    List<String> inFeed) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
@@ -27,6 +28,7 @@ public record App(
     webhooks = List.copyOf(webhooks);
     placedByPrefix = List.copyOf(placedByPrefix);
     indexes = List.copyOf(indexes);
+    inFeed = List.copyOf(inFeed);
     if (webhooks.stream().map(Webhook::name).distinct().count() < webhooks.size()) {
       throw new IllegalArgumentException("Two webhooks have the same name");
     }
@@ -35,7 +37,7 @@ public record App(
   public static App named(String name) {
     return new App(
         name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-        List.of());
+        List.of(), List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -53,7 +55,8 @@ public record App(
         conversions,
         webhooks,
         placedByPrefix,
-        indexes);
+        indexes,
+        inFeed);
   }
 
   /** Adds a saga. Of several versions, clients start the highest that every node has. */
@@ -67,7 +70,8 @@ public record App(
         conversions,
         webhooks,
         placedByPrefix,
-        indexes);
+        indexes,
+        inFeed);
   }
 
   public App service(Service<?> service) {
@@ -80,7 +84,8 @@ public record App(
         conversions,
         webhooks,
         placedByPrefix,
-        indexes);
+        indexes,
+        inFeed);
   }
 
   /**
@@ -100,7 +105,8 @@ public record App(
         conversions,
         webhooks,
         placedByPrefix,
-        indexes);
+        indexes,
+        inFeed);
   }
 
   /**
@@ -123,7 +129,8 @@ public record App(
         with(conversions, new Conversion<>(type, stored, to, from)),
         webhooks,
         placedByPrefix,
-        indexes);
+        indexes,
+        inFeed);
   }
 
   /**
@@ -147,7 +154,8 @@ public record App(
         conversions,
         with(webhooks, added),
         placedByPrefix,
-        indexes);
+        indexes,
+        inFeed);
   }
 
   /**
@@ -165,7 +173,8 @@ public record App(
         conversions,
         webhooks,
         with(placedByPrefix, type),
-        indexes);
+        indexes,
+        inFeed);
   }
 
   /** Adds an index. One that is new or has changed is filled in the background. */
@@ -179,7 +188,23 @@ public record App(
         conversions,
         webhooks,
         placedByPrefix,
-        with(indexes, index));
+        with(indexes, index),
+        inFeed);
+  }
+
+  /** Has the feed of changes carry each new state of an object type, or each outcome of a saga. */
+  public App addToFeed(String type) {
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        migrations,
+        conversions,
+        webhooks,
+        placedByPrefix,
+        indexes,
+        with(inFeed, type));
   }
 
   private static <T> List<T> with(List<T> list, T last) {

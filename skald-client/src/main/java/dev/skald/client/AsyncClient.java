@@ -15,11 +15,13 @@ import dev.skald.core.model.Handler;
 import dev.skald.core.model.IndexModel;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
@@ -117,6 +119,42 @@ public final class AsyncClient {
                     page.path("next"),
                     "id",
                     row -> SagaStatus.read(row, false, types)));
+  }
+
+  public CompletableFuture<List<String>> feedCursors(Class<?> type) {
+    return requests.send(feedOf(catalog.objectOf(type).name())).thenApply(AsyncClient::cursorsIn);
+  }
+
+  public CompletableFuture<List<String>> feedCursors(Saga<?, ?> saga) {
+    return requests.send(feedOf(saga.name())).thenApply(AsyncClient::cursorsIn);
+  }
+
+  public <S> CompletableFuture<FeedPage<FeedPage.Change<S>>> changes(
+      Class<S> type, String cursor, int limit) {
+    return follow(
+        catalog.objectOf(type).name(),
+        cursor,
+        limit,
+        json ->
+            new FeedPage.Change<>(
+                field(json, "object").asString(),
+                JournalPage.entry(json),
+                json.optional("state").map(state -> stateIn(json, type)),
+                json.path("error").stringValueOpt()));
+  }
+
+  public CompletableFuture<FeedPage<FeedPage.Ended>> outcomes(
+      Saga<?, ?> saga, String cursor, int limit) {
+    return follow(
+        saga.name(),
+        cursor,
+        limit,
+        json ->
+            new FeedPage.Ended(
+                field(json, "id").asString(),
+                Instant.ofEpochMilli(json.path("startedAt").asLong(0)),
+                Instant.ofEpochMilli(json.path("endedAt").asLong(0)),
+                SagaStatus.read(json, false, types)));
   }
 
   public <I> CompletableFuture<SagaStatus> start(Saga<I, ?> saga, String id, I input) {
@@ -234,6 +272,30 @@ public final class AsyncClient {
     return requests
         .send(call.page(cursor, limit))
         .thenApply(page -> JournalPage.read(field(page, "entries"), page.path("next")));
+  }
+
+  private <T> CompletableFuture<FeedPage<T>> follow(
+      String type, String cursor, int limit, Function<JsonNode, T> read) {
+    if (cursor.isEmpty()) { // It would skip to the present.
+      throw new IllegalArgumentException(
+          "A feed's cursor comes from feedCursors, or from a page's next");
+    }
+    return requests
+        .send(feedOf(type).page(cursor, limit))
+        .thenApply(
+            page ->
+                new FeedPage<>(
+                    field(page, "entries").valueStream().map(read).toList(),
+                    cursorsIn(page),
+                    field(page, "caughtUp").asBoolean()));
+  }
+
+  private static HttpCall feedOf(String type) {
+    return HttpCall.of("GET", "v1", "changes", type);
+  }
+
+  private static List<String> cursorsIn(JsonNode page) {
+    return field(page, "next").valueStream().map(JsonNode::asString).toList();
   }
 
   private static JsonNode field(JsonNode answerToRead, String name) {

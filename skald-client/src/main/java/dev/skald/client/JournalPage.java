@@ -32,7 +32,7 @@ public record JournalPage(List<Entry> entries, Optional<String> next) {
         next.stringValueOpt().filter(cursor -> !cursor.isEmpty()));
   }
 
-  private static Entry entry(JsonNode json) {
+  static Entry entry(JsonNode json) {
     return new Entry(
         json.path("number").asLong(),
         Instant.ofEpochMilli(json.path("time").asLong()),

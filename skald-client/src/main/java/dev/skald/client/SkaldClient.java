@@ -105,6 +105,28 @@ public final class SkaldClient implements AutoCloseable {
     return read(() -> async.findSagas(index, values, cursor, limit));
   }
 
+  /** A cursor for each shard, at the present end of the feed of that type's {@link #changes}. */
+  public List<String> feedCursors(Class<?> type) {
+    return read(() -> async.feedCursors(type));
+  }
+
+  /** The same for a saga's {@link #outcomes}. */
+  public List<String> feedCursors(Saga<?, ?> saga) {
+    return read(() -> async.feedCursors(saga));
+  }
+
+  /**
+   * The changes after a cursor. A page ends with a commit, so it can have more than {@code limit}.
+   */
+  public <S> FeedPage<FeedPage.Change<S>> changes(Class<S> type, String cursor, int limit) {
+    return read(() -> async.changes(type, cursor, limit));
+  }
+
+  /** The same for the outcomes of a saga that {@link App#addToFeed} names. */
+  public FeedPage<FeedPage.Ended> outcomes(Saga<?, ?> saga, String cursor, int limit) {
+    return read(() -> async.outcomes(saga, cursor, limit));
+  }
+
   /** Starts a saga, once for each id, and returns when the start is durable. */
   public <I> SagaStatus start(Saga<I, ?> saga, String id, I input) {
     return write(() -> async.start(saga, id, input));

@@ -22,6 +22,7 @@ class ClusterConfig extends AbstractConfig {
   static final String TOKEN = "skald.token";
   static final String AUTHORITY = "skald.ca.file";
   static final String PLAIN_HTTP = "skald.plain.http";
+  static final String SAGA = "skald.saga";
   static final String OBJECT = "skald.object";
 
   static final String VERSION =

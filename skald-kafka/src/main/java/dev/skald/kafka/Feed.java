@@ -56,6 +56,11 @@ final class Feed {
     }
   }
 
+  /** The key of an entry's object, or its saga's id. */
+  static String keyOf(JsonNode entry) {
+    return entry.required(entry.has("object") ? "object" : "id").asString();
+  }
+
   /** The cursors just after all the entries that {@link #read} has returned. */
   List<String> place() {
     return List.copyOf(place);
@@ -94,7 +99,7 @@ final class Feed {
       JsonNode answer = page.answer.get();
       for (JsonNode entry : answer.required("entries")) {
         entries.add(entry);
-        object = entry.required("object").asString();
+        object = keyOf(entry);
       }
       place.remove(page.cursor.text);
       for (String cursor : next(answer)) {

@@ -10,7 +10,7 @@ import org.apache.kafka.common.config.ConfigException;
 /** The sink's settings. */
 final class SinkConfig extends ClusterConfig {
   static final String HANDLER = "skald.handler";
-  static final String SAGA = "skald.saga";
+
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
   /**

@@ -38,7 +38,7 @@ public final class SkaldSourceTask extends SourceTask {
   @Override
   public void start(Map<String, String> settings) {
     config = new SourceConfig(settings);
-    type = config.getString(ClusterConfig.OBJECT);
+    type = config.type();
     partition = Map.of("type", type);
     transport = new Transport(config.options());
   }
@@ -93,12 +93,7 @@ public final class SkaldSourceTask extends SourceTask {
     for (JsonNode entry : entries) {
       // No cursor points inside a page, so only the last record may move the offset.
       boolean last = records.size() == entries.size() - 1;
-      records.add(
-          record(
-              last ? offset : before,
-              topic,
-              entry.required("object").asString(),
-              entry.toString()));
+      records.add(record(last ? offset : before, topic, Feed.keyOf(entry), entry.toString()));
     }
     return records;
   }

@@ -16,10 +16,15 @@ final class SourceConfig extends ClusterConfig {
           .define(
               OBJECT,
               ConfigDef.Type.STRING,
-              ConfigDef.NO_DEFAULT_VALUE,
-              new ConfigDef.NonEmptyString(),
+              "",
               Importance.HIGH,
               "The type of the objects whose changes to follow.")
+          .define(
+              SAGA,
+              ConfigDef.Type.STRING,
+              "",
+              Importance.HIGH,
+              "Or the saga whose outcomes to follow.")
           .define(
               TOPIC,
               ConfigDef.Type.STRING,
@@ -44,8 +49,19 @@ final class SourceConfig extends ClusterConfig {
 
   SourceConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
+    if (getString(OBJECT).isEmpty() != followsSagas()) {
+      throw new ConfigException("Set either " + OBJECT + " or " + SAGA);
+    }
     if (toleratesErrors(settings)) {
       throw new ConfigException("errors.tolerance must be none, or the topic could have gaps");
     }
+  }
+
+  private boolean followsSagas() {
+    return !getString(SAGA).isEmpty();
+  }
+
+  String type() {
+    return getString(followsSagas() ? SAGA : OBJECT);
   }
 }

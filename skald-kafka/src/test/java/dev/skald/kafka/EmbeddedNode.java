@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.core.json.Json;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
@@ -27,7 +28,7 @@ abstract class EmbeddedNode {
 
   @BeforeAll
   static void startNode(@TempDir Path dir) throws IOException {
-    node = Skald.embedded(Tape.app(), dir, Ports.freeRow());
+    node = Skald.embedded(Tape.app().addToFeed("tape").addToFeed("splice"), dir, Ports.freeRow());
     token = Files.readString(dir.resolve("n1/admin.tokens")).strip();
     transport = new Transport(ClientOptions.of(List.of(node.uri()), token));
   }
@@ -61,5 +62,11 @@ abstract class EmbeddedNode {
   static Tape tape(String key) {
     JsonNode state = transport.send(HttpCall.object("GET", "tape", key)).join().path("state");
     return new Tape(state.path("length").asLong(), state.path("amiss").asLong());
+  }
+
+  static void splice(String id) {
+    transport
+        .send(HttpCall.saga("PUT", "splice", id).withBody(Json.write(new Tape.Splice(id, 1))))
+        .join();
   }
 }

@@ -60,9 +60,13 @@ class SkaldSourceTaskTest extends EmbeddedNode {
   }
 
   private SkaldSourceTask task() {
+    return task("skald.object=tape");
+  }
+
+  private SkaldSourceTask task(String type) {
     SkaldSourceTask task = new SkaldSourceTask();
     task.initialize(new Context());
-    task.start(settings("topic=out", "skald.heartbeat.interval.ms=1"));
+    task.start(settings("topic=out", "skald.heartbeat.interval.ms=1", "skald.object=", type));
     tasks.add(task);
     return task;
   }
@@ -94,7 +98,9 @@ class SkaldSourceTaskTest extends EmbeddedNode {
     saved = first;
     SourceRecord change = poll(task, "out", 1).getFirst();
     assertThat(change.key()).isEqualTo("early");
-    assertThat(change.value()).asString().contains(Tape.append(Long.MAX_VALUE));
+    assertThat(change.value())
+        .asString()
+        .contains(Tape.append(Long.MAX_VALUE), "\"state\":{\"length\":1,");
   }
 
   @Test
@@ -110,6 +116,18 @@ class SkaldSourceTaskTest extends EmbeddedNode {
       assertThat(number(poll(task(), "out", 1).getFirst())).isLessThanOrEqualTo(number(last) + 1);
     }
     assertThat(number(poll(task(), "out", 1).getFirst())).isEqualTo(5);
+  }
+
+  @Test
+  void aSagasOutcomeGoesOutUnderItsId() throws Exception {
+    SkaldSourceTask task = task("skald.saga=splice");
+    saved = heartbeat(task);
+    splice("s1");
+
+    SourceRecord outcome = poll(task, "out", 1).getFirst();
+    assertThat(outcome.key()).isEqualTo("s1");
+    assertThat(outcome.value()).asString().contains("\"status\":\"completed\"");
+    assertThatThrownBy(() -> task("skald.saga=")).hasMessageContaining("Set either");
   }
 
   @Test

@@ -24,6 +24,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.FeedReader;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Node;
@@ -308,6 +309,17 @@ public final class Sim {
       cursor = page.path("next").stringValue("");
     } while (!cursor.isEmpty());
     return keys;
+  }
+
+  /** Follows the changes to that type's objects, from now on. */
+  public <S> Follower<Follower.Change<S>> follow(Class<S> stateType) {
+    String type = find(catalog -> catalog.objectOf(stateType)).name();
+    return Follower.ofObjects(new FeedReader(type, caller::expectSuccess), stateType);
+  }
+
+  /** Follows the outcomes of a saga that {@link App#addToFeed} names, from now on. */
+  public Follower<Follower.Ended> follow(Saga<?, ?> saga) {
+    return Follower.ofSagas(new FeedReader(saga.name(), caller::expectSuccess));
   }
 
   /** What {@code skald stalled} would list, a line each: the type and key, the work, and why. */

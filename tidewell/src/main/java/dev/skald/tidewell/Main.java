@@ -29,6 +29,9 @@ public final class Main {
     if (Boolean.parseBoolean(config.app().get("customerIndex"))) {
       app = Tidewell.withCustomerIndex(app);
     }
+    if (Boolean.parseBoolean(config.app().get("fullFeed"))) {
+      app = Tidewell.withFullFeed(app);
+    }
     return Boolean.parseBoolean(config.app().get("nuisance")) ? Nuisance.addTo(app) : app;
   }
 }

@@ -38,6 +38,14 @@ public final class Tidewell {
     return tidewell.index(Index.of(Checkout.SAGA, "byCustomer").by("input.customer"));
   }
 
+  /**
+   * Puts checkouts' outcomes and wallets' states in the feed. It is off by default, because each
+   * checkout then logs more; turn it on to fill a warehouse. See journal/states-in-the-feed.md.
+   */
+  public static App withFullFeed(App tidewell) {
+    return tidewell.addToFeed("checkout").addToFeed("wallet");
+  }
+
   static App app(URI provider, int maxPerSecond, int maxInFlight, Duration checkoutDeadline) {
     return App.named("tidewell")
         .object("stock", new Stock(0, 0))

@@ -28,6 +28,8 @@ public enum Invariant {
    * A look-up gives only what matches. At rest it gives all of that, and no other entry is kept.
    */
   INDEXES_AGREE,
+  /** The feed has each state and each outcome once, and one object's in order. */
+  FEED_HAS_NO_GAP,
   /** Once the faults are over, every node recovers and all work ends. */
   EVERYTHING_ENDS,
   /** A shard's replicas end with the same rows. */

@@ -45,7 +45,11 @@ public final class Lab {
         .saga(Trip.APPROVED)
         .saga(Tour.STOP)
         .saga(Tour.SAGA)
-        .service(post);
+        .service(post)
+        .addToFeed("account")
+        .addToFeed("shelf")
+        .addToFeed(Trip.DIRECT.name())
+        .addToFeed(Tour.STOP.name());
   }
 
   /** Starts a new run on this thread. */

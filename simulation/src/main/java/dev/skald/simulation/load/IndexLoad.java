@@ -100,7 +100,7 @@ public final class IndexLoad implements Load {
   private List<JsonNode> scan(String type) {
     Search search =
         catalog.saga(type) == null
-            ? new Search.Objects(type, "", true)
+            ? new Search.Objects(type, "", true, false)
             : new Search.Sagas(type, "", "", Long.MIN_VALUE, Long.MAX_VALUE);
     List<JsonNode> rows = new ArrayList<>();
     String cursor = "";

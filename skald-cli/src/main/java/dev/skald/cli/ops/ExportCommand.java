@@ -1,16 +1,16 @@
 package dev.skald.cli.ops;
 
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import java.util.List;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 @CommandLine.Command(
     name = "export",
@@ -33,7 +33,10 @@ final class ExportCommand extends RemoteCommand {
   @Override
   int run(Transport cluster) throws IOException {
     HttpCall objects =
-        HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true").query("collections", "true");
+        HttpCall.of("GET", "v1", "objects", type)
+            .query("prefix", prefix)
+            .query("state", "true")
+            .query("collections", "true");
     long unreadable = 0;
     boolean finished = false;
     out().endTornLine();
@@ -62,22 +65,38 @@ final class ExportCommand extends RemoteCommand {
   }
 
   /** Each page of a large collection gets a line, after its object's. False if a write failed. */
-private boolean print(Transport cluster, JsonNode objects) {
-List<JsonNode> lines = new ArrayList<>();
-for (JsonNode object : objects) {
-lines.add(object);
-String more = Text.of(object.path("more"));
-((ObjectNode) object).remove("more");
-while (!more.isEmpty()) {
-String key = object.path("key").asString();
-JsonNode page = cluster.send(HttpCall.object("GET", type, key, "collections").page(more, Paging.LARGEST_PAGE)).join();
-if (!page.path("entries").isEmpty()) { lines.add(JsonNodeFactory.instance.objectNode().put("key", key).set("entries", page.path("entries"))); }
-if (!out().jsonLines(lines)) { return false; }
-lines.clear();
-more = Text.of(page.path("next")); } }
-return out().jsonLines(lines); }
+  private boolean print(Transport cluster, JsonNode objects) {
+    List<JsonNode> lines = new ArrayList<>();
+    for (JsonNode object : objects) {
+      lines.add(object);
+      String more = Text.of(object.path("more"));
+      ((ObjectNode) object).remove("more");
+      while (!more.isEmpty()) {
+        String key = object.path("key").asString();
+        JsonNode page =
+            cluster
+                .send(
+                    HttpCall.object("GET", type, key, "collections")
+                        .page(more, Paging.LARGEST_PAGE))
+                .join();
+        if (!page.path("entries").isEmpty()) {
+          lines.add(
+              JsonNodeFactory.instance
+                  .objectNode()
+                  .put("key", key)
+                  .set("entries", page.path("entries")));
+        }
+        if (!out().jsonLines(lines)) {
+          return false;
+        }
+        lines.clear();
+        more = Text.of(page.path("next"));
+      }
+    }
+    return out().jsonLines(lines);
+  }
 
-/** A listing passes over a shard that does not answer, but an export must not. */
+  /** A listing passes over a shard that does not answer, but an export must not. */
   private static JsonNode wholePage(Transport cluster, HttpCall call) {
     JsonNode page = cluster.send(call).join();
     for (int i = 1; i < TRIES_OF_A_PAGE && !page.path("unavailable").isEmpty(); i++) {

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 @CommandLine.Command(
     name = "follow",
     description = {
-      "Print the journal entries of a type's objects since the last run, as lines of JSON.",
+      "Print objects' changes, or sagas' outcomes, since the last run, as lines of JSON.",
       "The first run only notes where the journals end."
     })
 final class FollowCommand extends RemoteCommand {

@@ -1,6 +1,5 @@
 package dev.skald.core.context;
 
-import java.util.function.IntPredicate;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +53,24 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
-    return ofShard(context, source, table, cursor, rows -> rows >= limit, field, describe); }
+    return ofShard(context, source, table, cursor, rows -> rows >= limit, field, describe);
+  }
 
-/** The same, for rows whose cost varies. {@code isFull} is given the number of rows so far. */
-public static Response ofShard(BatchContext context, KeyPage.Source source, Table table, String cursor, IntPredicate isFull, String field, Function<Key, @Nullable JsonObject> describe) throws Failure {
-Key end = Key.of(table.key()).endOfPrefix();
+  /** The same, for rows whose cost varies. {@code isFull} is given the number of rows so far. */
+  public static Response ofShard(
+      BatchContext context,
+      KeyPage.Source source,
+      Table table,
+      String cursor,
+      IntPredicate isFull,
+      String field,
+      Function<Key, @Nullable JsonObject> describe)
+      throws Failure {
+    Key end = Key.of(table.key()).endOfPrefix();
     Key from = after(table.key(), cursor);
     KeyPage keys = endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
-    return page(keys, 1, isFull, field, describe, Cursors.before(context.shard.end())); }
+    return page(keys, 1, isFull, field, describe, Cursors.before(context.shard.end()));
+  }
 
   /**
    * All types share the table, so a cursor must not spell out the row at which the page happened to
@@ -97,7 +107,8 @@ Key end = Key.of(table.key()).endOfPrefix();
 
   private static Response page(
       KeyPage page,
-      int prefixLength, IntPredicate isFull,
+      int prefixLength,
+      IntPredicate isFull,
       String field,
       Function<Key, @Nullable JsonObject> describe,
       byte @Nullable [] afterLast) {

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * time.
  *
  * <p>An entry is its verdict and flags, its owner, where that owner's previous entry is, its time,
- * sender, message and key, and then any body and detail. Times and batches count from the block's.
- * A name is either twice its length and its text, or twice the offset of such a name, plus one.
+ * sender, message and key, and then any body, detail and sealed state. Times and batches count from
+ * the block's. A name is either twice its length and its text, or twice the offset of such a name,
+ * plus one.
  */
 final class Block implements Row.Growing {
   /** No entry of formats 1 to 3 begins so, because they write a 0 in one byte. */
@@ -28,8 +29,9 @@ final class Block implements Row.Growing {
   private static final int TIME_AT = Long.BYTES + TAG.length;
   private static final int ENTRIES_AT = TIME_AT + Long.BYTES;
 
-  private static final int VERDICT = 0x1F;
-  private static final int OF_OBJECT = 0x20;
+  private static final int VERDICT = 0x0F;
+  private static final int HAS_STATE = 0x10;
+  private static final int IN_FEED = 0x20;
   private static final int HAS_CONTENT = 0x40;
 
   /** The previous entry has another retention than this block's. */
@@ -91,18 +93,20 @@ final class Block implements Row.Growing {
     return !Arrays.equals(bytes.array(), Long.BYTES, TIME_AT, TAG, 0, TAG.length);
   }
 
-  /** Only an object's entry holds its owner's address, which the feed of changes needs. */
-  Head append(Address owner, boolean isObject, Head previous, long time, Entry entry) {
+  /** Only an entry for the feed of changes holds its owner's address. */
+  Head append(
+      Address owner, boolean inFeed, Head previous, long time, Entry entry, byte[] sealedState) {
     int offset = bytes.size();
     boolean hasContent = entry.body().length + entry.detail().length > 0;
     boolean otherRetention =
         previous.number() > 0 && previous.retentionSeconds() != retentionSeconds;
     bytes.u8(
         entry.outcome().ordinal()
-            | (isObject ? OF_OBJECT : 0)
+            | (inFeed ? IN_FEED : 0)
             | (hasContent ? HAS_CONTENT : 0)
+            | (sealedState.length > 0 ? HAS_STATE : 0)
             | (otherRetention ? OTHER_RETENTION : 0));
-    if (isObject) {
+    if (inFeed) {
       owner.writeKeyTo(writeName(owner.byPrefix() ? owner.type() + BY_PREFIX : owner.type()));
     } else {
       bytes.i32(owner.checksum());
@@ -123,6 +127,9 @@ final class Block implements Row.Growing {
     writeName(entry.message()).string(entry.key());
     if (hasContent) {
       bytes.bytes(entry.body()).bytes(entry.detail());
+    }
+    if (sealedState.length > 0) {
+      bytes.bytes(sealedState);
     }
     return new Head(previous.number() + 1, retentionSeconds, batch, offset);
   }
@@ -146,7 +153,7 @@ final class Block implements Row.Growing {
       return StoredEntry.of(OldEntry.read(in, Head::read), in.position());
     }
     int flags = in.u8();
-    Address object = (flags & OF_OBJECT) == 0 ? null : readOwner(in);
+    Address object = (flags & IN_FEED) == 0 ? null : readOwner(in);
     boolean hasContent = (flags & HAS_CONTENT) != 0;
     return new StoredEntry(
         object,
@@ -159,6 +166,7 @@ final class Block implements Row.Growing {
         StoredEntry.verdict(flags & VERDICT),
         hasContent ? in.slice() : new Input(Bytes.EMPTY),
         hasContent ? in.slice() : new Input(Bytes.EMPTY),
+        (flags & HAS_STATE) != 0 ? in.slice() : null,
         in.position());
   }
 

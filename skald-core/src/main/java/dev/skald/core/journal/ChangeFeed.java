@@ -10,20 +10,52 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.wire.Input;
 import dev.skald.core.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a shard's journal in the order in which it was written, and picks out the entries of one
- * type of object. It stores nothing for a reader, who keeps its own place, in a {@link FeedCursor}.
+ * type of object or saga. It stores nothing for a reader, who keeps its own place, in a {@link
+ * FeedCursor}.
  */
 public final class ChangeFeed {
   /** A page stops at the end of the batch in which it reaches one of these, or its limit. */
   private static final int BATCHES_EXAMINED = 256;
 
   private static final int BYTES_EXAMINED = 512 << 10;
+
+  /** One entry of the feed. */
+  public static final class Change {
+    private final Address owner;
+    private final StoredEntry stored;
+
+    private Change(Address owner, StoredEntry stored) {
+      this.owner = owner;
+      this.stored = stored;
+    }
+
+    public Address owner() {
+      return owner;
+    }
+
+    public @Nullable Input sealedState() {
+      return stored.sealedState();
+    }
+
+    /** Adds the fields of its journal entry. */
+    public JsonObject describe(JsonObject json) {
+      return stored.describe(json);
+    }
+  }
+
+  /** Makes what a reader sees of a change. */
+  public interface View {
+    JsonObject of(Change change) throws Failure;
+  }
 
   private final BatchContext context;
   private final Journal journal;
@@ -37,7 +69,7 @@ public final class ChangeFeed {
   }
 
   /** {@code retention} is how long the type's entries are kept. */
-  public Response page(String type, Duration retention, String cursorText, int limit)
+  public Response page(String type, Duration retention, String cursorText, int limit, View view)
       throws Failure {
 
     FeedCursor cursor = decode(cursorText);
@@ -77,7 +109,7 @@ public final class ChangeFeed {
               && object.hash() >= cursor.from()
               && object.hash() < end
               && object.type().equals(type)) {
-            entries.add(stored.describe(new JsonObject().text("object", object.key())));
+            entries.add(view.of(new Change(object, stored)));
           }
         }
       }
@@ -101,7 +133,7 @@ public final class ChangeFeed {
             .toBytes());
   }
 
-  private static FeedCursor decode(String text) throws Failure {
+  public static FeedCursor decode(String text) throws Failure {
     try {
       return FeedCursor.decode(text);
     } catch (MalformedException notOurs) {

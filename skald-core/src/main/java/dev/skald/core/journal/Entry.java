@@ -46,7 +46,7 @@ public record Entry(
     return new Entry(sender, from, message, "", Bytes.EMPTY, Verdict.DELETED, Bytes.EMPTY);
   }
 
-  /** Stored by position: add only at the end. */
+  /** Stored by position, in four bits: add only at the end. */
   public enum Verdict {
     APPLIED,
     REFUSED,
@@ -67,6 +67,10 @@ public record Entry(
     /** Whether the entry's detail is JSON. */
     boolean hasResult() {
       return this == APPLIED || this == COMPLETED;
+    }
+
+    public boolean endsSaga() {
+      return this == COMPLETED || this == COMPENSATED;
     }
 
     public String label() {

@@ -7,6 +7,7 @@ import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,20 +58,27 @@ public final class Journal {
 
   /** Adds a saga's entry after {@code head}, and returns the new head for the saga's row. */
   public Head append(Address saga, Head head, Duration retention, Entry entry) {
-    return append(saga, false, head, retention, entry);
+    return append(saga, false, head, retention, entry, Bytes.EMPTY);
   }
 
-  /** The same for an object, whose entries the {@link ChangeFeed} also shows. */
-  public Head appendForObject(Address object, Head head, Duration retention, Entry entry) {
-    return append(object, true, head, retention, entry);
+  /** The same for an entry that the {@link ChangeFeed} also shows, with any sealed state. */
+  public Head appendToFeed(
+      Address owner, Head head, Duration retention, Entry entry, byte[] sealedState) {
+    return append(owner, true, head, retention, entry, sealedState);
   }
 
-  private Head append(Address owner, boolean isObject, Head head, Duration retention, Entry entry) {
+  private Head append(
+      Address owner,
+      boolean inFeed,
+      Head head,
+      Duration retention,
+      Entry entry,
+      byte[] sealedState) {
     Block block = openBlock((int) Math.min(Integer.MAX_VALUE, retention.toSeconds() + 1));
-    if (isObject) {
+    if (inFeed) {
       provenance.writing(owner.type(), block.retentionSeconds);
     }
-    Head appended = block.append(owner, isObject, head, context.time.date(), entry);
+    Head appended = block.append(owner, inFeed, head, context.time.date(), entry, sealedState);
     block.keepUntil(context.now() + 1000L * block.retentionSeconds);
     context.rows.put(block.key, block);
     return appended;

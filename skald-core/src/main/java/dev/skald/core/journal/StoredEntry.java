@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry as it lies in a block, among those of other owners.
  *
- * @param object its owner, for the feed of changes. Null in a saga's entry, and in format 1.
+ * @param object its owner, if the feed of changes shows the entry
  * @param checksum of its owner's address, if that is null
  * @param previous where its owner's entry before it is
  * @param body a slice of the block, as {@code detail} is
@@ -32,6 +32,7 @@ record StoredEntry(
     Entry.Verdict outcome,
     Input body,
     Input detail,
+    @Nullable Input sealedState,
     int end) {
   private static final Entry.Verdict[] VERDICTS = Entry.Verdict.values();
 
@@ -47,6 +48,7 @@ record StoredEntry(
         verdict(old.verdict()),
         old.body(),
         old.detail(),
+        null,
         end);
   }
 

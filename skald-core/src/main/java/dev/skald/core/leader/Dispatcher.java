@@ -191,7 +191,10 @@ final class Dispatcher {
       case Search.Objects wanted -> objects.reader().find(wanted, cursor, limit);
       case Search.Schedules wanted -> objects.reader().schedules(wanted, cursor, limit);
       case Search.Collections wanted -> objects.reader().collections(wanted, cursor, limit);
-case Search.Changes wanted -> objects.reader().changes(wanted, cursor, limit);
+      case Search.Changes wanted ->
+          context.catalog.saga(wanted.type()) != null
+              ? sagas.outcomes(wanted.type(), cursor, limit)
+              : objects.reader().changes(wanted, cursor, limit);
       case Search.Sagas wanted -> sagas.find(wanted, cursor, limit);
       case Search.Entries wanted -> indexes.entries(hash, wanted.term(), cursor, limit);
       case Search.Match wanted -> indexes.match(wanted);

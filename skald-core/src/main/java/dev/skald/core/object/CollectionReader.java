@@ -1,25 +1,27 @@
 package dev.skald.core.object;
 
-import dev.skald.core.context.Scan;
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.ObjectModel;
-import dev.skald.core.state.KeyPage;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.skald.core.wire.Output;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.request.JsonObject;
-import dev.skald.core.state.Table;
-import dev.skald.core.request.Cursors;
-import java.util.ArrayList;
-import dev.skald.core.request.ResultCode;
-import dev.skald.core.request.Response;
-import java.util.List;
-import dev.skald.core.json.Codec;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
+
 import dev.skald.api.Keyed;
+import dev.skald.core.context.Failure;
+import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.json.Codec;
+import dev.skald.core.model.ObjectModel;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
 import dev.skald.core.wire.Input;
+import dev.skald.core.wire.MalformedException;
+import dev.skald.core.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Shows the entries of objects' collections, for one page of an answer. */
 final class CollectionReader {
   /** How many of its entries an object has beside it in a scan. */
@@ -34,13 +36,20 @@ final class CollectionReader {
   private final ObjectModel model;
   private int reads;
 
-  CollectionReader(TurnContext context, ObjectModel model) { this.context = context; this.model = model; }
+  CollectionReader(TurnContext context, ObjectModel model) {
+    this.context = context;
+    this.model = model;
+  }
 
-  boolean hasReadEnough() { return reads >= READS_A_PAGE; }
+  boolean hasReadEnough() {
+    return reads >= READS_A_PAGE;
+  }
 
   /** Adds an object's first entries to its row of a scan, and the cursor of any more. */
   JsonObject addFirst(ObjectRow object, JsonObject row) {
-    if (object.life == 0) { return row; }
+    if (object.life == 0) {
+      return row;
+    }
     Key prefix = Key.of(object.childKey(Table.COLLECTION));
     int length = prefix.bytes().length;
     KeyPage page = context.rows.page(prefix, prefix.endOfPrefix(), IN_A_SCAN);
@@ -50,9 +59,13 @@ final class CollectionReader {
       bytes += entries.getLast().size();
     }
     reads += 1 + entries.size();
-    if (!entries.isEmpty()) { row.array("entries", entries); }
+    if (!entries.isEmpty()) {
+      row.array("entries", entries);
+    }
     Key rest = entries.size() < page.keys().size() ? page.keys().get(entries.size()) : page.next();
-    return rest == null ? row : row.text("more", Cursors.encode(rest.from(length).copyRest().toBytes()));
+    return rest == null
+        ? row
+        : row.text("more", Cursors.encode(rest.from(length).copyRest().toBytes()));
   }
 
   Response page(ObjectRow object, String cursor, int limit) throws Failure {
@@ -65,23 +78,30 @@ final class CollectionReader {
     }
     Output prefix = object.childKey(Table.COLLECTION);
     int length = prefix.size();
-    return Scan.ofPrefix(context, prefix, cursor, limit, "entries", key -> describe(object, key, length));
+    return Scan.ofPrefix(
+        context, prefix, cursor, limit, "entries", key -> describe(object, key, length));
   }
 
   private JsonObject describe(ObjectRow object, Key row, int prefixLength) {
     Input names = row.from(prefixLength);
     String collection = names.string();
-    return new JsonObject().text("collection", collection).text("key", new String(names.raw(names.remaining()), UTF_8))
+    return new JsonObject()
+        .text("collection", collection)
+        .text("key", new String(names.raw(names.remaining()), UTF_8))
         .json("value", show(object, collection, context.rows.require(row, Row.Raw::read).bytes()));
   }
 
   /** A value in the form of this build, or as it is stored if this build can't read it. */
   private byte[] show(ObjectRow object, String collection, byte[] stored) {
     Keyed<?> declared = model.collections().get(collection);
-    if (declared == null) { return stored; }
+    if (declared == null) {
+      return stored;
+    }
     Codec<Object> codec = context.catalog.codecOf(declared);
     try {
       return context.user.runFirmly(object.address, () -> codec.write(codec.fromStore(stored)));
-    } catch (Failure unreadable) { return stored; }
+    } catch (Failure unreadable) {
+      return stored;
+    }
   }
 }

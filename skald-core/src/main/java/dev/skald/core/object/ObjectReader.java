@@ -17,6 +17,7 @@ import dev.skald.core.request.Search;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.value.Stored;
+import dev.skald.core.wire.Input;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class ObjectReader implements Owners {
 
   private final TurnContext context;
   private final ChangeFeed feed;
+  private final StateSeals seals = new StateSeals();
   private final ScheduleBook schedules;
 
   ObjectReader(TurnContext context, Journal journal, ScheduleBook schedules) {
@@ -47,36 +49,52 @@ public final class ObjectReader implements Owners {
 
   /** Its state in the form of this build, so after any migration. */
   private byte[] state(ObjectModel model, ObjectRow object) throws Failure {
+    return show(model, object.address, object.version, object.state);
+  }
+
+  private byte[] show(ObjectModel model, Address object, int version, byte[] state) throws Failure {
     try {
-      return context.user.runFirmly(
-          object.address, () -> model.show(model.read(object.version, object.state)));
+      return context.user.runFirmly(object, () -> model.show(model.read(version, state)));
     } catch (Failure failure) {
       // What is stored can still be shown, such as when the object is quarantined.
-      if (object.state.length == 0
-          || object.version != model.version()
-          || failure.needsAnotherBuild()) {
+      if (state.length == 0 || version != model.version() || failure.needsAnotherBuild()) {
         throw failure;
       }
-      return object.state;
+      return state;
     }
   }
 
   public Response find(Search.Objects search, String cursor, int limit) throws Failure {
     ObjectModel model = model(search.type());
     CollectionReader collections = new CollectionReader(context, model);
-return Scan.ofShard(context, context.rows::page, Table.OBJECT, cursor, rows -> rows >= limit || collections.hasReadEnough(), "objects", key -> describe(model, search, key, collections)); }
+    return Scan.ofShard(
+        context,
+        context.rows::page,
+        Table.OBJECT,
+        cursor,
+        rows -> rows >= limit || collections.hasReadEnough(),
+        "objects",
+        key -> describe(model, search, key, collections));
+  }
 
-public Response collections(Search.Collections search, String cursor, int limit) throws Failure {
-CollectionReader reader = new CollectionReader(context, model(search.type()));
-return reader.page(ObjectRow.load(context.rows, context.catalog.address(search.type(), search.key())), cursor, limit); }
+  public Response collections(Search.Collections search, String cursor, int limit) throws Failure {
+    CollectionReader reader = new CollectionReader(context, model(search.type()));
+    return reader.page(
+        ObjectRow.load(context.rows, context.catalog.address(search.type(), search.key())),
+        cursor,
+        limit);
+  }
 
-  private @Nullable JsonObject describe(ObjectModel model, Search.Objects search, Key key, CollectionReader collections) {
+  private @Nullable JsonObject describe(
+      ObjectModel model, Search.Objects search, Key key, CollectionReader collections) {
     Address address = Address.read(key.from(Table.OWNER_AT));
     if (!address.type().equals(search.type()) || !address.key().startsWith(search.prefix())) {
       return null;
     }
     JsonObject row = rowOf(model, address, search.withState());
-return row != null && search.withCollections() ? collections.addFirst(ObjectRow.load(context.rows, address), row) : row;
+    return row != null && search.withCollections()
+        ? collections.addFirst(ObjectRow.load(context.rows, address), row)
+        : row;
   }
 
   @Override
@@ -119,7 +137,35 @@ return row != null && search.withCollections() ? collections.addFirst(ObjectRow.
 
   public Response changes(Search.Changes search, String cursor, int limit) throws Failure {
     Duration retention = model(search.type()).journalRetention(context.settings.retention());
-    return feed.page(search.type(), retention, cursor, limit);
+    return feed.page(search.type(), retention, cursor, limit, this::describeChange);
+  }
+
+  private JsonObject describeChange(ChangeFeed.Change change) throws Failure {
+    Address object = change.owner();
+    JsonObject json = change.describe(new JsonObject().text("object", object.key()));
+    Input sealed = change.sealedState();
+    if (sealed == null) {
+      return json;
+    }
+    byte[] state = seals.open(ObjectRow.load(context.rows, object), sealed);
+    if (state == null) {
+      return json.json("erased", Json.write(true));
+    }
+    ObjectModel model = model(object.type());
+    int version = ObjectModel.versionOf(state);
+    if (version > model.version()) {
+      throw Failure.duringDeploy(
+          "the feed's next state of " + object.type() + " needs a later build");
+    }
+    try {
+      return json.json("state", show(model, object, version, state))
+          .text("typeHash", typeHash(model));
+    } catch (Failure unreadable) {
+      if (unreadable.code().isTransient()) {
+        throw unreadable;
+      }
+      return json.text("error", unreadable.reason());
+    }
   }
 
   /** For every type, how far overdue its oldest schedule is, if that is at the queue's front. */

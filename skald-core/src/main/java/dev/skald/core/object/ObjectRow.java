@@ -15,6 +15,9 @@ import java.util.List;
 final class ObjectRow implements Row {
   private static final int MOST_OTHER_BYTES = 64;
 
+  /** Added to the version, which is far smaller, if a {@link #feedKey} follows. */
+  private static final int HAS_FEED_KEY = 1 << 20;
+
   final Address address;
   private final Key key;
   int version;
@@ -38,6 +41,9 @@ final class ObjectRow implements Row {
 
   long parkedEvents;
 
+  /** See {@link StateSeals}. It is empty until a state is sealed, and after a deletion. */
+  byte[] feedKey = Bytes.EMPTY;
+
   private ObjectRow(Address address, Key key) {
     this.address = address;
     this.key = key;
@@ -60,7 +66,9 @@ final class ObjectRow implements Row {
   }
 
   private ObjectRow restore(Input in) {
-    version = in.varint();
+    int tagged = in.varint();
+    version = tagged & ~HAS_FEED_KEY;
+    feedKey = tagged == version ? Bytes.EMPTY : in.bytes();
     state = in.bytes();
     journal = Head.read(in);
     life = in.varlong();
@@ -87,12 +95,17 @@ final class ObjectRow implements Row {
 
   @Override
   public int encodedSize(Output scratch) {
-    return state.length + MOST_OTHER_BYTES;
+    return state.length + feedKey.length + MOST_OTHER_BYTES;
   }
 
   @Override
   public void writeTo(Output out) {
-    journal.writeTo(out.varint(version).bytes(state)).varint(life).varint(parkedEvents);
+    if (feedKey.length == 0) {
+      out.varint(version);
+    } else {
+      out.varint(version | HAS_FEED_KEY).bytes(feedKey);
+    }
+    journal.writeTo(out.bytes(state)).varint(life).varint(parkedEvents);
     if (journalBegan != 0) {
       out.varint(journalBegan);
     }

@@ -58,6 +58,7 @@ final class Turns {
   private final Purger purger;
   private final StepKeys stepKeys;
   private final SlowTurns slow;
+  private final StateSeals seals = new StateSeals();
   private final Postings postings;
 
   Turns(
@@ -195,15 +196,18 @@ final class Turns {
     }
     if (deletes) {
       // Its journal ends here, but the feed of changes must tell of the deletion.
-      addEntry(object, done.model(), entry.asDeletion());
+      addEntry(object, done.model(), entry.asDeletion(), Bytes.EMPTY);
       purger.add(object);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
       object.life = 0;
+      object.feedKey = Bytes.EMPTY;
     } else {
       object.version = done.model().version();
       object.state = done.state();
-      addEntry(object, done.model(), entry);
+      boolean inFeed = context.catalog.isInFeed(done.model().name());
+      addEntry(
+          object, done.model(), entry, inFeed ? seals.seal(object, context.loop) : Bytes.EMPTY);
     }
     if (done.model().isIndexed()) {
       postings.set(object.address, deletes ? List.of() : done.terms(), Owners.NEVER);
@@ -262,17 +266,19 @@ final class Turns {
 
   /** Adds a journal entry, and saves the object's row. */
   void record(ObjectRow object, Entry entry) {
-    addEntry(object, context.catalog.object(object.address.type()), entry);
+    addEntry(object, context.catalog.object(object.address.type()), entry, Bytes.EMPTY);
     object.save(context.rows);
   }
 
-  private void addEntry(ObjectRow object, @Nullable ObjectModel model, Entry entry) {
+  private void addEntry(
+      ObjectRow object, @Nullable ObjectModel model, Entry entry, byte[] sealedState) {
     Duration retention = context.settings.retention();
     object.journal =
-        journal.appendForObject(
+        journal.appendToFeed(
             object.address,
             object.journal,
             model == null ? retention : model.journalRetention(retention),
-            entry);
+            entry,
+            sealedState);
   }
 }

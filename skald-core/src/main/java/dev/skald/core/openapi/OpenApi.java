@@ -48,6 +48,10 @@ public final class OpenApi {
     catalog.objects().forEach(api::describeObject);
     catalog.sagas().stream().map(SagaModel::saga).forEach(api::describeSaga);
     catalog.indexes().forEach(index -> api.describeIndex(index, catalog.object(index.type())));
+    catalog.sagas().stream()
+        .map(plan -> plan.saga().name())
+        .filter(catalog::isInFeed)
+        .forEach(type -> api.feed(type, "Follow the outcomes", reference("schemas", "ListedSaga")));
     api.describeBatch();
     app.webhooks().forEach(webhook -> WebhookPaths.describe(api.document, webhook));
     return Json.write(api.document);
@@ -76,16 +80,16 @@ public final class OpenApi {
         .parameters("cursor", "limit")
         .answers(200, "A page of schedules.", reference("schemas", "SchedulePage"))
         .finish();
-    new Operation("get", path + "/collections", name, "collections", "List the collections' entries").parameters("cursor", "limit").answers(200, "A page of entries.", reference("schemas", "CollectionPage")).finish();
-new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
+    new Operation(
+            "get", path + "/collections", name, "collections", "List the collections' entries")
+        .parameters("cursor", "limit")
+        .answers(200, "A page of entries.", reference("schemas", "CollectionPage"))
+        .finish();
+    new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
         .parameters("prefix", "state", "collections", "cursor", "limit")
         .answers(200, "A page of objects, in no useful order.", pageOf(object))
         .finish();
-    new Operation("get", "/v1/changes/" + name, name, "changes", "Follow the changes")
-        .parameters("feedCursor", "limit")
-        .answers(200, "One shard's next changes.", reference("schemas", "ChangePage"))
-        .failsAs("410", "CursorGone")
-        .finish();
+    feed(name, "Follow the changes", changeOf(object));
     for (Handler handler : object.handlers()) {
       if (handler.exposed()) {
         describeHandler(path + "/" + handler.name(), handler);
@@ -118,13 +122,44 @@ new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
         .set("key", Schemas.typed("string"))
         .set("number", schemas.of(long.class).put("description", "Of its last journal entry."))
         .set("state", schemas.of(object.stateType()))
-        .set("error", described("string", "Why this build can't read the state.")).set("entries", reference("schemas", "CollectionEntries")).set("more", described("string", "The cursor of its collections' other entries."));
+        .set("error", described("string", "Why this build can't read the state."))
+        .set("entries", reference("schemas", "CollectionEntries"))
+        .set("more", described("string", "The cursor of its collections' other entries."));
     ObjectNode page = record("objects", "unavailable", "next");
     fields(page)
         .set("objects", Schemas.typed("array").set("items", row))
         .set("unavailable", reference("schemas", "UnavailableShards"))
         .set("next", reference("schemas", "NextCursor"));
     return page;
+  }
+
+  private ObjectNode changeOf(ObjectModel object) {
+    ObjectNode own = record("object");
+    fields(own)
+        .set("object", Schemas.typed("string"))
+        .set("state", schemas.of(object.stateType()))
+        .set("typeHash", reference("schemas", "TypeHash"))
+        .set("erased", described("boolean", "True if a later deletion has erased the state."))
+        .set("error", described("string", "Why this build can't read the state."));
+    ObjectNode change = JsonNodeFactory.instance.objectNode();
+    change.putArray("allOf").add(reference("schemas", "JournalEntry")).add(own);
+    return change;
+  }
+
+  private void feed(String type, String summary, ObjectNode entry) {
+    ObjectNode page = record("entries", "next", "caughtUp");
+    fields(page)
+        .set("entries", Schemas.typed("array").set("items", entry))
+        .set(
+            "next",
+            described("array", "The cursors that replace the one given.")
+                .set("items", Schemas.typed("string")))
+        .set("caughtUp", Schemas.typed("boolean"));
+    new Operation("get", "/v1/changes/" + type, type, "changes", summary)
+        .parameters("feedCursor", "limit")
+        .answers(200, "One shard's next entries.", page)
+        .failsAs("410", "CursorGone")
+        .finish();
   }
 
   private void describeHandler(String path, Handler handler) {

@@ -18,11 +18,17 @@ public sealed interface Search {
   /** Throws IllegalArgumentException if a part of it is beyond the limits. */
   default void check() {}
 
-/** It goes to the shard of one object. */
-sealed interface OfObject extends Search { String key(); }
+  /** It goes to the shard of one object. */
+  sealed interface OfObject extends Search {
+    String key();
+  }
 
-  /** Gives {@code {"objects": [{"key", "number", "state"?, "error"?, "entries"?, "more"?}], "next"}}. */
-  record Objects(String type, String prefix, boolean withState, boolean withCollections) implements Search {
+  /**
+   * Gives {@code {"objects": [{"key", "number", "state"?, "error"?, "entries"?, "more"?}],
+   * "next"}}.
+   */
+  record Objects(String type, String prefix, boolean withState, boolean withCollections)
+      implements Search {
     @Override
     public Output writeTo(Output out) {
       return out.u8(0).string(type).string(prefix).bool(withState).bool(withCollections);
@@ -73,12 +79,19 @@ sealed interface OfObject extends Search { String key(); }
   }
 
   /** Gives {@code {"entries": [{"collection", "key", "value"}], "next"}} for one object. */
-record Collections(String type, String key) implements OfObject {
-@Override public Output writeTo(Output out) { return out.u8(4).string(type).string(key); }
+  record Collections(String type, String key) implements OfObject {
+    @Override
+    public Output writeTo(Output out) {
+      return out.u8(4).string(type).string(key);
+    }
 
-@Override public void check() { Address.checkKey("The key", key); } }
+    @Override
+    public void check() {
+      Address.checkKey("The key", key);
+    }
+  }
 
-/** Gives {@code {"schedules": [...], "next"}} for one object. */
+  /** Gives {@code {"schedules": [...], "next"}} for one object. */
   record Schedules(String type, String key) implements OfObject {
     @Override
     public Output writeTo(Output out) {
@@ -93,7 +106,7 @@ record Collections(String type, String key) implements OfObject {
 
   /**
    * Gives {@code {"entries": [...], "next": [cursor], "caughtUp"}}, from a {@link FeedCursor}: what
-   * has happened to the type's objects, oldest first.
+   * has happened to the type's objects, or how its sagas have ended, oldest first.
    */
   record Changes(String type) implements Search {
     @Override
@@ -123,7 +136,8 @@ record Collections(String type, String key) implements OfObject {
       case 0 -> new Objects(in.string(), in.string(), in.bool(), in.bool());
       case 1 -> new Sagas(in.string(), in.string(), in.string(), in.i64(), in.i64());
       case 2 -> new Schedules(in.string(), in.string());
-      case 3 -> new Changes(in.string()); case 4 -> new Collections(in.string(), in.string());
+      case 3 -> new Changes(in.string());
+      case 4 -> new Collections(in.string(), in.string());
       case 10 -> new Entries(in.string(), Term.read(in));
       case 11 -> new Match(in.string(), in.string(), Term.read(in), in.bool());
       default -> throw new MalformedException("unknown kind of search");

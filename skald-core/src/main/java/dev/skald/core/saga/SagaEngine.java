@@ -64,6 +64,7 @@ public final class SagaEngine {
   private final PublishedResults published;
   private final IndexedSagas indexed;
   private final FamilyInbox relatives;
+  private final OutcomeFeed outcomes;
 
   public SagaEngine(
       TurnContext context,
@@ -90,6 +91,7 @@ public final class SagaEngine {
       store.indexer = indexed::changed;
     }
     relatives = new FamilyInbox(context, store, planner, machine, machine.family);
+    outcomes = new OutcomeFeed(context, journal, store);
   }
 
   /** Starts a saga for a client, once for each id, and answers now or after the request's wait. */
@@ -268,6 +270,10 @@ public final class SagaEngine {
         limit,
         "sagas",
         key -> match(search, Address.read(key.from(Table.OWNER_AT))));
+  }
+
+  public Response outcomes(String type, String cursor, int limit) throws Failure {
+    return outcomes.page(type, cursor, limit, this::rowOf);
   }
 
   private @Nullable JsonObject match(Search.Sagas search, Address address) {

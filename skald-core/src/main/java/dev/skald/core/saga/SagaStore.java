@@ -24,6 +24,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
+import java.time.Duration;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -365,7 +366,11 @@ final class SagaStore {
 
   void record(SagaRow saga, Entry entry) {
     Head before = saga.journal;
-    saga.journal = journal.append(saga.address, before, context.settings.retention(), entry);
+    Duration retention = context.settings.retention();
+    saga.journal =
+        entry.outcome().endsSaga() && context.catalog.isInFeed(saga.address.type())
+            ? journal.appendToFeed(saga.address, before, retention, entry, Bytes.EMPTY)
+            : journal.append(saga.address, before, retention, entry);
     redactor.appended(saga.address, before, saga.journal);
   }
 

@@ -50,7 +50,7 @@ class BlockTest {
               ? shown
               : new Entry(from, shown.message(), shown.key(), body, verdict, detail);
 
-      Head head = block.append(owner, isObject, previous, time, given);
+      Head head = block.append(owner, isObject, previous, time, given, Bytes.EMPTY);
       int end = block.weight();
 
       checks.add(
@@ -70,8 +70,8 @@ class BlockTest {
   @Test
   void blankingAnEntryLeavesTheNamesThatOthersReferTo() {
     Entry entry = new Entry(ANN, "pay", "1", SECRET, Entry.Verdict.APPLIED, SECRET);
-    Head first = block.append(ANN, true, Head.NONE, 5000, entry);
-    Head second = block.append(ANN, true, first, 5000, entry.asDeletion());
+    Head first = block.append(ANN, true, Head.NONE, 5000, entry, Bytes.EMPTY);
+    Head second = block.append(ANN, true, first, 5000, entry.asDeletion(), Bytes.EMPTY);
 
     block.read(first.offset()).blank();
 

@@ -129,6 +129,7 @@ class OpenApiTest {
             "shelf.list",
             "shelf.changes",
             "shelf.schedules",
+            "shelf.collections",
             "loan.list",
             "audit.list",
             "shelf.get",

@@ -46,6 +46,7 @@ public final class Catalog {
   private final Map<String, List<IndexModel>> indexesByType = new HashMap<>();
   private final List<IndexModel> indexes;
   private final Set<String> prefixed;
+  private final Set<String> inFeed;
   private final Codecs codecs;
   private final Measures measures = new Measures();
   private final AnswerTypes answerTypes;
@@ -81,13 +82,8 @@ public final class Catalog {
       Declarations.putOnce(services, service.name(), model, "service");
       model.actions().forEach(a -> Declarations.putOnce(actions, a.type(), a, "action"));
     }
-    prefixed = Set.copyOf(app.placedByPrefix());
-    for (String type : app.placedByPrefix()) {
-      if (!objects.containsKey(type) && !sagas.containsKey(type)) {
-        throw new IllegalArgumentException(
-            "There is no object type or saga " + type + " to place by prefix");
-      }
-    }
+    prefixed = declaredTypes(app.placedByPrefix(), "place by prefix");
+    inFeed = declaredTypes(app.inFeed(), "add to the feed");
     indexes = app.indexes().stream().map(this::addIndex).toList();
     objects.values().forEach(object -> object.indexBy(indexesOf(object.name())));
     objects.values().forEach(this::hashAnswers);
@@ -99,6 +95,16 @@ public final class Catalog {
     return parent.steps().stream()
         .filter(step -> step.work() instanceof Children)
         .map(step -> ((Children<?>) step.work()).saga());
+  }
+
+  private Set<String> declaredTypes(List<String> types, String purpose) {
+    for (String type : types) {
+      if (!objects.containsKey(type) && !sagas.containsKey(type)) {
+        throw new IllegalArgumentException(
+            "There is no object type or saga " + type + " to " + purpose);
+      }
+    }
+    return Set.copyOf(types);
   }
 
   private void requireDeclared(Saga<?, ?> child) {
@@ -194,6 +200,11 @@ public final class Catalog {
 
   public boolean byPrefix(String type) {
     return hasPrefixes() && prefixed.contains(type);
+  }
+
+  /** Whether the feed of changes has that object type's states, or that saga's outcomes. */
+  public boolean isInFeed(String type) {
+    return !inFeed.isEmpty() && inFeed.contains(type);
   }
 
   public AnswerTypes answerTypes() {

@@ -1,14 +1,14 @@
 package dev.skald.core.model;
 
-import dev.skald.api.Keyed;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
 import dev.skald.core.json.Codec;
 import dev.skald.core.value.Immutability;
 import dev.skald.core.value.Leftovers;
+import dev.skald.core.value.Stored;
 import dev.skald.core.value.UnstorableException;
 import dev.skald.core.wire.Output;
 import java.time.Duration;
@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One object type: its handlers, and how its state is stored. */
@@ -32,7 +33,7 @@ public final class ObjectModel {
 
   private final Map<String, Keyed<?>> collections = new TreeMap<>();
 
-ObjectModel(ObjectType<?> type, Codecs codecs) {
+  ObjectModel(ObjectType<?> type, Codecs codecs) {
     this.type = type;
     if (!stateType().isRecord()) {
       throw new IllegalArgumentException("The state of " + type.name() + " must be a record");
@@ -54,9 +55,14 @@ ObjectModel(ObjectType<?> type, Codecs codecs) {
       Handler handler = Handler.of(type.name(), stateType(), message, codecs);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
     }
-Declarations.collections(stateType()).forEach((name, valueTypes) -> {
-// A class around several states may have another's collection of that name.
-if (valueTypes.size() == 1) { collections.put(name, new Keyed<>(name, valueTypes.iterator().next())); } });
+    Declarations.collections(stateType())
+        .forEach(
+            (name, valueTypes) -> {
+              // A class around several states may have another's collection of that name.
+              if (valueTypes.size() == 1) {
+                collections.put(name, new Keyed<>(name, valueTypes.iterator().next()));
+              }
+            });
   }
 
   public String name() {
@@ -76,9 +82,11 @@ if (valueTypes.size() == 1) { collections.put(name, new Keyed<>(name, valueTypes
   }
 
   /** By name, those whose constants tell their values' type. */
-public Map<String, Keyed<?>> collections() { return collections; }
+  public Map<String, Keyed<?>> collections() {
+    return collections;
+  }
 
-public Duration journalRetention(Duration otherwise) {
+  public Duration journalRetention(Duration otherwise) {
     return type.journalRetention().orElse(otherwise);
   }
 
@@ -98,6 +106,11 @@ public Duration journalRetention(Duration otherwise) {
       return sharedInitial != null ? sharedInitial : codec.fromStore(initial);
     }
     return codec.stored().readState(stored, version, read);
+  }
+
+  /** The version of what {@link #write} gave, in any build. */
+  public static int versionOf(byte[] written) {
+    return Stored.version(written, 0);
   }
 
   Codec<Object> codec() {

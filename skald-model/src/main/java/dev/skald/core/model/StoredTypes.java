@@ -19,7 +19,14 @@ record StoredTypes(Schema schema) {
             handler.resultCodec());
       }
     }
-    object.collections().forEach((name, collection) -> add("the values of collection " + object.name() + "." + name, Use.ENTRY, entryCodecs.apply(collection.valueType())));
+    object
+        .collections()
+        .forEach(
+            (name, collection) ->
+                add(
+                    "the values of collection " + object.name() + "." + name,
+                    Use.ENTRY,
+                    entryCodecs.apply(collection.valueType())));
   }
 
   void add(ActionModel action) {

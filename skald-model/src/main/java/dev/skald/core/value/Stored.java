@@ -31,7 +31,7 @@ public final class Stored {
     return length >= HEADER && bytes[from] == FORMAT;
   }
 
-  static int version(byte[] bytes, int from) {
+  public static int version(byte[] bytes, int from) {
     return bytes[from + 1] & 0xFF;
   }
 

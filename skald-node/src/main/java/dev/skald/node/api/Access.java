@@ -12,9 +12,9 @@ enum Access {
   TOKEN,
   READ,
   LIST,
-/** An object's collections, which an export needs as well. */
-CONTENTS,
-CALL,
+  /** An object's collections, which an export needs as well. */
+  CONTENTS,
+  CALL,
   /** A token that may call something. Each call of the batch is checked once it has been read. */
   BATCH,
   START,
@@ -33,8 +33,12 @@ CALL,
       case ANYONE, TOKEN -> {}
       case READ -> require(caller, Verb.READ, in.segment(TYPE_AT), "");
       case LIST -> require(caller, Verb.LIST, in.segment(TYPE_AT), "");
-      case CONTENTS -> { if (!caller.may(Verb.LIST, in.segment(TYPE_AT))) { READ.check(caller, in); } }
-case CALL -> require(caller, Verb.CALL, in.segment(TYPE_AT), in.segment(4));
+      case CONTENTS -> {
+        if (!caller.may(Verb.LIST, in.segment(TYPE_AT))) {
+          READ.check(caller, in);
+        }
+      }
+      case CALL -> require(caller, Verb.CALL, in.segment(TYPE_AT), in.segment(4));
       case BATCH -> {
         if (!caller.mayEver(Verb.CALL)) {
           throw new Rejection(403, lacking(caller, Scope.all(Verb.CALL)));

@@ -1,11 +1,11 @@
 package dev.skald.node.api;
 
-import static dev.skald.node.api.Access.CONTENTS;
 import static dev.skald.node.api.Access.ADMIN;
 import static dev.skald.node.api.Access.ANYONE;
 import static dev.skald.node.api.Access.BATCH;
 import static dev.skald.node.api.Access.CALL;
 import static dev.skald.node.api.Access.CANCEL;
+import static dev.skald.node.api.Access.CONTENTS;
 import static dev.skald.node.api.Access.INSPECT;
 import static dev.skald.node.api.Access.LIST;
 import static dev.skald.node.api.Access.METRICS;
@@ -121,7 +121,8 @@ public final class Api implements Router {
             ask(
                 new Request.Cancel(
                     in.address(2), in.caller.name(), in.caller.may(Scope.Verb.ADMIN))));
-    add(GET, "v1/objects/*/*/schedules", READ, finding::schedules); add(GET, "v1/objects/*/*/collections", CONTENTS, finding::collections);
+    add(GET, "v1/objects/*/*/schedules", READ, finding::schedules);
+    add(GET, "v1/objects/*/*/collections", CONTENTS, finding::collections);
     add(GET, "v1/objects/*", LIST, finding::objects);
     add(GET, "v1/sagas/*", LIST, finding::sagas);
     add(GET, "v1/indexes/*/*", LIST, new IndexRoutes(core, views::catalog)::lookUp);

@@ -32,7 +32,9 @@ final class Finding {
 
   Action objects(Incoming in) throws Rejection {
     in.allowOnly("prefix", "state", "collections", "cursor", "limit");
-    Search search = new Search.Objects(in.segment(2), in.parameter("prefix"), in.flag("state"), in.flag("collections"));
+    Search search =
+        new Search.Objects(
+            in.segment(2), in.parameter("prefix"), in.flag("state"), in.flag("collections"));
     return list(in, search, "objects");
   }
 
@@ -49,12 +51,13 @@ final class Finding {
   }
 
   Action collections(Incoming in) throws Rejection {
-in.allowOnly("cursor", "limit");
-Address object = in.address(2);
-Search search = new Search.Collections(object.type(), object.key());
-return ask(new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize())); }
+    in.allowOnly("cursor", "limit");
+    Address object = in.address(2);
+    Search search = new Search.Collections(object.type(), object.key());
+    return ask(new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
+  }
 
-Action schedules(Incoming in) throws Rejection {
+  Action schedules(Incoming in) throws Rejection {
     Address object = in.address(2);
     Search search = new Search.Schedules(object.type(), object.key());
     return ask(new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));

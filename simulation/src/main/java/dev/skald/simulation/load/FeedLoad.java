@@ -1,0 +1,96 @@
+package dev.skald.simulation.load;
+
+import dev.skald.core.json.Json;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Search;
+import dev.skald.core.wire.Input;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Tour;
+import dev.skald.simulation.lab.Trip;
+import dev.skald.testkit.cluster.FeedReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Follows what the other loads do to one type, and compares its copy with a scan at the end. */
+public final class FeedLoad implements Load {
+  private final Client client;
+  private final RandomGenerator random;
+  private final Search scan;
+  private final FeedReader reader;
+
+  /** The last state of each object, or the status of each saga that has ended. */
+  private final Map<String, JsonNode> copy = new TreeMap<>();
+
+  private final Map<String, Long> numbers = new HashMap<>();
+
+  private FeedLoad(Client client, RandomGenerator random, Search scan) {
+    this.client = client;
+    this.random = random;
+    this.scan = scan;
+    reader = new FeedReader(scan.type(), client::askOk);
+  }
+
+  /** Make them before any other load acts. They need a run in which nothing expires. */
+  public static List<Load> ofEachType(Client client, RandomGenerator random) {
+    return Stream.<Search>concat(
+            Stream.of("account", "shelf").map(type -> new Search.Objects(type, "", true, false)),
+            Stream.of(Trip.DIRECT.name(), Tour.STOP.name())
+                .map(type -> new Search.Sagas(type, "", "", Long.MIN_VALUE, Long.MAX_VALUE)))
+        .<Load>map(scan -> new FeedLoad(client, random, scan))
+        .toList();
+  }
+
+  @Override
+  public void act() {
+    Request.Find request = reader.anyRequest(random, random.nextInt(1, 20));
+    client.once(
+        request,
+        response -> {
+          if (!Client.worthRepeating(response)) {
+            JsonNode page = Json.tree(Client.requireSuccess(request, response).body());
+            if (reader.advance(request, page)) {
+              page.path("entries").forEach(this::take);
+            }
+          }
+        });
+  }
+
+  private void take(JsonNode entry) {
+    if (scan instanceof Search.Sagas) {
+      Invariant.FEED_HAS_NO_GAP.require(
+          copy.put(entry.path("id").asString(), entry.path("status")) == null,
+          () -> "The feed repeats " + entry);
+      return;
+    }
+    String key = entry.path("object").asString();
+    Invariant.FEED_HAS_NO_GAP.requireEqual(
+        "The number of " + entry, entry.path("number").asLong(), numbers.merge(key, 1L, Long::sum));
+    if (entry.path("outcome").asString().equals("deleted")) {
+      copy.remove(key);
+      numbers.remove(key);
+    } else if (entry.has("state") || entry.has("erased")) {
+      copy.put(key, entry.path("state")); // If it is missing, a deletion must follow.
+    }
+  }
+
+  @Override
+  public void audit() {
+    reader.catchUp().forEach(this::take);
+    Map<String, JsonNode> found = new TreeMap<>();
+    String cursor = "";
+    do {
+      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      JsonNode page = client.askOk(new Request.Find(hash, scan, cursor, 1000));
+      page.path("objects").forEach(row -> found.put(row.path("key").asString(), row.path("state")));
+      page.path("sagas").forEach(row -> found.put(row.path("id").asString(), row.path("status")));
+      cursor = page.path("next").stringValue("");
+    } while (!cursor.isEmpty());
+    Invariant.FEED_HAS_NO_GAP.requireEqual("The follower's copy of " + scan.type(), copy, found);
+  }
+}

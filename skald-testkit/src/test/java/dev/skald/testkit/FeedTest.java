@@ -1,0 +1,154 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.ObjectType;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** States and outcomes in the feed of changes. */
+class FeedTest {
+  record Till(long total) {
+    @Exposed
+    record Add(long amount) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        if (amount == 0) {
+          turn.delete();
+        }
+        return new Till(till.total + amount);
+      }
+    }
+
+    record Take(long amount) implements Step<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) throws Refusal {
+        if (amount > till.total) {
+          throw new Refusal("too little");
+        }
+        return new Till(till.total - amount);
+      }
+
+      @Override
+      public Till undo(Till till, Turn<Till> turn) {
+        return new Till(till.total + amount);
+      }
+    }
+  }
+
+  record Cents(long cents) {
+    @Exposed
+    record Add(long amount) implements Event<Cents> {
+      @Override
+      public Cents apply(Cents till, Turn<Cents> turn) {
+        return new Cents(till.cents + 100 * amount);
+      }
+    }
+  }
+
+  private static final Saga<Long, ?> TWICE =
+      Saga.of(
+          "twice",
+          Long.class,
+          plan -> {
+            plan.step("first", (amount, done) -> new Till.Take(amount).to("a"));
+            return plan.step("second", (amount, done) -> new Till.Take(amount).to("a"));
+          });
+  private static final App PLAIN = App.named("tills").object("till", new Till(0)).saga(TWICE);
+  private static final App FULL = PLAIN.addToFeed("till").addToFeed("twice");
+
+  private static List<String> lines(Follower<Follower.Change<Till>> tills) {
+    return tills.poll().stream()
+        .map(change -> change.outcome() + change.state().map(till -> " " + till.total()).orElse(""))
+        .toList();
+  }
+
+  @Test
+  void eachStateAndEachOutcomeComesOnceThroughFaults() {
+    Sim.explore(
+        10,
+        () -> FULL,
+        sim -> {
+          sim.send(new Till.Add(5), "a");
+          var tills = sim.follow(Till.class);
+          var outcomes = sim.follow(TWICE);
+          sim.start(TWICE, "good", 1L).await();
+          sim.start(TWICE, "bad", 2L).await();
+
+          assertThat(lines(tills))
+              .containsExactly("applied 4", "applied 3", "applied 1", "refused", "undone 3");
+          assertThat(outcomes.poll())
+              .containsExactlyInAnyOrder(
+                  new Follower.Ended("good", SagaRun.Status.COMPLETED, ""),
+                  new Follower.Ended("bad", SagaRun.Status.COMPENSATED, "too little"));
+          assertThat(outcomes.poll()).isEmpty();
+        });
+  }
+
+  @Test
+  void neitherIsThereUnlessItsTypeIsAdded() throws Refusal {
+    Sim sim = Sim.of(PLAIN);
+    var tills = sim.follow(Till.class);
+    sim.send(new Till.Add(5), "a");
+
+    assertThat(lines(tills)).containsExactly("applied");
+    assertThatThrownBy(() -> sim.follow(TWICE)).hasMessageContainingAll("404", "addToFeed");
+    assertThatThrownBy(() -> Sim.of(PLAIN.addToFeed("tills")))
+        .hasMessageContaining("no object type or saga tills");
+  }
+
+  @Test
+  void aDeletionErasesEarlierStatesEvenUnderABuildThatAddsNone() throws Refusal {
+    Sim sim = Sim.of(FULL);
+    var tills = sim.follow(Till.class);
+    sim.send(new Till.Add(5), "a");
+    sim.send(new Till.Add(6), "kept");
+    sim.upgrade(PLAIN);
+    sim.send(new Till.Add(0), "a");
+    sim.upgrade(FULL);
+    sim.send(new Till.Add(7), "a");
+
+    assertThat(lines(tills)).containsExactly("applied", "applied 6", "deleted", "applied 7");
+  }
+
+  @Test
+  void aReaderIsToldIfABuildHasLeftOutcomesOut() {
+    Sim sim = Sim.of(FULL);
+    var outcomes = sim.follow(TWICE);
+    sim.upgrade(PLAIN);
+    sim.start(TWICE, "unseen", 1L).await();
+    sim.upgrade(FULL);
+
+    assertThatThrownBy(outcomes::poll).hasMessageContaining("410");
+  }
+
+  @Test
+  void earlierStatesAreMigratedAndLaterOnesWaitForTheirBuild() throws Refusal {
+    App later =
+        App.named("tills")
+            .object(
+                ObjectType.of("till", new Cents(0))
+                    .withMigration(new Till(0), old -> new Cents(100 * old.total())))
+            .addToFeed("till");
+    Sim sim = Sim.of(FULL);
+    var tills = sim.follow(Till.class);
+    sim.send(new Till.Add(5), "a");
+    sim.forceDeploy(later).finish();
+    sim.send(new Cents.Add(1), "a");
+    sim.forceDeploy(FULL).finish();
+    assertThatThrownBy(tills::poll).hasMessageContaining("needs a later build");
+
+    sim.forceDeploy(later).finish();
+    assertThat(tills.as(Cents.class).poll())
+        .extracting(change -> change.state().orElseThrow())
+        .containsExactly(new Cents(500), new Cents(600));
+  }
+}
