@@ -7,11 +7,15 @@ import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Index;
+import dev.skald.api.Saga;
 import dev.skald.api.Turn;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.index.Lookup;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Address;
 import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
@@ -20,8 +24,10 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Reshaper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -148,6 +154,56 @@ class IndexFaultsTest {
       assertThat(cluster.node(0).disk().rows(shard).keySet())
           .filteredOn(key -> key[0] == Table.INDEX_ENTRY.id())
           .hasSizeBetween(CARDS / 20, CARDS / 4);
+    }
+  }
+
+  @Test
+  void callsThatWouldAddToTheBacklogOfAShardAreRefusedUntilItCatchesUp() {
+    App many = PLAIN;
+    for (int i = 0; i < 100; i++) {
+      many = many.index(Index.of(Card.class, "i" + i).by("colour"));
+    }
+    start(many, 2, 1);
+    Network.Trap parcels = cluster.network().trap(frame -> frame.kind() == Frames.Kind.PARCEL);
+    String card = "x".repeat(Address.MAX_KEY_BYTES);
+    int colour = 1;
+    while (colour < 1000 && statusOf(card, new Card.Paint(colour + 1, 1)) == 200) {
+      colour++;
+    }
+    assertThat(statusOf(card, new Card.Paint(colour + 1, 1))).isEqualTo(429);
+    assertThat(statusOf(card, new Card.Paint(colour, 2))).isEqualTo(200);
+    parcels.open();
+    finish();
+    assertThat(statusOf(card, new Card.Paint(colour + 1, 1))).isEqualTo(200);
+  }
+
+  private int statusOf(String card, Card.Paint paint) {
+    return cluster.ask(cluster.node(0), client.call("card", card, paint)).status();
+  }
+
+  @Test
+  void aSagasEntriesGoWhenItIsPurgedOrExpires() {
+    Saga<String, String> saga =
+        Saga.of(
+            "wait",
+            String.class,
+            plan -> plan.awaitSignal("go", String.class, Duration.ofSeconds(1)));
+    start(PLAIN.saga(saga).index(Index.of(saga, "it").by("input")), 3, 1);
+    for (int i = 0; i < 20; i++) {
+      client.persist(Request.start("wait", "s" + i, Json.write("ada"), 0));
+    }
+    finish();
+    new Reshaper(cluster).split(cluster.topology().shards().getFirst());
+    client.askOk(new Request.Purge(new Address("wait", "s0"), ""));
+    assertThat(cluster.time().runUntil(() -> cluster.topology().shards().size() == 4, 60_000))
+        .isTrue();
+    finish();
+    assertThat(FinalState.count(cluster, Table.INDEX_ENTRY)).isEqualTo(19);
+    new Pace(cluster).advance(Duration.ofHours(3));
+    cluster.time().runFor(3000);
+    finish();
+    for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_TIMER)) {
+      assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
     }
   }
 

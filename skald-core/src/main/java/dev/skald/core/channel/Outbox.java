@@ -287,13 +287,15 @@ public final class Outbox {
    * to it should be refused. A backlog of bulk work counts only against more {@code bulk}.
    */
   public boolean congested(Address to, Lane lane, boolean bulk) {
-    if (overQuota(to)) {
-      return true;
-    }
+    return overQuota(to) || congested(to.hash(), lane, bulk);
+  }
+
+  /** The same for the shard that holds {@code hash}. */
+  public boolean congested(int hash, Lane lane, boolean bulk) {
     if (!anyHeld && backlogBytes <= MAX_BACKLOG_BYTES) {
       return false;
     }
-    Channel channel = routes[lane.ordinal()].carrying(to.hash());
+    Channel channel = routes[lane.ordinal()].carrying(hash);
     return channel != null
         && (channel.backlog.bytes - (bulk ? 0 : channel.bulkBytes()) > MAX_BACKLOG_BYTES
             || channel.held(context.loop.millis()));

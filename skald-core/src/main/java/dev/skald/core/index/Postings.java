@@ -3,6 +3,7 @@ package dev.skald.core.index;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.Failure;
@@ -59,6 +60,17 @@ public final class Postings {
   /** The owner has just these terms, from this batch until it expires. */
   public void set(Address owner, List<Term> terms, long expiresAt) {
     replace(owner, terms.isEmpty() ? Posted.NONE : new Posted(terms, dueTime(expiresAt), 0));
+  }
+
+  /** Whether giving the owner these terms would add an entry at a shard that is too far behind. */
+  public boolean anyCongested(Address owner, List<Term> terms) {
+    for (Term term : terms) {
+      if (outbox.congested(term.hashFor(owner), Lane.EVENTS, false)
+          && !of(owner).terms().contains(term)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A saga outlives its expiry if the retention has been raised since it ended. */

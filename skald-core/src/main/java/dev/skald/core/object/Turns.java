@@ -165,6 +165,12 @@ final class Turns {
 
   /** Whether the turn sends to an object or a shard that is too far behind. */
   boolean sendsToCongested(Done done) {
+    if (done.model().isIndexed() && !done.turn().deletes()) {
+      Address object = context.catalog.address(done.model().name(), done.turn().key());
+      if (postings.anyCongested(object, done.terms())) {
+        return true;
+      }
+    }
     for (Effect effect : done.turn().effects()) {
       if (effect instanceof Effect.Post post
           && outbox.congested(post.to(), Lane.EVENTS, fansOut(done))) {

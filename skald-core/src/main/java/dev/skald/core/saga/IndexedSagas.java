@@ -67,7 +67,8 @@ final class IndexedSagas implements Owners {
     SagaModel plan = context.catalog.saga(owner.type(), saga.endedVersion);
     byte[] input = plan == null ? null : repeats.inputOf(saga);
     return new Owners.Reading(
-        plan == null || input == null ? null : termsOf(saga, plan, input), saga.expiresAt);
+        plan == null || input == null || input.length == 0 ? null : termsOf(saga, plan, input),
+        saga.expiresAt);
   }
 
   @Override

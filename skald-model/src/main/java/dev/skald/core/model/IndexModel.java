@@ -8,6 +8,7 @@ import dev.skald.core.wire.Output;
 import dev.skald.core.wire.Sha256;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -78,7 +79,10 @@ public final class IndexModel {
             .distinct()
             .toList();
     Map<String, List<String>> choices = Map.of("status", STATUSES, "awaiting", signals);
-    return new IndexModel(index, index.saga(), root, choices, latest.input().version(), null);
+    Map<Class<?>, Integer> versions = new HashMap<>();
+    plans.forEach(plan -> versions.put(plan.saga().inputType(), plan.input().version()));
+    int migrations = versions.values().stream().mapToInt(Integer::intValue).sum();
+    return new IndexModel(index, index.saga(), root, choices, migrations, null);
   }
 
   private IndexModel(
