@@ -5,6 +5,7 @@ import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
 import dev.skald.simulation.load.AlarmLoad;
+import dev.skald.simulation.load.BillLoad;
 import dev.skald.simulation.load.ChallengeLoad;
 import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
@@ -163,7 +164,8 @@ final class Run {
             () -> new AlarmLoad(client, dice, time),
             () -> new ShelfLoad(client, dice),
             () -> new ChallengeLoad(client, dice, world.cluster()),
-            () -> new TourLoad(client, dice, time, world.provider(), world.post()));
+            () -> new TourLoad(client, dice, time, world.provider(), world.post()),
+            () -> new BillLoad(client, dice, world.cluster(), world.provider(), world.post()));
     if (onlyCheckouts) {
       return List.of(kinds.getFirst().get());
     }

@@ -125,6 +125,12 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
       return this;
     }
 
+    /** As {@link #orElse}, for work with any result. The step's is then null, or empty. */
+    public Single<I, W, R> onRefused(String name, AfterRefusal<I, Work<?>> work) {
+      addFallback(name, always(), work, false);
+      return this;
+    }
+
     /**
      * Tries the work before it again under a new key, once for each of {@code waits}, and that long
      * after the last refusal. The saga's deadline begins anew with each round.
@@ -162,7 +168,7 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
       return this;
     }
 
-    /** As {@link #orElse}, for work with any result. The step's is then null, or empty. */
+    /** As {@link Single#onRefused}. */
     public Final<I, W, R> onRefused(String name, AfterRefusal<I, FinalWork<?>> work) {
       addFallback(name, always(), work, false);
       return this;

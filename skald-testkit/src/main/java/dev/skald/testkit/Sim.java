@@ -12,6 +12,7 @@ import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.core.deploy.PlanRoutes;
 import dev.skald.core.index.Lookup;
 import dev.skald.core.json.AnswerJson;
 import dev.skald.core.json.Json;
@@ -22,6 +23,7 @@ import dev.skald.core.model.SagaModel;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.wire.Bytes;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.FeedReader;
@@ -76,6 +78,7 @@ public final class Sim {
   private final List<Build> builds = new ArrayList<>();
 
   private @Nullable Deployment deployment;
+  private PlanRoutes routes = PlanRoutes.NONE;
 
   private final LostAnswers lostAnswers = new LostAnswers();
   private boolean keepsAnswers;
@@ -224,8 +227,8 @@ public final class Sim {
 
   /**
    * Starts a saga, and waits until its start is durable. A client can't choose the version of the
-   * plan: it gets the highest that every node has. Outside a {@link #deploy}, naming any other
-   * version is an error.
+   * plan: it gets the highest that every node has, or that of a {@link #route}. Outside a {@link
+   * #deploy}, naming any other version is an error.
    */
   public <I, O> SagaRun<O> start(Saga<I, O> saga, String id, I input) {
     requireStartable(saga);
@@ -237,12 +240,12 @@ public final class Sim {
   private void requireStartable(Saga<?, ?> saga) {
     Build latest = builds.getFirst();
     SagaModel highest = latest.catalog().saga(saga.name());
-    if (highest != null
-        && highest.saga().version() != saga.version()
-        && (deployment == null || deployment.finished())) {
+    int started =
+        highest == null ? saga.version() : routes.versionFor(saga.name(), highest.saga().version());
+    if (started != saga.version() && (deployment == null || deployment.finished())) {
       throw new IllegalArgumentException(
           "Clients start version %d of %s, not version %d. To have a saga of an older version running, start it on the older build, and then call upgrade."
-              .formatted(highest.saga().version(), saga.name(), saga.version()));
+              .formatted(started, saga.name(), saga.version()));
     }
   }
 
@@ -320,6 +323,38 @@ public final class Sim {
   /** Follows the outcomes of a saga that {@link App#addToFeed} names, from now on. */
   public Follower<Follower.Ended> follow(Saga<?, ?> saga) {
     return Follower.ofSagas(new FeedReader(saga.name(), caller::expectSuccess));
+  }
+
+  /**
+   * Gives new sagas that version of their plan, as {@code skald route} does. Faults are suspended
+   * until every node has heard of it.
+   *
+   * @throws IllegalStateException if the command would be refused
+   */
+  public void route(Saga<?, ?> plan) {
+    changeRoute(
+        Request.cluster("route", plan.name(), Json.write(new PlanRoutes.Target(plan.version()))));
+    routes = routes.with(plan.name(), plan.version());
+  }
+
+  /** Takes back the {@link #route} of that saga, which may be given by any of its versions. */
+  public void clearRoute(Saga<?, ?> saga) {
+    changeRoute(Request.cluster("clear-route", saga.name(), Bytes.EMPTY));
+    routes = routes.without(saga.name());
+  }
+
+  private void changeRoute(Request change) {
+    Response response = caller.ask(change);
+    if (!response.code().succeeded()) {
+      throw new IllegalStateException(Caller.detail(response));
+    }
+    nemesis.heal();
+    Request look = Request.cluster("builds", "", Bytes.EMPTY);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    while (!caller.expectSuccess(look).path("heard").asBoolean()) {
+      cluster.time().runFor(250);
+    }
+    nemesis.start();
   }
 
   /** What {@code skald stalled} would list, a line each: the type and key, the work, and why. */

@@ -164,6 +164,15 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void setsListsAndClearsARoute() {
+    succeed("route", "checkout", "--plan", 1);
+    assertThat(succeed("route")).contains("New sagas of checkout get plan 1.");
+    assertThat(run("route", "checkout", "--plan", 7).err()).contains("lacks plan 7 of checkout");
+    assertThat(run("route", "checkout").exit()).isEqualTo(2);
+    assertThat(succeed("route", "checkout", "--clear")).contains("the latest version");
+  }
+
+  @Test
   void aNodeCanBeToldToLeadNothingAndThenToLeadAgain() throws InterruptedException {
     assertThat(succeed("lead-nothing", "n2")).containsPattern("n2 .*barred");
     while (!succeed("nodes").contains(" 0 (barred)")) {

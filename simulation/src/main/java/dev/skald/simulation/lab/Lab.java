@@ -45,6 +45,8 @@ public final class Lab {
         .saga(Trip.APPROVED)
         .saga(Tour.STOP)
         .saga(Tour.SAGA)
+        .saga(Bill.FIRST)
+        .saga(Bill.SECOND)
         .service(post)
         .addToFeed("account")
         .addToFeed("shelf")

@@ -4,14 +4,15 @@ import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.Refusal;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletionStage;
 
 /** A service that is called by blocking code, and remembers the keys used for each reference. */
 public final class Post {
-  private final Map<String, Set<String>> keys = new HashMap<>();
+  /** With the true time at which each was first used, in that order. */
+  private final Map<String, Map<String, Long>> keys = new HashMap<>();
 
   /** Is applied with its reference as the result, or refused. */
   public record Letter(String reference, boolean refuse, Flaw flaw)
@@ -21,7 +22,9 @@ public final class Post {
       String key = attempt.idempotencyKey();
       return attempt.blocking(
           () -> {
-            post.keys.computeIfAbsent(reference, unused -> new TreeSet<>()).add(key);
+            post.keys
+                .computeIfAbsent(reference, unused -> new LinkedHashMap<>())
+                .putIfAbsent(key, Lab.time().trueMillis());
             if (flaw.pass(refuse)) {
               throw Refusal.keyChecked("asked to refuse");
             }
@@ -32,6 +35,11 @@ public final class Post {
 
   /** How many different letters with that reference there have been. */
   public int letters(String reference) {
-    return keys.getOrDefault(reference, Set.of()).size();
+    return times(reference).size();
+  }
+
+  /** When each of them was first sent. */
+  public List<Long> times(String reference) {
+    return List.copyOf(keys.getOrDefault(reference, Map.of()).values());
   }
 }

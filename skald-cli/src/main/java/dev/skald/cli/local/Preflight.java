@@ -57,12 +57,13 @@ final class Preflight implements UpgradeCheck.Cluster {
   }
 
   /** Waits until the announced build is everywhere and every node knows, so all of it is in use. */
-  void awaitAgreement(Duration timeout) throws IOException, InterruptedException {
+  BuildsView awaitAgreement(Duration timeout) throws IOException, InterruptedException {
     long deadline = millis() + timeout.toMillis();
-    for (BuildsView view = directory.builds();
-        !view.heard() || view.next() != null;
-        view = directory.builds()) {
-      if (millis() > deadline) {
+    while (true) {
+      BuildsView view = directory.builds();
+      if (view.heard() && view.next() == null) {
+        return view;
+      } else if (millis() > deadline) {
         throw new IOException(
             "Some node has not reported the new build, so its new plans and handlers are not in use");
       }

@@ -17,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,14 @@ public final class UpgradeCommand extends RollingCommand {
         throw failure;
       }
       if (everywhere) {
-        preflight.awaitAgreement(timeout());
+        Map<String, Integer> routes = preflight.awaitAgreement(timeout()).routes();
+        if (routes != null) {
+          routes.forEach(
+              (saga, plan) ->
+                  say(
+                      "New sagas of %s still get plan %d, until you run skald route %1$s --clear."
+                          .formatted(saga, plan)));
+        }
       } else {
         say(
             "The cluster is ready for the new code. "

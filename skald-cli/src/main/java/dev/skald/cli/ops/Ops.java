@@ -25,6 +25,7 @@ public final class Ops {
           ExportCommand.class,
           FollowCommand.class,
           RunningCommand.class,
+          RouteCommand.class,
           StalledCommand.class,
           RetryCommand.class,
           ReleaseCallsCommand.class,

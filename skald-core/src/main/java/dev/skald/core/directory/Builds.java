@@ -10,12 +10,15 @@ import dev.skald.core.deploy.Announcement;
 import dev.skald.core.deploy.BuildsView;
 import dev.skald.core.deploy.KeptKeys;
 import dev.skald.core.deploy.Manifest;
+import dev.skald.core.deploy.Parts;
 import dev.skald.core.deploy.Placements;
+import dev.skald.core.deploy.PlanRoutes;
 import dev.skald.core.deploy.Schema;
 import dev.skald.core.json.BadJsonException;
 import dev.skald.core.json.ClientJson;
 import dev.skald.core.json.Json;
 import dev.skald.core.legacy.OldSchema;
+import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
@@ -45,6 +48,8 @@ import org.slf4j.LoggerFactory;
 public final class Builds {
   private static final Logger LOG = LoggerFactory.getLogger(Builds.class);
   private static final ClientJson<Announcement> ANNOUNCEMENT = ClientJson.of(Announcement.class);
+  private static final ClientJson<PlanRoutes.Target> TARGET =
+      ClientJson.of(PlanRoutes.Target.class);
 
   /** An announcement lapses if no node has changed its build for this long. */
   private static final long ANNOUNCED_MILLIS = 3_600_000;
@@ -94,7 +99,7 @@ public final class Builds {
     // Nodes may hold agreements that this shard has lost, and take only later revisions.
     long least = (long) context.lineage.era() << Integer.SIZE;
     if (agreement.revision() < least) {
-      revise(least, agreement.placements());
+      revise(least, agreement.placements(), agreement.routes());
     }
     place(history.byWholeKey());
     record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
@@ -123,7 +128,8 @@ public final class Builds {
                 0,
                 old.keys(),
                 Set.of(),
-                old.placements());
+                old.placements(),
+                old.routes());
         rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
       } else if (kind == NODE || kind == BUILD || kind == NEXT || kind == RETENTION) {
         rows.delete(key);
@@ -152,11 +158,11 @@ public final class Builds {
   private void place(Placements more) {
     Placements all = agreement.placements().with(more);
     if (!all.equals(agreement.placements())) {
-      revise(agreement.revision() + 1, all);
+      revise(agreement.revision() + 1, all, agreement.routes());
     }
   }
 
-  private void revise(long revision, Placements placements) {
+  private void revise(long revision, Placements placements, PlanRoutes routes) {
     agree(
         new Agreement(
             revision,
@@ -166,7 +172,8 @@ public final class Builds {
             agreement.retentionMillis(),
             agreement.keys(),
             agreement.outdated(),
-            placements));
+            placements,
+            routes));
   }
 
   BuildReport.Reply receive(int node, BuildReport report) {
@@ -284,7 +291,8 @@ public final class Builds {
             retention,
             keys,
             outdated,
-            placed))) {
+            placed,
+            agreement.routes()))) {
       agree(
           new Agreement(
               agreement.revision() + 1,
@@ -294,7 +302,8 @@ public final class Builds {
               retention,
               keys,
               outdated,
-              placed));
+              placed,
+              agreement.routes()));
     }
   }
 
@@ -350,14 +359,53 @@ public final class Builds {
     return nodes.stream().filter(digestByNode::containsKey).map(digestByNode::get).toList();
   }
 
-  /** Takes an {@link Announcement}. */
-  void announce(byte[] body) throws Failure {
-    Announcement word;
+  /** Takes a {@link PlanRoutes.Target}. {@code nodes} are as for {@link #update}. */
+  void route(String saga, byte[] body, Set<Integer> nodes) throws Failure {
+    int version = read(TARGET, body).plan();
+    List<Manifest> builds = buildsOf(nodes);
+    if (next != null) {
+      builds.add(next.build());
+    }
+    SagaModel latest = context.env.catalog().saga(saga);
+    SagaModel plan = context.env.catalog().saga(saga, version);
+    String name = "plan " + version + " of " + saga;
+    if (latest == null) {
+      throw new Failure(ResultCode.NOT_FOUND, "there is no saga type \"" + saga + "\"");
+    } else if (plan == null
+        || !builds.stream().allMatch(build -> Parts.hasPlan(build.parts(), saga, version))) {
+      throw new Failure(
+          ResultCode.CONFLICT, "a build that is running or being deployed lacks " + name);
+    } else if (latest.saga().exposed() && !plan.saga().exposed()) {
+      throw new Failure(ResultCode.CONFLICT, name + " is internal, so clients could not start it");
+    }
+    setRoutes(agreement.routes().with(saga, version));
+  }
+
+  void clearRoute(String saga) throws Failure {
+    if (context.env.catalog().saga(saga) == null
+        && !agreement.routes().versions().containsKey(saga)) {
+      throw new Failure(ResultCode.NOT_FOUND, "there is no saga type \"" + saga + "\"");
+    }
+    setRoutes(agreement.routes().without(saga));
+  }
+
+  private void setRoutes(PlanRoutes routes) {
+    if (!routes.equals(agreement.routes())) {
+      revise(agreement.revision() + 1, agreement.placements(), routes);
+    }
+  }
+
+  private static <T> T read(ClientJson<T> form, byte[] body) throws Failure {
     try {
-      word = ANNOUNCEMENT.read(body);
+      return form.read(body);
     } catch (BadJsonException bad) {
       throw new Failure(ResultCode.INVALID, String.valueOf(bad.getMessage()));
     }
+  }
+
+  /** Takes an {@link Announcement}. */
+  void announce(byte[] body) throws Failure {
+    Announcement word = read(ANNOUNCEMENT, body);
     if (word.build().format() < agreement.format()) {
       throw new Failure(
           ResultCode.CONFLICT,
@@ -366,6 +414,10 @@ public final class Builds {
     List<String> moved = agreement.placements().changedBy(Placements.of(word.build().parts()));
     if (!moved.isEmpty()) { // Force can't help, since its nodes would not start.
       throw new Failure(ResultCode.CONFLICT, String.join(" ", moved));
+    }
+    List<String> unroutable = agreement.routes().lackedBy(word.build());
+    if (!unroutable.isEmpty()) { // Its nodes could start no such saga.
+      throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
     List<String> obstacles = history.unreadableBy(word.build().schema());
     if (!obstacles.isEmpty() && !word.force()) {
@@ -407,7 +459,13 @@ public final class Builds {
             && live.stream()
                 .allMatch(n -> revisionByNode.getOrDefault(n, 0L) >= agreement.revision());
     String announced = next == null ? null : HexFormat.of().toHexDigits(next.digest());
-    return new BuildsView(agreement.format(), heard, nodes, announced, List.copyOf(leaving));
+    return new BuildsView(
+        agreement.format(),
+        heard,
+        nodes,
+        announced,
+        List.copyOf(leaving),
+        agreement.routes().versions());
   }
 
   private void setHistory(Schema later) {

@@ -49,7 +49,8 @@ public final class Directory {
   /** Longer than a leader acts on an order that is no longer repeated. */
   private static final long LAPSE_MILLIS = 7000;
 
-  private static final Set<String> BUILD_VERBS = Set.of("builds", "announce", "withdraw");
+  private static final Set<String> BUILD_VERBS =
+      Set.of("builds", "announce", "withdraw", "route", "clear-route");
 
   private static final Pattern RANGE = Pattern.compile("(\\d{1,10})-(\\d{1,10})");
 
@@ -198,6 +199,10 @@ public final class Directory {
       builds.announce(request.body());
     } else if (request.verb().equals("withdraw")) {
       builds.withdraw();
+    } else if (request.verb().equals("route")) {
+      builds.route(request.subject(), request.body(), mayLead(state()));
+    } else if (request.verb().equals("clear-route")) {
+      builds.clearRoute(request.subject());
     }
     ClusterState state = state();
     builds.update(mayLead(state));

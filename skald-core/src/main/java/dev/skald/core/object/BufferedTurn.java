@@ -278,9 +278,21 @@ final class BufferedTurn implements Turn<Object> {
     startSaga(saga, id, input, replyTo(callback));
   }
 
+  /** The plan to which an operator has routed new sagas, if that takes the same input. */
+  private SagaModel routed(SagaModel named) {
+    Saga<?, ?> saga = named.saga();
+    int version = context.agreement().routes().versionFor(saga.name(), saga.version());
+    SagaModel routed = version == saga.version() ? named : catalog.saga(saga.name(), version);
+    if (routed == null) {
+      throw guard.fail(new UnavailableCodeException("plan " + version + " of " + saga.name()));
+    }
+    return routed.saga().inputType() == saga.inputType() ? routed : named;
+  }
+
   private void startSaga(Saga<?, ?> saga, String id, Object input, @Nullable ReplyTo replyTo) {
     SagaModel named = modelOf(saga);
-    SagaModel model = catalog.startable(named, context.agreement());
+    SagaModel model =
+        catalog.startable(replyTo == null ? routed(named) : named, context.agreement());
     // A callback was written for the named plan's result, whose type is not known here.
     if (model == null
         || model.saga().inputType() != named.saga().inputType()

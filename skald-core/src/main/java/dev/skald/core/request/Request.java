@@ -500,8 +500,9 @@ public sealed interface Request {
    * Asks the directory, which is in the first shard, and gives the cluster's overview.
    *
    * @param verb list, add, drain, remove, activate, lead, lead-nothing or split; or builds,
-   *     announce or withdraw, which give a view of the builds instead
-   * @param subject a node's name, or for a split the shard's range as START-END
+   *     announce, withdraw, route or clear-route, which give a view of the builds instead
+   * @param subject a node's name, a route's type of saga, or for a split the shard's range as
+   *     START-END
    */
   record Cluster(String verb, String subject, byte[] body) implements Request {
     @Override

@@ -14,6 +14,7 @@ import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.context.UserCode;
+import dev.skald.core.deploy.Agreement;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
@@ -140,7 +141,16 @@ public final class SagaEngine {
   }
 
   private SagaModel startable(SagaModel highest) throws Failure {
-    SagaModel plan = context.catalog.startable(highest, context.agreement());
+    Agreement agreement = context.agreement();
+    String type = highest.saga().name();
+    int version = agreement.routes().versionFor(type, highest.saga().version());
+    SagaModel routed =
+        version == highest.saga().version() ? highest : context.catalog.saga(type, version);
+    if (routed == null) {
+      throw Failure.duringDeploy(
+          "new sagas are routed to plan " + version + ", which this build lacks; see skald route");
+    }
+    SagaModel plan = context.catalog.startable(routed, agreement);
     if (plan == null || !plan.saga().exposed()) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(highest.part()));
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys which idempotency keys are certainly still kept
  * @param outdated the nodes whose build can't change all that another running build stores
  * @param placements those of every type that the cluster has run
+ * @param routes the plans that an operator has chosen for new sagas
  */
 public record Agreement(
     long revision,
@@ -29,7 +30,8 @@ public record Agreement(
     long retentionMillis,
     KeptKeys keys,
     Set<Integer> outdated,
-    Placements placements) {
+    Placements placements,
+    PlanRoutes routes) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
   public static final Agreement INITIAL =
@@ -41,7 +43,8 @@ public record Agreement(
           0,
           new KeptKeys(0, 0),
           Set.of(),
-          Placements.of(Set.of()));
+          Placements.of(Set.of()),
+          PlanRoutes.NONE);
 
   public static Agreement read(Input in) {
     long revision = in.varlong();
@@ -59,7 +62,8 @@ public record Agreement(
             retentionMillis,
             new KeptKeys(retentionMillis, 0),
             Set.of(),
-            Placements.of(everywhere == null ? Set.of() : everywhere))
+            Placements.of(everywhere == null ? Set.of() : everywhere),
+            PlanRoutes.NONE)
         : new Agreement(
             revision,
             format,
@@ -68,7 +72,8 @@ public record Agreement(
             retentionMillis,
             new KeptKeys(in.varlong(), in.varlong()),
             Set.copyOf(in.list(Input::varint)),
-            Placements.read(in));
+            Placements.read(in),
+            PlanRoutes.read(in));
   }
 
   public Output writeTo(Output out) {
@@ -76,7 +81,7 @@ public record Agreement(
     out.varint(retentionMillis).varint(keys.retentionMillis()).varint(keys.from());
     out.varint(outdated.size());
     outdated.stream().sorted().forEach(out::varint);
-    return placements.writeTo(out);
+    return routes.writeTo(placements.writeTo(out));
   }
 
   /** For how long a node whose own retention is that must remember keys and ended sagas. */

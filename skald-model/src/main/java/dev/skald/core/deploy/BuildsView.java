@@ -1,6 +1,7 @@
 package dev.skald.core.deploy;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param next the announced build
  * @param leaving the parts that some node has and the announced build lacks, and the commands whose
  *     results it could not read
+ * @param routes see {@link PlanRoutes}. Null from a release that has none.
  */
 public record BuildsView(
-    int format, boolean heard, List<Node> nodes, @Nullable String next, List<String> leaving) {
+    int format,
+    boolean heard,
+    List<Node> nodes,
+    @Nullable String next,
+    List<String> leaving,
+    @Nullable Map<String, Integer> routes) {
 
   /**
    * One node, as it last reported.

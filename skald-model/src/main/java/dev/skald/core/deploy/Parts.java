@@ -1,5 +1,6 @@
 package dev.skald.core.deploy;
 
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -9,6 +10,7 @@ import java.util.regex.Pattern;
 public final class Parts {
 
   private static final String ACTION = "action ";
+  private static final String PLAN = "plan ";
 
   private static final Pattern OF_TYPE =
       Pattern.compile("(?:handler|plan \\d+ of|prefix of) ([\\w-]+)");
@@ -30,7 +32,20 @@ public final class Parts {
 
   /** {@code shape} is the hash of the steps, so a plan changed in place is another part. */
   public static String plan(String sagaType, int version, int shape) {
-    return "plan " + version + " of " + sagaType + " (" + HexFormat.of().toHexDigits(shape) + ")";
+    return startOfPlan(sagaType, version) + HexFormat.of().toHexDigits(shape) + ")";
+  }
+
+  private static String startOfPlan(String sagaType, int version) {
+    return PLAN + version + " of " + sagaType + " (";
+  }
+
+  /** Whether that version is among the parts, whatever its steps. */
+  public static boolean hasPlan(Collection<String> parts, String sagaType, int version) {
+    return parts.stream().anyMatch(part -> part.startsWith(startOfPlan(sagaType, version)));
+  }
+
+  static boolean isPlan(String part) {
+    return part.startsWith(PLAN);
   }
 
   /** A build has this if it places that object type or saga by prefix. */

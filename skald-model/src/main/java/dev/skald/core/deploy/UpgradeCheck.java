@@ -116,8 +116,12 @@ public final class UpgradeCheck {
   }
 
   private String explain(Map<String, Long> stranded) {
+    String end =
+        stranded.keySet().stream().anyMatch(Parts::isPlan)
+            ? ". To give new sagas an earlier plan while those finish, use skald route."
+            : ".";
     return stranded.entrySet().stream()
         .map(need -> describe(need.getKey()) + ", needed by " + need.getValue())
-        .collect(Collectors.joining("; ", "It lacks code that stored work needs: ", "."));
+        .collect(Collectors.joining("; ", "It lacks code that stored work needs: ", end));
   }
 }

@@ -163,6 +163,12 @@ public final class Api implements Router {
     add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
     add(PUT, "v1/admin/builds/next", ADMIN, in -> directory("announce", ""));
     add(POST, "v1/admin/builds/withdraw", ADMIN, in -> directory("withdraw", ""));
+    add(PUT, "v1/admin/builds/routes/*", ADMIN, in -> directory("route", in.segment(4)));
+    add(
+        POST,
+        "v1/admin/builds/routes/*/clear",
+        ADMIN,
+        in -> directory("clear-route", in.segment(4)));
     add(GET, "v1/admin/needs", INSPECT, this::needs);
     add(
         GET,

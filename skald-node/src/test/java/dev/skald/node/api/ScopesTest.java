@@ -78,6 +78,8 @@ class ScopesTest extends ApiFixture {
       POST /v1/admin/nodes/n1/drain           |
       POST /v1/admin/nodes/n1/lead-nothing    |
       POST /v1/admin/rebuild                  |
+      PUT /v1/admin/builds/routes/checkout    |
+      POST /v1/admin/builds/routes/c/clear    |
       PUT /v1/admin/nodes/n9                  |
       POST /v1/admin/shards/0-8/split         |
       POST /v1/admin/assume-lost/n1           |
