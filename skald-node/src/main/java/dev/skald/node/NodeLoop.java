@@ -44,6 +44,11 @@ final class NodeLoop implements Loop {
           }
 
           @Override
+          public boolean behind() {
+            return worker.behind();
+          }
+
+          @Override
           public void sendOutputs() {
             worker.sendOutputs();
           }

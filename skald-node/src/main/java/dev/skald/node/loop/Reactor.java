@@ -40,6 +40,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     /** May run the application's code. Returns true to be called again without waiting. */
     boolean work();
 
+    /** Whether {@link #work} ran out of time, so that the next round must not be put off. */
+    default boolean behind() {
+      return false;
+    }
+
     /** The quick part of {@link #work}, whose results others wait for. */
     default void sendOutputs() {}
 
@@ -91,7 +96,6 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private @Nullable Job job;
   private RoundPacer pacer = RoundPacer.NONE;
   private boolean moreWork = true;
-  private boolean jobHasWork;
 
   /** The longest work of the last few rounds. Turns come in runs, with short rounds between. */
   private long recentWorkNanos;
@@ -237,7 +241,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private void round(Job job) {
     Thread.interrupted(); // A handler may have set it, and a selector would then spin.
     rounds.setRelease(rounds.getPlain() + 1);
-    pacer.awaitRound(jobHasWork);
+    pacer.awaitRound(job.behind());
     io.run(polling);
     long now = getCurrentTimeNanos();
     for (Runnable timer; (timer = pollScheduledTask(now)) != null; ) {
@@ -249,7 +253,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
       flush(job);
     }
     long began = System.nanoTime();
-    jobHasWork = job.work();
+    boolean jobHasWork = job.work();
     recentWorkNanos = Math.max(System.nanoTime() - began, recentWorkNanos - recentWorkNanos / 8);
     moreWork = flush(job);
     boolean workLeft = runClosingTasks() || jobHasWork;
