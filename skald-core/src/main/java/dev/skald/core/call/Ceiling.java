@@ -81,7 +81,7 @@ final class Ceiling {
   void advance(long now, double ceiling) {
     perSecond = ceiling;
     double earned = pace() * (now - filledAt) / 1000;
-    tokens = Math.clamp(tokens + earned, -chance(), 1 + pace() * BURST_SECONDS);
+    tokens = Math.clamp(tokens + earned, -2 * chance(), 1 + pace() * BURST_SECONDS);
     debt = Math.clamp(debt + left - earned, 0, 1 + pace() * MOST_DEBT_SECONDS);
     lastSecond.add(now, left);
     left = 0;
@@ -99,7 +99,7 @@ final class Ceiling {
   }
 
   boolean hasRoomForNew() {
-    return hasRoom(-chance(), PEAK * perSecond + chance());
+    return hasRoom(-2 * chance(), PEAK * perSecond + chance());
   }
 
   boolean hasRoomForHeld() {

@@ -12,6 +12,9 @@ final class NormalRate {
   /** The most that is taken off the rate for its error, which leaves any pace well above it. */
   private static final double MOST_ALLOWANCE = 0.08;
 
+  /** An earlier leader's rate may rest on as few seconds as this. */
+  private static final int SECONDS_INHERITED = 3;
+
   private static final int NONE = -1;
 
   private final int[] counts = new int[SECONDS];
@@ -28,8 +31,8 @@ final class NormalRate {
   private double floor;
 
   NormalRate(int saved) {
-    Arrays.fill(counts, saved);
-    seconds = saved == 0 ? 0 : SECONDS;
+    next = seconds = saved == 0 ? 0 : SECONDS_INHERITED;
+    Arrays.fill(counts, 0, seconds, saved);
     rate = floor = saved;
   }
 

@@ -78,6 +78,9 @@ final class Pacer {
   private long settlesAt;
   private long callsSinceFault;
 
+  /** Whether this second has shown a burst, which then explains any refusals. */
+  private boolean bursting;
+
   /** Work that arose before this has been delayed by a fault. */
   private long delayedUntil = Long.MIN_VALUE;
 
@@ -180,6 +183,7 @@ final class Pacer {
     double expected = normal.perSecond() * (now - faultBegan) / 1000;
     if (++callsSinceFault > BURST * expected + 3 * Math.sqrt(expected)) {
       recovering = afterOutage;
+      bursting = true;
       lastDelayedAt = Long.MIN_VALUE;
     }
   }
@@ -286,7 +290,7 @@ final class Pacer {
   private void endSecond(boolean backlog, long now) {
     // An outage lasts until clients find their way back, which a load balancer can put off.
     boolean away = afterOutage && starvedMillis > 0 && starvedMillis < LONGEST_RECOVERY_MILLIS / 2;
-    boolean starved = (serviceFull || away) && calls < STARVED * normal.perSecond();
+    boolean starved = (serviceFull || away) && !bursting && calls < STARVED * normal.perSecond();
     starvedMillis = starved ? starvedMillis + 1000 : 0;
     if (starved) {
       fault(starvedMillis, now);
@@ -297,6 +301,6 @@ final class Pacer {
     ceiling.secondEnded();
     secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
     calls = 0;
-    disturbed = serviceSlow = serviceFull = false;
+    disturbed = serviceSlow = serviceFull = bursting = false;
   }
 }

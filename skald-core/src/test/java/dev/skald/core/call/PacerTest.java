@@ -25,7 +25,7 @@ class PacerTest {
   void aFaultsLengthSetsItsRecoveryAndCeiling(long gap, long recoveryMillis, double ceiling) {
     pacer = afterAGapOf(gap);
 
-    assertThat(pacer.pace()).isBetween(0.93 * ceiling * RATE, ceiling * RATE);
+    assertThat(pacer.pace()).isBetween(0.92 * ceiling * RATE, ceiling * RATE);
     assertThat(recoverAt(RATE, () -> {})).isEqualTo(recoveryMillis);
   }
 
