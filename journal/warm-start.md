@@ -66,6 +66,8 @@ profiles, but the ranges overlap, and so few runs can't rule out a loss of a ten
 
 ## The rehearsal stays
 
+[Cold nodes](cold-nodes.md) later replaced it, and took up the power cut.
+
 We expected the cache to replace the [rehearsal](leaving-and-returning.md). We killed one node eight times at 2,000 checkouts a
 second, and changed its flags in rotation. The p99 of the 16 s after each start, in ms:
 

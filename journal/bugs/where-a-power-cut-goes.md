@@ -1,6 +1,6 @@
 # Where the seconds go after a power cut
 
-The gap was 11 to 25 s under load, and we looked for a livelock or a needless wait behind it. We found one storm, and mending it did not shorten the gap. It is still open.
+The gap was 11 to 25 s under load, and we looked for a livelock or a needless wait behind it. We found one storm, and mending it did not shorten the gap. [Cold nodes](../cold-nodes.md) later did.
 
 ## The protocol takes little
 

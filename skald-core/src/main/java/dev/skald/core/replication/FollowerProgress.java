@@ -33,13 +33,13 @@ final class FollowerProgress {
    * A follower that lags is sent the log at this many times the rate at which that grows. At full
    * speed it would take the loop, the disk and the link from live work.
    */
-  private static final int CATCH_UP_FACTOR = 3;
+  private static final int CATCH_UP_FACTOR = 2;
 
   /**
    * It may be sent this much from the disk in a tick, however slowly the log grows. An idle log
    * sets no limit.
    */
-  private static final int LEAST_READ_BYTES = 1 << 20;
+  private static final int LEAST_READ_BYTES = 512 << 10;
 
   /** What the leader is doing for the follower. It sends heartbeats in each. */
   enum State {

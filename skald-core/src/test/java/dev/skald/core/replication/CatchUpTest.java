@@ -33,8 +33,8 @@ class CatchUpTest {
     group.heal();
 
     commitFor(500);
-    assertThat(group.run(2).log.lastIndex()).isBetween(2000L, 8000L);
-    commitFor(1000);
+    assertThat(group.run(2).log.lastIndex()).isBetween(1000L, 5000L);
+    commitFor(2500);
     assertThat(group.run(2).log.lastIndex()).isGreaterThan(10_000);
   }
 
