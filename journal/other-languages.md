@@ -29,9 +29,20 @@ the other's answer for a repeat's. For the same reason the Python client keeps i
 | The built-in JSON, with long numbers passed through as marked strings | Node 20 shows no number's source text. The mark is half a surrogate pair, which Skald never sends or accepts. |
 | A `number` beyond 2^53 is written with an exponent | It may have been rounded already. A node takes that form as a double and refuses it as a long, so the writer needs no schema. |
 | undici's pool, and not `fetch` | `fetch` resolves the keys `.` and `..`, even when they are escaped. A pool's connector also shows for certain that a connection never opened. |
-| urllib3 and msgspec | urllib3 tells a failed connect from a broken exchange. msgspec checks answers against the generated `TypedDict`s, and writes a `Decimal` as a number. It writes NaN as null, which a nullable field would accept, so the client checks for that. |
+| urllib3 and msgspec | urllib3 tells a failed connect from a broken exchange. msgspec reads and writes a `Decimal` as a number. It writes NaN as null, which a nullable field would accept, so the client checks for that. |
 
-A saga's result is still untyped. Its type argument is erased, so the description can't know it until a plan declares it.
+A saga's type argument is erased, so `Saga.returning` declares its result. The clients read it in a call of its own, as Java's does, since a saga of an earlier plan
+may have another result, and its status must still be readable. A node hashes a result by its own class, so a list or an interface can't be declared.
+
+An independent tester found that both clients threw at a null that no annotation had declared, though the call had taken effect. A NaN did the same.
+
+| option | outcome |
+| --- | --- |
+| The node refuses to answer with such a value. | It breaks ordinary Java programs, and states that are already stored. |
+| Every reference is nullable in the generated types. | True, but each use of a field needs a check, and a state no longer has the type of the message that it came in. |
+| **The description allows all that a node may answer. Types follow the declarations, and the clients let a null through.** | Chosen. It is what Java's callers have. The description has each answered record twice. |
+
+msgspec can't let a null through a type that lacks it, so Python now parses with msgspec and checks the types itself.
 
 Wrong guesses:
 

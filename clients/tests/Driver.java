@@ -63,6 +63,16 @@ public class Driver {
         Notes.Kinds sent = kinds(step.path("size").asInt());
         yield skald.call(new Notes.Notebook.Echo(sent), key).equals(sent);
       }
+      case "odd" -> {
+        var odd = new Notes.Notebook.Odd(false);
+        yield skald.call(odd, key).equals(odd.read(null, null))
+            && skald.call(new Notes.Notebook.Odd(true), key) == null;
+      }
+      case "progress" -> {
+        SagaStatus it = skald.inspect(Notes.FILING, key).orElseThrow();
+        yield List.of(
+            it.decided(), it.parent().get(), it.childrenLeft(), it.refusal().get(), it.nextRoundAt().get().toEpochMilli());
+      }
       case "run" -> {
         Duration wait = Duration.ofSeconds(step.path("wait").asLong());
         yield phase(skald.run(Notes.FILING, key, new Notes.Filing(key), wait));

@@ -5,6 +5,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +37,10 @@ public class Notes {
       @Nullable Tree tree,
       JsonNode raw) {}
 
+  /** Holds what no client may send, though a node may answer it. */
+  public record Oddities(
+      String text, Colour colour, Tree tree, Map<String, Long> totals, List<Double> reals, float ratio) {}
+
   public record Notebook(List<Long> numbers) {
     @Exposed
     public record Append(long number) implements Command<Notebook, Long> {
@@ -51,6 +57,15 @@ public class Notes {
     public record Echo(Kinds value) implements Query<Notebook, Kinds> {
       public Kinds read(Notebook book, View view) {
         return value;
+      }
+    }
+
+    @Exposed
+    public record Odd(boolean absent) implements Query<Notebook, Oddities> {
+      public Oddities read(Notebook book, View view) {
+        List<Double> reals = Arrays.asList(null, Double.NaN, 1 / 0.0, -1 / 0.0, -0.0);
+        Map<String, Long> totals = Collections.singletonMap("none", null);
+        return absent ? null : new Oddities(null, null, new Tree(1, null), totals, reals, Float.NaN);
       }
     }
 
@@ -96,7 +111,7 @@ public class Notes {
             plan.publish("approved", approval).pointOfNoReturn();
             plan.finish("clear", (filing, done) -> new Notebook.Clear().to(filing.notebook()));
             return approval;
-          });
+          }).returning(Approval.class);
 
   public record Euros(long euros) {}
 

@@ -4,11 +4,21 @@ import json
 import ssl
 import sys
 from decimal import Decimal
+from math import inf, nan
 from typing import Any
 
 from notes import NotesKinds, filing, notebook, purse
 from opentelemetry import trace
 from skald_client import Client, Refusal, SkaldError, UnreadableAnswer
+
+ODDITIES = {
+    "text": None,
+    "colour": None,
+    "tree": {"weight": 1, "children": None},
+    "totals": {"none": None},
+    "reals": [None, nan, inf, -inf, -0.0],
+    "ratio": nan,
+}
 
 
 def outcome(value: object) -> object:
@@ -44,6 +54,9 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
         case "echo":
             sent = kinds(step["size"])
             return skald.call(notebook.echo(key, {"value": sent})) == sent
+        case "odd":  # By their text, since NaN equals nothing.
+            answers = [skald.call(notebook.odd(key, {"absent": absent})) for absent in (False, True)]
+            return repr(answers) == repr([ODDITIES, None])
         case "inexact":
             return skald.call(notebook.append(key, {"number": float(number)}))  # type: ignore[typeddict-item]
         case "notFinite":
@@ -51,7 +64,10 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
         case "run":
             return skald.run(filing(key, {"notebook": key}), wait=step["wait"]).status
         case "result":
-            return str(skald.wait(filing, key, 60).result["stamp"])
+            return str(skald.wait(filing, key, 60).result_of(filing)["stamp"])
+        case "progress":
+            it = skald.wait(filing, key, 0)
+            return [it.decided, it.parent, it.children_left, it.refusal, it.next_round_at]
         case "inspect":
             status = skald.inspect(filing, key)
             return status.status if status else "none"

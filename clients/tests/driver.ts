@@ -5,7 +5,16 @@ import { createInterface } from "node:readline";
 import { isDeepStrictEqual } from "node:util";
 import { context, createTraceState, trace } from "@opentelemetry/api";
 import { AsyncLocalStorageContextManager } from "@opentelemetry/context-async-hooks";
-import { Client, type ClientOptions, Decimal, prepare, Refusal, SkaldError, UnreadableAnswer } from "@skald/client";
+import {
+  Client,
+  type ClientOptions,
+  Decimal,
+  prepare,
+  Refusal,
+  resultOf,
+  SkaldError,
+  UnreadableAnswer,
+} from "@skald/client";
 import { filing, notebook, type NotesKinds, purse } from "./notes.js";
 
 interface Step extends ClientOptions {
@@ -29,6 +38,15 @@ function outcome(error: unknown): unknown {
   if (!(error instanceof SkaldError)) throw error;
   return { status: error.status, unknown: error.outcomeUnknown, key: error.idempotencyKey };
 }
+
+const ODDITIES = {
+  text: null,
+  colour: null,
+  tree: { weight: 1n, children: null },
+  totals: { none: null },
+  reals: [null, NaN, Infinity, -Infinity, -0],
+  ratio: NaN,
+};
 
 let skald: Client;
 
@@ -59,6 +77,10 @@ async function perform(step: Step): Promise<unknown> {
       const value = kinds(step.size);
       return isDeepStrictEqual(await skald.call(notebook.echo, key, { value }), value);
     }
+    case "odd": {
+      const answers = await Promise.all([false, true].map((absent) => skald.call(notebook.odd, key, { absent })));
+      return isDeepStrictEqual(answers, [ODDITIES, null]);
+    }
     case "inexact":
       // @ts-expect-error A long is a bigint.
       return String(await skald.call(notebook.append, key, { number: Number(number) }));
@@ -67,7 +89,11 @@ async function perform(step: Step): Promise<unknown> {
     case "run":
       return (await skald.run(filing, key, { notebook: key }, step.wait * 1000)).status;
     case "result":
-      return String(((await skald.wait(filing, key, 60_000)).result as { stamp: bigint }).stamp);
+      return String(resultOf(filing, await skald.wait(filing, key, 60_000)).stamp + 0n);
+    case "progress": {
+      const { decided, parent, childrenLeft, refusal, nextRoundAt } = await skald.wait(filing, key, 0);
+      return [decided, parent, childrenLeft, refusal, nextRoundAt];
+    }
     case "inspect":
       return (await skald.inspect(filing, key))?.status ?? "none";
     case "signal":

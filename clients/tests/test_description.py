@@ -107,6 +107,8 @@ def call_objects(api):
     api.ask("notebook.call.append", 422, {"number": 13}, key=key)
     for name in ("call.echo", "call.clear-later", "call.import", "get", "journal", "collections"):
         api.ask("notebook." + name, 200, key=key)
+    for absent in (False, True):
+        api.ask("notebook.call.odd", 200, {"absent": absent}, key=key)
     assert api.ask("notebook.schedules", 200, key=key)["schedules"]
     assert api.ask("notebook.journal", 200, key=key, limit=1)["next"]
     for name in ("call.look", "journal", "schedules", "collections"):

@@ -208,6 +208,26 @@ def test_another_builds_answer_is_never_misread(client, nodes, answer, expected)
     assert client.do("state") == expected
 
 
+@pytest.mark.parametrize(
+    ("answer", "expected"),
+    [
+        ({"result": {"stamp": 7, "added": 1}}, "7"),
+        ({"result": {"renamed": 7}}, "unreadable"),
+        ({"result": {"stamp": 7}, "typeHash": "00000000000000ff"}, "unreadable"),
+    ],
+)
+def test_another_plans_result_is_never_misread_and_hides_no_status(client, nodes, answer, expected):
+    nodes.will(Reply(200, {"status": "completed"} | answer))
+    assert client.do("result") == expected
+    assert client.do("inspect") == "completed"
+
+
+def test_a_status_shows_its_family_and_its_rounds(client, nodes):
+    fields = {"decided": True, "parent": "order/1", "childrenLeft": 2, "refusal": "no", "nextRoundAt": 1900000000000}
+    nodes.will(Reply(200, {"status": "running"} | fields))
+    assert client.do("progress") == list(fields.values())
+
+
 def test_bad_input_is_not_sent(client, nodes):
     for key in ("", "é" * 257, "\ud800"):
         assert client.append(key=key) == client.do("run", key=key, wait=0) == "invalid"

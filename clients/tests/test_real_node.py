@@ -22,6 +22,10 @@ def test_every_kind_of_value_comes_back_exactly(client, key):
     assert client.do("look", key) == "0"  # Its type has a hash.
 
 
+def test_undeclared_nulls_and_numbers_that_are_not_finite_are_read(client, key):
+    assert client.do("odd", key) is True
+
+
 def test_a_call_takes_effect_once(client, key):
     assert [client.append(LARGE, key=key, idempotencyKey="k") for _ in range(2)] == [str(LARGE)] * 2
     assert client.append(2, key=key, idempotencyKey="k") == {"status": 409, "unknown": False, "key": "k"}

@@ -4,7 +4,7 @@ import { sendAll } from "./batch.js";
 import { type Call, type CallOptions, prepare } from "./call.js";
 import { Doubts, failureOfRead } from "./doubts.js";
 import { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
-import { isRecord, type Json } from "./json.js";
+import { isRecord, type Json, parse, stringify } from "./json.js";
 import type { HttpRequest } from "./node.js";
 import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.js";
 import { bodyOf, currentTrace, pathOf } from "./request.js";
@@ -28,7 +28,15 @@ export interface SagaStatus {
   reason?: string;
   /** What holds it up. */
   stalled?: string;
-  /** What a completed saga returned. */
+  /** The type and id, joined by a slash, of the saga that a running one is a step of. */
+  parent?: string;
+  /** How many of its children it is waiting for. */
+  childrenLeft?: number;
+  /** Why its step's last round was refused, while it waits for the next. */
+  refusal?: string;
+  /** When that is due, in epoch milliseconds. */
+  nextRoundAt?: number;
+  /** What a completed saga returned. {@link resultOf} gives it with its type. */
   result?: Json;
   /** The signal that it waits for, if its plan publishes results. */
   awaiting?: string;
@@ -230,6 +238,14 @@ export class Client {
     const isStatus = isRecord(body) && PHASES.some((phase) => phase === body.status);
     return isStatus ? { ...last, body } : madeUp(502, "The answer is no saga's status", true);
   }
+}
+
+/** The result of a completed saga. It throws for any other, or if the result was purged. */
+export function resultOf<R>({ $shape, $hash }: Saga<never, R>, status: SagaStatus): R {
+  if (status.status !== "completed") throw new RangeError(`The saga has no result: it is ${status.status}`);
+  if (status.purged) throw new RangeError("The saga completed, but its result has been purged");
+  const hash = status.typeHash ?? "";
+  return typed(parse(stringify(status.result)), hash, { $shape, $hash: $hash ?? hash }) as R;
 }
 
 function lookUpPath(type: string, index: string, values: readonly IndexValue[], cursor: string, limit: number): string {

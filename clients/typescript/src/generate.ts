@@ -7,6 +7,10 @@ interface Schema {
   enum?: unknown[];
   /** A value, or null. */
   anyOf?: [Schema, Schema];
+  /** A saga's status, and its result. */
+  allOf?: [Schema, Schema];
+  /** An answer's type, without the nulls and NaNs that Java allows anywhere. */
+  "x-skald-declared"?: Schema;
   items?: Schema;
   properties?: Record<string, Schema>;
   required?: string[];
@@ -56,7 +60,7 @@ export function generate({ paths, components }: Description): string {
       post?.operationId.startsWith(prefix) ? [[post.operationId.slice(prefix.length), post]] : [],
     );
     if (kind === "objects") module.addObject(name, get, members);
-    else module.addSaga(name, put, members);
+    else module.addSaga(name, get, put, members);
   }
   return module.toString();
 }
@@ -95,8 +99,10 @@ class Module {
     });
   }
 
-  addSaga(name: string, start: Operation | undefined, signals: Member[]): void {
-    const own = `{ $saga: ${quote(name)} } as $.Saga<${start ? this.#inputOf(start) : "never"}>`;
+  addSaga(name: string, get: Operation, start: Operation | undefined, signals: Member[]): void {
+    const result = this.#translate(schemaOf(get.responses[200]).allOf?.[1].properties?.result ?? {});
+    const fields = `$saga: ${quote(name)}, $shape: ${result.shape}, $hash: ${quote(get["x-skald-type-hash"] ?? null)}`;
+    const own = `{ ${fields} } as $.Saga<${start ? this.#inputOf(start) : "never"}, ${result.type}>`;
     this.#declare(name, own, signals, (signal, post) => {
       return `{ $owner: ${quote(name)}, $signal: ${quote(signal)} } as $.Signal<${this.#inputOf(post)}>`;
     });
@@ -121,6 +127,7 @@ class Module {
       const translated = this.#translate(inner);
       return { type: type(translated.type), shape: `{ ${field}: ${translated.shape} }` };
     };
+    if (schema["x-skald-declared"]) return this.#translate(schema["x-skald-declared"]);
     if (schema.$ref) {
       const type = this.#records.get(schema.$ref) ?? this.#addRecord(schema.$ref);
       return { type, shape: `() => $${type}` };
@@ -128,7 +135,10 @@ class Module {
     if (schema.enum?.every((constant) => typeof constant === "string")) {
       return { type: schema.enum.map(quote).join(" | ") || "never", shape: `{ oneOf: ${quote(schema.enum)} }` };
     }
-    if (schema.anyOf) return around(schema.anyOf[0], "orNull", (type) => `${type} | null`);
+    if (schema.anyOf) {
+      const { type, shape } = this.#translate(schema.anyOf[0]);
+      return { type: `${type} | null`, shape };
+    }
     if (schema.items)
       return around(schema.items, "items", (type) => (type.includes("|") ? `(${type})[]` : `${type}[]`));
     if (schema.additionalProperties) {

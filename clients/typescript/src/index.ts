@@ -4,6 +4,7 @@ export {
   type IndexValue,
   type JournalEntry,
   type JournalPage,
+  resultOf,
   type SagaStatus,
 } from "./client.js";
 export { prepare, type Call, type CallOptions } from "./call.js";

@@ -23,10 +23,13 @@ export interface Handler<I, R> extends Answering {
   readonly $types?: (input: I) => R;
 }
 
-/** A type of saga, whose input is an `I`. */
-export interface Saga<I> {
+/** A type of saga, whose input is an `I` and whose result is an `R`. */
+export interface Saga<I, R = unknown> {
   readonly $saga: string;
-  readonly $types?: (input: I) => void;
+  readonly $shape: Shape;
+  /** Null if the result's type is not declared. */
+  readonly $hash: string | null;
+  readonly $types?: (input: I) => R;
 }
 
 /** A signal that a saga waits for, whose value is a `V`. */

@@ -7,16 +7,17 @@ import { Decimal, digitsOf, isRecord } from "./json.js";
 export type Shape =
   | ("any" | "void" | "null" | "boolean" | "string" | "number" | "bigint" | "decimal")
   | { oneOf: unknown[] }
-  | { orNull: Shape }
   | { items: Shape }
   | { values: Shape }
   | { fields: [name: string, shape: Shape, required: boolean][] }
   | (() => Shape);
 
 const WHOLE = /^-?\d+$/;
+const NOT_FINITE: unknown[] = ["NaN", "Infinity", "-Infinity"];
 
-/** It may change `value`, which can't be read again. */
+/** It may change `value`, which can't be read again. A null fits every shape, since Java needs no leave to give one. */
 export function read(value: unknown, shape: Shape, field = "the value"): unknown {
+  if (value === null && shape !== "void") return null;
   const result = typeof shape === "string" ? readSingle(value, shape) : readCompound(value, shape, field);
   if (result === undefined && shape !== "void") throw new UnreadableAnswer(`lacks ${field}, or has it in another form`);
   return result;
@@ -26,7 +27,8 @@ function readSingle(value: unknown, shape: Shape & string): unknown {
   if (shape === "bigint" && typeof value === "number") return BigInt(value);
   const digits = digitsOf(value);
   if (digits !== undefined) return readNumber(digits, shape);
-  if (shape !== "any") return (value === null ? "null" : typeof value) === shape ? value : undefined;
+  if (shape === "number" && NOT_FINITE.includes(value)) return Number(value);
+  if (shape !== "any") return typeof value === shape ? value : undefined;
   if (Array.isArray(value)) return read(value, { items: "any" });
   return isRecord(value) ? read(value, { values: "any" }) : value;
 }
@@ -51,7 +53,6 @@ function readNumber(digits: string, shape: Shape): unknown {
 function readCompound(value: unknown, shape: Exclude<Shape, string>, field: string): unknown {
   if (typeof shape === "function") return read(value, shape(), field);
   if ("oneOf" in shape) return shape.oneOf.includes(value) ? value : undefined;
-  if ("orNull" in shape) return value === null ? null : read(value, shape.orNull, field);
   if ("items" in shape) return Array.isArray(value) ? value.map((item) => read(item, shape.items, field)) : undefined;
   if (!isRecord(value)) return undefined;
   // In place, since copying a large map takes longer than parsing it.

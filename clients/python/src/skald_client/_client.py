@@ -80,7 +80,9 @@ class Client:
         answer = self._get(path_of("objects", object_type._name, key), State)
         return cast(Out, read(answer.state, answer.type_hash, object_type._form, object_type._type_hash))
 
-    def journal(self, owner: ObjectType[Any] | Saga[Any], key: str, cursor: str = "", limit: int = 100) -> JournalPage:
+    def journal(
+        self, owner: ObjectType[Any] | Saga[Any, Any], key: str, cursor: str = "", limit: int = 100
+    ) -> JournalPage:
         """A page of an object's or a saga's journal, newest first."""
         path = path_of("sagas" if isinstance(owner, Saga) else "objects", owner._name, key)
         return self._get(f"{path}/journal?" + urlencode({"cursor": cursor, "limit": limit}), JournalPage)
@@ -98,7 +100,7 @@ class Client:
         return IndexPage(found, page.next)
 
     def find_sagas(
-        self, saga: Saga[Any], index: str, *values: Value, cursor: str = "", limit: int = 100
+        self, saga: Saga[Any, Any], index: str, *values: Value, cursor: str = "", limit: int = 100
     ) -> IndexPage[SagaStatus]:
         """As `find`, for an index of sagas."""
         page = self._get(lookup_path(saga._name, index, values, cursor, limit), FoundSagas)
@@ -114,7 +116,7 @@ class Client:
         first = self._write(Request("PUT", start.path, start.body, current_trace(), _hold(until)))
         return self._follow(start.path, first, until, lambda status: status.ended or status.awaiting is not None)
 
-    def wait(self, saga: Saga[Any], saga_id: str, wait: float) -> SagaStatus:
+    def wait(self, saga: Saga[Any, Any], saga_id: str, wait: float) -> SagaStatus:
         """Waits for the end of a saga that has started. After `wait` it gives the status so far."""
         path, until = path_of("sagas", saga._name, saga_id), _after(wait)
         first = self._ask_saga(Request("GET", path, hold=_hold(until)))
@@ -122,7 +124,7 @@ class Client:
             raise first.failure(outcome_unknown=first.says(410))
         return self._follow(path, first, until, lambda status: status.ended)
 
-    def inspect(self, saga: Saga[Any], saga_id: str) -> SagaStatus | None:
+    def inspect(self, saga: Saga[Any, Any], saga_id: str) -> SagaStatus | None:
         """A saga's status, or None if it never started."""
         try:
             return self.wait(saga, saga_id, 0)
@@ -135,7 +137,7 @@ class Client:
         """Gives a saga a signal. It fails with 409 if that is too late."""
         return self._write(Request("POST", signal.path, signal.body))
 
-    def cancel(self, saga: Saga[Any], saga_id: str) -> SagaStatus:
+    def cancel(self, saga: Saga[Any, Any], saga_id: str) -> SagaStatus:
         """Undoes a saga. It fails with 409 if the saga has decided to complete."""
         return self._write(Request("POST", path_of("sagas", saga._name, saga_id) + "/cancel"))
 

@@ -10,6 +10,7 @@ from typing import Any, Generic, TypeVar
 from ._errors import UnreadableAnswer
 from ._json import Text, decode
 from ._request import body_of, path_of
+from ._shape import conform
 
 In = TypeVar("In")
 Out = TypeVar("Out")
@@ -33,10 +34,12 @@ class Start:
 
 
 @dataclass(frozen=True)
-class Saga(Generic[In]):
-    """A type of saga, with the type of its input."""
+class Saga(Generic[In, Out]):
+    """A type of saga, with the types of its input and its result. It has no hash if the latter is not declared."""
 
     _name: str
+    _form: Any
+    _type_hash: str | None
 
     def __call__(self, saga_id: str, value: In) -> Start:
         """Makes a start for a client to send."""
@@ -64,10 +67,14 @@ class Signal(Generic[In]):
 
 
 def read(text: Text, type_hash: str, form: Any, expected_hash: str) -> Any:
+    return typed(decode(text, object), type_hash, form, expected_hash)
+
+
+def typed(parsed: object, type_hash: str, form: Any, expected_hash: str | None) -> Any:
     try:
-        value = decode(text, form)
+        value = conform(parsed, form)
     except ValueError as error:
         raise UnreadableAnswer(str(error)) from None
-    if value is not None and type_hash != expected_hash:
+    if value is not None and expected_hash not in (None, type_hash):
         raise UnreadableAnswer("it has other migrations, or another custom JSON form")
     return value

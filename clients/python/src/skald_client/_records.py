@@ -1,8 +1,10 @@
 """The answers that are the same in every application."""
 
-from typing import Any, Generic, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar, cast
 
 import msgspec
+
+from ._operations import Saga, typed
 
 T = TypeVar("T")
 
@@ -15,7 +17,11 @@ class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults
         step: The step that it is at, or that refused.
         reason: Why it is being undone, or was.
         stalled: What holds it up.
-        result: What a completed saga returned.
+        parent: The type and id, joined by a slash, of the saga that a running one is a step of.
+        children_left: How many of its children it is waiting for.
+        refusal: Why its step's last round was refused, while it waits for the next.
+        next_round_at: When that is due, in epoch milliseconds.
+        result: What a completed saga returned. `result_of` gives it with its type.
         awaiting: The signal that it waits for, if its plan publishes results.
         results: What its plan has published so far.
         purged: True once an operator has removed its result and its reason.
@@ -28,6 +34,10 @@ class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults
     step: str | None = None
     reason: str | None = None
     stalled: str | None = None
+    parent: str | None = None
+    children_left: int = 0
+    refusal: str | None = None
+    next_round_at: int | None = None
     result: Any = None
     awaiting: str | None = None
     results: dict[str, Any] = msgspec.field(default_factory=dict)
@@ -39,6 +49,14 @@ class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults
     def ended(self) -> bool:
         """Whether the status is final, so that every effect or undo is visible."""
         return self.status in ("completed", "compensated")
+
+    def result_of(self, saga: Saga[Any, T]) -> T:
+        """The result of a completed saga. Raises ValueError for any other, or if the result was purged."""
+        if self.status != "completed":
+            raise ValueError(f"The saga has no result: it is {self.status}")
+        if self.purged:
+            raise ValueError("The saga completed, but its result has been purged")
+        return cast(T, typed(self.result, self.type_hash, saga._form, saga._type_hash))
 
 
 class JournalEntry(msgspec.Struct, frozen=True, repr_omit_defaults=True):

@@ -34,7 +34,7 @@ def generate(description: Json) -> str:
         if found := re.fullmatch(r"/v1/objects/([\w-]+)/\{key\}", path):
             module.add_object(found[1], methods["get"], members(found[1] + ".call."))
         elif found := re.fullmatch(r"/v1/sagas/([\w-]+)/\{id\}", path):
-            module.add_saga(found[1], methods.get("put"), members(found[1] + ".signal."))
+            module.add_saga(found[1], methods["get"], methods.get("put"), members(found[1] + ".signal."))
     return "\n\n".join(module.parts) + "\n"
 
 
@@ -63,11 +63,14 @@ class Module:
         members = {handler: self._handler(name, handler, post) for handler, post in handlers.items()}
         self._declare(name, f"_skald.ObjectType[{state}]", f"{name!a}, {state}, {get['x-skald-type-hash']!a}", members)
 
-    def add_saga(self, name: str, start: Json | None, signals: Json) -> None:
+    def add_saga(self, name: str, get: Json, start: Json | None, signals: Json) -> None:
         members = {
             signal: f"_skald.Signal[{self._input_of(post)}]({name!a}, {signal!a})" for signal, post in signals.items()
         }
-        self._declare(name, f"_skald.Saga[{self._input_of(start) if start else '_t.Never'}]", ascii(name), members)
+        status = _schema_of(get["responses"]["200"])
+        result = self._type_of(status["allOf"][1]["properties"]["result"] if "allOf" in status else {})
+        base = f"_skald.Saga[{self._input_of(start) if start else '_t.Never'}, {result}]"
+        self._declare(name, base, f"{name!a}, {result}, {get.get('x-skald-type-hash')!a}", members)
 
     def _handler(self, owner: str, name: str, post: Json) -> str:
         type_hash = post.get("x-skald-type-hash")
@@ -93,6 +96,8 @@ class Module:
 
     def _type_of(self, schema: Json) -> str:
         match schema:
+            case {"x-skald-declared": declared}:
+                return self._type_of(declared)
             case {"$ref": reference}:
                 return self._records.get(reference) or self._add_record(reference)
             case {"enum": constants} if constants and all(isinstance(each, str) for each in constants):

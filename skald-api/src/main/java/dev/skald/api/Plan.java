@@ -426,6 +426,7 @@ public final class Plan<I> {
         firstFinalStage,
         exposed,
         published,
-        fairBy);
+        fairBy,
+        Object.class);
   }
 }

@@ -1,5 +1,6 @@
 package dev.skald.api;
 
+import java.lang.reflect.Modifier;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -13,6 +14,7 @@ import java.util.function.Function;
  * @param exposed whether clients may start, signal and cancel it
  * @param published what clients are shown while it runs
  * @param fairBy the field of the input by which starts share a crowded shard, or empty
+ * @param resultType {@code Object} unless {@link #returning} has declared it
  */
 public record Saga<I, O>(
     String name,
@@ -25,7 +27,8 @@ public record Saga<I, O>(
     int firstFinalStage,
     boolean exposed,
     List<Plan.Published> published,
-    String fairBy) {
+    String fairBy,
+    Class<? super O> resultType) {
   /** The {@code firstFinalStage} of a plan that can be undone up to its last step. */
   public static final int NEVER = Integer.MAX_VALUE;
 
@@ -36,6 +39,21 @@ public record Saga<I, O>(
     }
     steps = List.copyOf(steps);
     published = List.copyOf(published);
+  }
+
+  /**
+   * The same saga, with its result's type in the OpenAPI description, and so in generated clients.
+   * That must be the result's own class, so put a list or an interface in a record.
+   */
+  public Saga<I, O> returning(Class<O> type) {
+    if (type.isArray()
+        || type.getTypeParameters().length > 0
+        || (Modifier.isAbstract(type.getModifiers()) && !type.isEnum())) {
+      throw new IllegalArgumentException(
+          "Saga %s can't declare a result of type %s. Put it in a record"
+              .formatted(name, type.getSimpleName()));
+    }
+    return new Saga<>(name, version, inputType, steps, result, deadline, independentUndos, firstFinalStage, exposed, published, fairBy, type);
   }
 
   /** The id of the child that a {@link Plan#child} step starts, in this saga's run {@code id}. */

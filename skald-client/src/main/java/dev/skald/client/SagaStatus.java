@@ -1,6 +1,7 @@
 package dev.skald.client;
 
 import dev.skald.core.json.AnswerTypes;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -15,6 +16,11 @@ import tools.jackson.databind.JsonNode;
  * @param awaiting the signal that it waits for, if its plan publishes results
  * @param publishedJson those results; {@link #published} reads one
  * @param purged whether an operator has removed its result and its reason
+ * @param decided whether it is running past its point of no return
+ * @param parent the type and id, joined by a slash, of the saga that a running one is a step of
+ * @param childrenLeft how many of its children it is waiting for
+ * @param refusal why its step's last round was refused, while it waits for the next
+ * @param nextRoundAt when that is due
  * @param types what it needs to read the results
  */
 public record SagaStatus(
@@ -26,6 +32,11 @@ public record SagaStatus(
     Optional<String> awaiting,
     JsonNode publishedJson,
     boolean purged,
+    boolean decided,
+    Optional<String> parent,
+    int childrenLeft,
+    Optional<String> refusal,
+    Optional<Instant> nextRoundAt,
     Types types) {
 
   /** The last two are final, and mean that every effect or undo is visible. */
@@ -83,6 +94,11 @@ public record SagaStatus(
         text(json.path("awaiting")),
         json.path("results"),
         json.path("purged").asBoolean(false),
+        json.path("decided").asBoolean(false),
+        text(json.path("parent")),
+        json.path("childrenLeft").asInt(0),
+        text(json.path("refusal")),
+        json.optional("nextRoundAt").map(millis -> Instant.ofEpochMilli(millis.asLong(0))),
         new Types(own, json));
   }
 

@@ -31,7 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** The OpenAPI 3.1 description of what an application opens to clients. */
 public final class OpenApi {
   private final ObjectNode document = common();
-  private final Schemas schemas = new Schemas(document.withObject("/components/schemas"));
+  private final Schemas schemas = Schemas.declared(document.withObject("/components/schemas"));
+  private final Schemas answered = Schemas.answered(document.withObject("/components/schemas"));
   private final Examples examples = new Examples(document.withObject("/components/schemas"));
   private final ArrayNode batchEntries = JsonNodeFactory.instance.arrayNode();
   private final AnswerTypes types;
@@ -49,9 +50,9 @@ public final class OpenApi {
     catalog.sagas().stream().map(SagaModel::saga).forEach(api::describeSaga);
     catalog.indexes().forEach(index -> api.describeIndex(index, catalog.object(index.type())));
     catalog.sagas().stream()
-        .map(plan -> plan.saga().name())
-        .filter(catalog::isInFeed)
-        .forEach(type -> api.feed(type, "Follow the outcomes", reference("schemas", "ListedSaga")));
+        .map(SagaModel::saga)
+        .filter(saga -> catalog.isInFeed(saga.name()))
+        .forEach(saga -> api.feed(saga.name(), "Follow the outcomes", api.withResult("ListedSaga", saga)));
     api.describeBatch();
     app.webhooks().forEach(webhook -> WebhookPaths.describe(api.document, webhook));
     return Json.write(api.document);
@@ -60,7 +61,29 @@ public final class OpenApi {
   /** A made-up value of that type, which shows its form in JSON. */
   public static JsonNode exampleOf(JavaType type) {
     ObjectNode components = JsonNodeFactory.instance.objectNode();
-    return new Examples(components).of(new Schemas(components).of(type));
+    return new Examples(components).of(Schemas.declared(components).of(type));
+  }
+
+  /** What a node may answer for a type. Generators take their types from its declared form. */
+  private ObjectNode answerOf(Type type) {
+    JavaType resolved = Json.mapper().constructType(type);
+    return answered.of(resolved).set("x-skald-declared", schemas.of(resolved));
+  }
+
+  /** A common schema of a saga's status, with the type of its result if that is declared. */
+  private ObjectNode withResult(String common, Saga<?, ?> saga) {
+    if (saga.resultType() == Object.class) {
+      return reference("schemas", common);
+    }
+    ObjectNode own = Schemas.typed("object");
+    fields(own).set("result", answerOf(saga.resultType()));
+    return extending(common, own);
+  }
+
+  private static ObjectNode extending(String common, ObjectNode own) {
+    ObjectNode both = JsonNodeFactory.instance.objectNode();
+    both.putArray("allOf").add(reference("schemas", common)).add(own);
+    return both;
   }
 
   private void describeObject(ObjectModel object) {
@@ -68,7 +91,7 @@ public final class OpenApi {
     String path = "/v1/objects/" + name + "/{key}";
     ObjectNode answer = record("state");
     fields(answer)
-        .set("state", schemas.of(object.stateType()))
+        .set("state", answerOf(object.stateType()))
         .set("written", described("boolean", "False if it was never written, or was deleted."))
         .set("typeHash", reference("schemas", "TypeHash"));
     new Operation("get", path, name, "get", "Read the state")
@@ -121,7 +144,7 @@ public final class OpenApi {
     fields(row)
         .set("key", Schemas.typed("string"))
         .set("number", schemas.of(long.class).put("description", "Of its last journal entry."))
-        .set("state", schemas.of(object.stateType()))
+        .set("state", answerOf(object.stateType()))
         .set("error", described("string", "Why this build can't read the state."))
         .set("entries", reference("schemas", "CollectionEntries"))
         .set("more", described("string", "The cursor of its collections' other entries."));
@@ -137,13 +160,11 @@ public final class OpenApi {
     ObjectNode own = record("object");
     fields(own)
         .set("object", Schemas.typed("string"))
-        .set("state", schemas.of(object.stateType()))
+        .set("state", answerOf(object.stateType()))
         .set("typeHash", reference("schemas", "TypeHash"))
         .set("erased", described("boolean", "True if a later deletion has erased the state."))
         .set("error", described("string", "Why this build can't read the state."));
-    ObjectNode change = JsonNodeFactory.instance.objectNode();
-    change.putArray("allOf").add(reference("schemas", "JournalEntry")).add(own);
-    return change;
+    return extending("JournalEntry", own);
   }
 
   private void feed(String type, String summary, ObjectNode entry) {
@@ -173,7 +194,7 @@ public final class OpenApi {
     if (result == null) {
       call.answers(200, "The effect is durable.", Schemas.typed("object").put("maxProperties", 0));
     } else {
-      call.answers(200, "The handler's result.", schemas.of(result)).hashes(result);
+      call.answers(200, "The handler's result.", answerOf(result)).hashes(result);
       call.node
           .withObject("/responses/200/headers/Skald-Type-Hash")
           .set("schema", reference("schemas", "TypeHash"));
@@ -223,12 +244,16 @@ public final class OpenApi {
           .takes(saga.inputType())
           .header("prefer", "Prefer: wait=10")
           .parameters("traceparent", "tracestate")
-          .answers(200, "The saga has ended.", reference("schemas", "SagaStatus"))
-          .answers(202, "The start is durable.", reference("schemas", "SagaStatus"))
+          .answers(200, "The saga has ended.", withResult("SagaStatus", saga))
+          .answers(202, "The start is durable.", withResult("SagaStatus", saga))
           .fails(409, 410)
           .finish();
     }
-    aboutSaga("get", path, name, "get", "Read the saga's status").parameters("prefer").finish();
+    Operation get = aboutSaga("get", path, saga, "get", "Read the saga's status");
+    if (saga.resultType() != Object.class) {
+      get.hashes(saga.resultType());
+    }
+    get.parameters("prefer").finish();
     journal(path, name);
     new Operation("get", "/v1/sagas/" + name, name, "list", "Scan the sagas")
         .parameters("prefix", "status", "from", "to", "cursor", "limit")
@@ -237,11 +262,11 @@ public final class OpenApi {
     if (!saga.exposed()) {
       return;
     }
-    aboutSaga("post", path + "/cancel", name, "cancel", "Undo the saga").fails(409).finish();
+    aboutSaga("post", path + "/cancel", saga, "cancel", "Undo the saga").fails(409).finish();
     for (Plan.Entry<?> step : saga.steps()) {
       if (step.kind().waits()) {
         String signal = step.name();
-        aboutSaga("post", path + "/signals/" + signal, name, "signal." + signal, "Send " + signal)
+        aboutSaga("post", path + "/signals/" + signal, saga, "signal." + signal, "Send " + signal)
             .takes(step.signalType())
             .fails(409, 410)
             .finish();
@@ -249,9 +274,9 @@ public final class OpenApi {
     }
   }
 
-  private Operation aboutSaga(String method, String path, String type, String id, String summary) {
-    return new Operation(method, path, type, id, summary)
-        .answers(200, "The saga's status.", reference("schemas", "SagaStatus"))
+  private Operation aboutSaga(String method, String path, Saga<?, ?> saga, String id, String summary) {
+    return new Operation(method, path, saga.name(), id, summary)
+        .answers(200, "The saga's status.", withResult("SagaStatus", saga))
         .fails(404, 410);
   }
 

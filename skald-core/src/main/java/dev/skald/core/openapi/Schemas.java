@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
@@ -30,6 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class Schemas {
   static final String PREFIX = "#/components/schemas/";
 
+  private static final Set<Class<?>> FLOATING =
+      Set.of(double.class, Double.class, float.class, Float.class);
   private static final Map<Class<?>, ObjectNode> SCALARS = new HashMap<>();
 
   static {
@@ -59,17 +62,43 @@ final class Schemas {
   private final ObjectNode components;
   private final Map<JavaType, String> names = new HashMap<>();
 
+  private final boolean ofAnswers;
+
   /** Adds to {@code components}, and keeps clear of the names already there. */
-  Schemas(ObjectNode components) {
+  private Schemas(ObjectNode components, boolean ofAnswers) {
     this.components = components;
+    this.ofAnswers = ofAnswers;
+  }
+
+  /** Types as they are declared, which is what a client must send. */
+  static Schemas declared(ObjectNode components) {
+    return new Schemas(components, false);
+  }
+
+  /** All that Java lets a type hold: any reference may be null, and a double need not be finite. */
+  static Schemas answered(ObjectNode components) {
+    return new Schemas(components, true);
   }
 
   ObjectNode of(Class<?> type) {
     return of(Json.mapper().constructType(type));
   }
 
-  /** A type whose form is not known gets the schema that allows anything. */
   ObjectNode of(JavaType type) {
+    ObjectNode schema = ofUsualValues(type);
+    if (!ofAnswers) {
+      return schema;
+    }
+    if (FLOATING.contains(type.getRawClass())) {
+      ObjectNode notFinite = typed("string");
+      notFinite.putArray("enum").add("NaN").add("Infinity").add("-Infinity");
+      schema = either(schema, notFinite);
+    }
+    return type.isPrimitive() ? schema : orNull(schema);
+  }
+
+  /** A type whose form is not known gets the schema that allows anything. */
+  private ObjectNode ofUsualValues(JavaType type) {
     Class<?> raw = type.getRawClass();
     ObjectNode scalar = SCALARS.get(raw);
     if (scalar != null) {
@@ -117,7 +146,8 @@ final class Schemas {
         qualified
             .substring(qualified.lastIndexOf('.') + 1)
             .replace('$', '.')
-            .replaceAll("[^A-Za-z0-9._]", "_");
+            .replaceAll("[^A-Za-z0-9._]", "_")
+            + (ofAnswers ? "-answer" : "");
     String name = plain;
     for (int n = 2; components.has(name); n++) {
       name = plain + "-" + n;
@@ -136,8 +166,14 @@ final class Schemas {
   }
 
   private static ObjectNode orNull(ObjectNode schema) {
+    ObjectNode none = typed("null");
+    boolean allowed = schema.equals(none) || schema.path("anyOf").path(1).equals(none);
+    return allowed ? schema : either(schema, none);
+  }
+
+  private static ObjectNode either(ObjectNode usual, ObjectNode other) {
     ObjectNode either = object();
-    either.putArray("anyOf").add(schema).add(typed("null"));
+    either.putArray("anyOf").add(usual).add(other);
     return either;
   }
 

@@ -2,6 +2,7 @@ package dev.skald.core.openapi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
@@ -94,7 +95,7 @@ class OpenApiTest {
               Saga.of(
                   "loan",
                   Tree.class,
-                  plan -> plan.awaitSignal("returned", Colour.class, Duration.ofDays(1))))
+                  plan -> plan.awaitSignal("returned", Colour.class, Duration.ofDays(1))).returning(Colour.class))
           .saga(
               Saga.of(
                   "audit",
@@ -172,6 +173,29 @@ class OpenApiTest {
     assertThat(api.path("paths").path("/v1/sagas/loan/{id}").at("/get/parameters").toString())
         .contains("parameters/prefer");
     assertThat(api.at("/components/schemas/SagaStatus/properties").has("decided")).isTrue();
+  }
+
+  @Test
+  void onlyAnAnswerMayHaveAnUndeclaredNull() {
+    JsonNode schemas = api.at("/components/schemas");
+    assertThat(schemas.at("/OpenApiTest.Tree/properties/label").findValuesAsString("type"))
+        .containsExactly("string");
+    assertThat(schemas.at("/OpenApiTest.Tree-answer/properties/label").findValuesAsString("type"))
+        .containsExactly("string", "null");
+    assertThat(schemas.at("/OpenApiTest.Shelf-answer/properties/books").findValuesAsString("type"))
+        .containsExactly("integer");
+  }
+
+  @Test
+  void aSagasResultHasItsDeclaredType() {
+    JsonNode status = api.path("paths").path("/v1/sagas/loan/{id}").at("/put/responses/200");
+    assertThat(status.findPath("result").findPath("enum")).hasToString("[\"RED\",\"GREEN\"]");
+
+    Saga<Tree, Tree[]> grove =
+        Saga.of("grove", Tree.class, plan -> plan.awaitSignal("grown", Tree[].class, Duration.ofDays(1)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> grove.returning(Tree[].class))
+        .withMessageContaining("Put it in a record");
   }
 
   @Test
