@@ -24,9 +24,17 @@ We first took a 400 for final, but it follows from the body and the build. A dep
 
 | option | outcome |
 | --- | --- |
-| The node stores 400s under their keys. | It would keep the dead letter, but changes the core, and every client that mends a body would meet 409. |
+| The node stores every 400 under its key. | It would keep the dead letter, but changes the core, and every client that mends a body would meet 409. |
 | Hold the key's later records until the offset is committed. | Connect does not tell a sink that a commit has succeeded, and a paused worker could still send the record. |
-| **A 400 fails the task, as a 500 does.** | Chosen. If a producer was deployed first, a deploy and a restart lose nothing. The price is that one such record stops the task, so `skald.skip.invalid` is there for topics with no order. |
+| A 400 fails the task, as a 500 does. | Built first. One producer's typo then stopped a whole topic, and the only way round was a setting that gave up the order. |
+| **The sink asks the node to store it, as a refusal.** | Chosen. After a 400 the lane sends its batch again with `refuseInvalid`, and the record becomes an ordinary 422. Other clients are as before, and good records pay nothing. |
+
+In a rolling upgrade an old leader may turn away what the next will take. So the lane gives that last chance only after the directory has said that all nodes have one build
+and that no other is announced. It asks before the attempt: asked afterwards, the upgrade could have ended since an old node's 400. A fixed wait would be too short for
+some upgrades, and would hold up every bad record. Builds that differ only in a constructor's checks have one digest, so only the announcement covers them.
+
+With no dead-letter topic the key stays unused, since the task fails and a deploy may mend it. A saga's id stays unused too. It is the business's own, such as an order's number,
+and using it up would bar the mended record. The id alone keeps a replay from starting the saga twice, or behind a later record.
 
 Only a partition's oldest unsettled record fails the task. If any record could, an operator who skipped it would also skip earlier ones in other lanes.
 The task checks each dead letter's write itself before it commits past it.

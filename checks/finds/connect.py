@@ -90,7 +90,6 @@ class Connect:
     def sink(self, topic, handler):
         settings = {
             "connector.class": "dev.skald.kafka.SkaldSinkConnector",
-            "skald.skip.invalid": "true",
             "topics": topic,
             "skald.handler": handler,
             "consumer.override.isolation.level": "read_committed",

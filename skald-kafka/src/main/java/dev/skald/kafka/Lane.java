@@ -31,14 +31,20 @@ final class Lane {
   private final IdentityHashMap<Delivery, Integer> errors = new IdentityHashMap<>();
   private final Target target;
   private final ReplayGuard guard;
-  private final boolean skipsInvalid;
+  private final UpgradeWatch upgrade;
+  private final boolean keepsDeadLetters;
   private final Runnable onProgress;
   private long restMillis;
+  private boolean metInvalid;
 
-  Lane(Target target, ReplayGuard guard, boolean skipsInvalid, Runnable onProgress) {
+  /** Whether this attempt followed an invalid record, and began with no upgrade under way. */
+  private boolean lastChance;
+
+  Lane(Target target, ReplayGuard guard, UpgradeWatch upgrade, boolean keepsDeadLetters, Runnable onProgress) {
     this.target = target;
     this.guard = guard;
-    this.skipsInvalid = skipsInvalid;
+    this.upgrade = upgrade;
+    this.keepsDeadLetters = keepsDeadLetters;
     this.onProgress = onProgress;
   }
 
@@ -87,7 +93,9 @@ final class Lane {
           .findFirst()
           .ifPresent(entry -> entry.stuck(window.objection(entry.record)));
       List<Delivery> free = batch.stream().takeWhile(each -> !each.entry().isStuck()).toList();
-      return free.isEmpty() ? List.of() : target.send(free);
+      lastChance = metInvalid && !upgrade.underWay();
+      // With no dead-letter topic the task fails, and the record must stay fit for another build.
+      return free.isEmpty() ? List.of() : target.send(free, lastChance && keepsDeadLetters);
     } catch (ExecutionException whole) {
       failed(batch.getFirst(), Outcome.of(whole));
       return List.of();
@@ -97,6 +105,7 @@ final class Lane {
   /** Puts back what must be repeated, and returns whether to rest first. */
   private boolean settle(List<Delivery> batch, List<Outcome> outcomes) {
     boolean troubled = outcomes.isEmpty();
+    metInvalid = outcomes.stream().anyMatch(Outcome::invalid);
     List<Delivery> again = new ArrayList<>();
     Set<String> keys = new HashSet<>();
     for (int i = 0; i < outcomes.size(); i++) {
@@ -104,14 +113,18 @@ final class Lane {
       Outcome outcome = outcomes.get(i);
       // Any other may have been turned away just to keep the order.
       boolean firstOfKey = keys.add(delivery.message().key());
-      boolean rejected = outcome.rejected() || (skipsInvalid && outcome.invalid());
+      boolean rejected = outcome.rejected() || (lastChance && outcome.invalid());
       if (outcome.applied()) {
         delivery.entry().applied();
       } else if (rejected) {
         delivery.entry().rejected(new DataException(outcome.toString()));
       } else if (firstOfKey && !troubled) {
         troubled = true;
-        failed(delivery, outcome);
+        if (outcome.invalid()) {
+          logIfSlow(delivery, outcome); // It has a last chance to come.
+        } else {
+          failed(delivery, outcome);
+        }
       }
       if (delivery.entry().isStuck() || !(outcome.applied() || rejected)) {
         again.add(delivery);
@@ -128,6 +141,10 @@ final class Lane {
     if (!outcome.passing() && errors.merge(delivery, 1, Integer::sum) == MAX_ERRORS) {
       delivery.entry().stuck(outcome.toString());
     }
+    logIfSlow(delivery, outcome);
+  }
+
+  private void logIfSlow(Delivery delivery, Outcome outcome) {
     if (restMillis == MAX_REST_MILLIS) {
       SinkRecord record = delivery.entry().record;
       LOG.warn(

@@ -28,8 +28,8 @@ final class ObjectTarget implements Target {
   }
 
   @Override
-  public List<Outcome> send(List<Delivery> batch) throws ExecutionException, InterruptedException {
-    HttpCall call = HttpCall.of("POST", "v1", "batch").withBody(encode(batch));
+  public List<Outcome> send(List<Delivery> batch, boolean lastChance) throws ExecutionException, InterruptedException {
+    HttpCall call = HttpCall.of("POST", "v1", "batch").withBody(encode(batch, lastChance));
     JsonNode answers = transport.send(call.near(type, batch.getFirst().message().key())).get();
     if (!answers.isArray() || answers.size() != batch.size()) {
       return Collections.nCopies(
@@ -45,7 +45,7 @@ final class ObjectTarget implements Target {
         : new Outcome(status, answer.path("body").path("detail").asString(""));
   }
 
-  private byte[] encode(List<Delivery> batch) {
+  private byte[] encode(List<Delivery> batch, boolean lastChance) {
     ByteArrayBuilder out = new ByteArrayBuilder(256 * batch.size());
     // A batch goes on after a 403, so each call also names the one that it must follow.
     Map<String, String> latest = new HashMap<>();
@@ -62,6 +62,9 @@ final class ObjectTarget implements Target {
       String after = latest.put(message.key(), idempotencyKey);
       if (after != null) {
         field(out, "after", after);
+      }
+      if (lastChance) {
+        out.write(",\"refuseInvalid\":true".getBytes(UTF_8));
       }
       out.write('}');
     }

@@ -59,7 +59,7 @@ final class Pipeline implements AutoCloseable {
             .uncaughtExceptionHandler((thread, e) -> crash = e);
     for (int i = 0; i < LANES; i++) {
       Lane lane =
-          new Lane(target, guard, config.getBoolean(SinkConfig.SKIP_INVALID), progress::release);
+          new Lane(target, guard, new UpgradeWatch(transport), deadLetters != null, progress::release);
       lanes.add(lane);
       threads.add(builder.start(lane::run));
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
-/** Starts sagas, whose ids are the records' keys. */
+/** Starts sagas, whose ids are the records' keys. A bad input leaves its id for a mended one. */
 final class SagaTarget implements Target {
   private static final Outcome BEHIND = new Outcome(429, "An earlier record has the same key");
 
@@ -22,7 +22,7 @@ final class SagaTarget implements Target {
   }
 
   @Override
-  public List<Outcome> send(List<Delivery> batch) throws InterruptedException {
+  public List<Outcome> send(List<Delivery> batch, boolean lastChance) throws InterruptedException {
     // Starts race each other, so only the first with each id goes.
     Map<String, Future<?>> starts = new HashMap<>();
     for (Delivery delivery : batch) {

@@ -13,13 +13,6 @@ final class SinkConfig extends ClusterConfig {
 
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
-  /**
-   * Spares an operator each record that does not suit its handler. It is off because a replay after
-   * a deploy can then apply one out of order, so it is for topics whose order does not matter. See
-   * journal/kafka.md.
-   */
-  static final String SKIP_INVALID = "skald.skip.invalid";
-
   static final String BUFFER = "skald.buffer.bytes";
   static final String ISOLATION = "consumer.override.isolation.level";
 
@@ -45,12 +38,6 @@ final class SinkConfig extends ClusterConfig {
               Instant.EPOCH.toString(),
               Importance.LOW,
               "Until this time, records of any age are applied, even if that is for a second time.")
-          .define(
-              SKIP_INVALID,
-              ConfigDef.Type.BOOLEAN,
-              false,
-              Importance.LOW,
-              "Makes a dead letter of a record that gets 400 or 413, though a replay may apply it late.")
           .define(
               BUFFER,
               ConfigDef.Type.INT,

@@ -119,15 +119,13 @@ class ConnectorsIT extends Rig {
             Tape.append(2))) {
       broker.send("bad", "bad", value);
     }
-    Map<String, String> settings = new HashMap<>(appends("bad"));
-    settings.put("skald.skip.invalid", "true");
-    worker.configure("bad", settings);
+    worker.configure("bad", appends("bad"));
     awaitCommitted("bad", 7);
 
     assertThat(nodes.tape("bad")).isEqualTo(new Tape(3, 0));
     Map<String, String> reasons = deadLetters("bad", 4);
     assertThat(reasons.get("{\"n\":")).contains("not valid JSON");
-    assertThat(reasons.get("{\"m\":1}")).startsWith("400: ");
+    assertThat(reasons.get("{\"m\":1}")).startsWith("422: ").contains("\"m\"");
     assertThat(reasons.get(Tape.append(-1))).isEqualTo("422: no negative numbers");
     assertThat(reasons.get(null)).contains("no value");
   }

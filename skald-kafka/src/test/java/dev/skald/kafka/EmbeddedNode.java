@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.api.App;
+import dev.skald.core.deploy.Announcement;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
@@ -62,6 +65,17 @@ abstract class EmbeddedNode {
   static Tape tape(String key) {
     JsonNode state = transport.send(HttpCall.object("GET", "tape", key)).join().path("state");
     return new Tape(state.path("length").asLong(), state.path("amiss").asLong());
+  }
+
+  /** Announces a build without the saga, as an upgrade does before it restarts any node. */
+  static void beginUpgrade() {
+    Catalog next = new Catalog(App.named("tapes").object("tape", new Tape(0, 0)));
+    byte[] announcement = Json.write(new Announcement(next.manifest(), false, true));
+    transport.send(HttpCall.of("PUT", "v1", "admin", "builds", "next").withBody(announcement)).join();
+  }
+
+  static void endUpgrade() {
+    transport.send(HttpCall.of("POST", "v1", "admin", "builds", "withdraw")).join();
   }
 
   static void splice(String id) {

@@ -3,6 +3,8 @@ package dev.skald.kafka;
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.deploy.BuildsView;
+import dev.skald.core.json.Json;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
@@ -85,8 +87,47 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
-  void nothingOvertakesARecordThatAnotherBuildMightAccept() throws Exception {
+  void anInvalidRecordIsADeadLetterThatNoReplayApplies() {
     deadLetter.complete(null);
+    // In the last replay the record is valid, as it might be after a deploy.
+    for (String first : List.of("{\"m\":0}", "{\"m\":0}", Tape.append(9))) {
+      Pipeline pipeline = pipeline();
+      pipeline.add(record(0, now, "invalid", first));
+      pipeline.add(record(1, now, "invalid", Tape.append(0)));
+      assertThat(safeOffset(pipeline, 2, LONG)).isEqualTo(2);
+    }
+    assertThat(tape("invalid")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
+  void anInvalidRecordWaitsForTheEndOfAnUpgrade() {
+    deadLetter.complete(null);
+    Pipeline pipeline = pipeline();
+    beginUpgrade();
+    try {
+      pipeline.add(record(0, now, "upgraded", "{\"m\":0}"));
+      pipeline.add(record(1, now, "upgraded", Tape.append(0)));
+      assertThat(safeOffset(pipeline, 2, Duration.ofSeconds(2))).isZero();
+      assertThat(pipeline.awaitRoom(Duration.ZERO)).isTrue();
+      assertThat(tape("upgraded").length()).isZero();
+    } finally {
+      endUpgrade();
+    }
+    assertThat(safeOffset(pipeline, 2, LONG)).isEqualTo(2);
+  }
+
+  @Test
+  void nodesWithDifferentBuildsAreAnUpgradeThoughNoneWasAnnounced() {
+    for (String other : List.of("old", "new")) {
+      var nodes = List.of(new BuildsView.Node(0, "old", 4), new BuildsView.Node(1, other, 4));
+      byte[] builds = Json.write(new BuildsView(4, true, nodes, null, List.of(), Map.of()));
+      assertThat(UpgradeWatch.underWay(Json.tree(builds))).isEqualTo(other.equals("new"));
+    }
+  }
+
+  @Test
+  void withNoDeadLetterTopicAnInvalidRecordIsLeftForAnotherBuild() throws Exception {
+    reporter = null;
     Pipeline before = pipeline();
     before.add(record(0, now, "deployed", "{\"m\":0}"));
     before.add(record(1, now, "deployed", Tape.append(1)));
@@ -150,7 +191,7 @@ class PipelineTest extends EmbeddedNode {
   @ValueSource(strings = {"{", "{\"m\":1}"})
   void withNoDeadLetterTopicABadRecordFailsTheTask(String bad) throws Exception {
     reporter = null;
-    Pipeline pipeline = pipeline("skald.skip.invalid=true");
+    Pipeline pipeline = pipeline();
     pipeline.add(record(0, now, bad, bad));
     pipeline.add(record(1, now, bad, Tape.append(0)));
     assertThat(failure(pipeline)).contains("offset 0", "errors.deadletterqueue.topic.name");

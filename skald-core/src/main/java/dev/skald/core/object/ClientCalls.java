@@ -105,10 +105,22 @@ final class ClientCalls {
       return earlier.response();
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
-    Response response = run(object, request, body);
+    Response response = runOrRefuse(object, request, body);
     Head entry = object.journal;
     context.rows.put(key, new Remembered(context.expiry(), body.digest(), response, entry));
     return response;
+  }
+
+  private Response runOrRefuse(ObjectRow object, Request.Call request, RequestBody body) throws Failure {
+    try {
+      return run(object, request, body);
+    } catch (Failure failure) {
+      ResultCode code = failure.code();
+      if (request.refuseInvalid() && (code == ResultCode.INVALID || code == ResultCode.TOO_LARGE)) {
+        return Response.problem(ResultCode.REFUSED, failure.reason());
+      }
+      throw failure;
+    }
   }
 
   private List<Codec<Object>> codecOf(Request.Call request) {

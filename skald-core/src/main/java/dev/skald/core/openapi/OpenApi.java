@@ -210,7 +210,8 @@ public final class OpenApi {
     fields(entry)
         .set("type", only(handler.owner()))
         .set("handler", only(handler.name()))
-        .set("body", schemas.of(handler.type()));
+        .set("body", schemas.of(handler.type()))
+        .set("refuseInvalid", described("boolean", "If true, an invalid body gets 422 and uses up the idempotency key."));
     for (String name : List.of("key", "idempotencyKey", "after", "traceparent", "tracestate")) {
       fields(entry).set(name, Schemas.typed("string"));
     }

@@ -129,6 +129,8 @@ public sealed interface Request {
    * @param after empty, or the idempotency key of a call that the object must have handled first
    * @param trace a W3C traceparent, or empty
    * @param caller the name of the client's token, or empty
+   * @param refuseInvalid whether a body that doesn't suit the handler counts as refused, which uses
+   *     up the key
    */
   record Call(
       Address address,
@@ -137,11 +139,16 @@ public sealed interface Request {
       String idempotencyKey,
       String after,
       String trace,
-      String caller)
+      String caller,
+      boolean refuseInvalid)
       implements Addressed {
+    public Call(Address address, String handler, byte[] body, String idempotencyKey, String after, String trace, String caller) {
+      this(address, handler, body, idempotencyKey, after, trace, caller, false);
+    }
+
     /** The same call, to be handled only after the one with that key. */
     public Call following(String earlierKey) {
-      return new Call(address, handler, body, idempotencyKey, earlierKey, trace, caller);
+      return new Call(address, handler, body, idempotencyKey, earlierKey, trace, caller, refuseInvalid);
     }
 
     @Override

@@ -33,7 +33,8 @@ public final class RequestCodec {
     KEYED_RETRY,
     END_RECOVERY,
     STALLED_CALLS,
-    CHOICES
+    CHOICES,
+    CALL_REFUSING_INVALID
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -49,7 +50,7 @@ public final class RequestCodec {
               .string(r.trace())
               .string(r.caller());
       case Request.Call r ->
-          begin(Tag.CALL, r, out)
+          begin(r.refuseInvalid() ? Tag.CALL_REFUSING_INVALID : Tag.CALL, r, out)
               .string(r.handler())
               .bytes(r.body())
               .string(r.idempotencyKey())
@@ -104,15 +105,8 @@ public final class RequestCodec {
     return switch (in.oneOf(TAGS)) {
       case START ->
           new Request.Start(Address.read(in), in.bytes(), in.varint(), in.string(), in.string());
-      case CALL ->
-          new Request.Call(
-              Address.read(in),
-              in.string(),
-              in.bytes(),
-              in.string(),
-              in.string(),
-              in.string(),
-              in.string());
+      case CALL -> readCall(in, false);
+      case CALL_REFUSING_INVALID -> readCall(in, true);
       case READ -> new Request.Read(Address.read(in), in.string());
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint(), in.string());
@@ -146,6 +140,10 @@ public final class RequestCodec {
       }
       case CLUSTER -> new Request.Cluster(in.string(), in.string(), in.bytes());
     };
+  }
+
+  private static Request.Call readCall(Input in, boolean refuseInvalid) {
+    return new Request.Call(Address.read(in), in.string(), in.bytes(), in.string(), in.string(), in.string(), in.string(), refuseInvalid);
   }
 
   private static Output begin(Tag tag, Request.Addressed request, Output out) {

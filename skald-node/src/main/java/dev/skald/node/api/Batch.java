@@ -45,7 +45,8 @@ final class Batch {
           "after",
           TraceContext.PARENT,
           TraceContext.STATE,
-          "body");
+          "body",
+          "refuseInvalid");
 
   /** So many calls are read before the rest may be refused unread. */
   private static final int SAMPLE = 16;
@@ -55,6 +56,7 @@ final class Batch {
 
   private static final int REQUIRED_FIELDS = 3;
   private static final int BODY_FIELD = 7;
+  private static final int REFUSE_FIELD = 8;
 
   /** A name or a number that is too long fails only its own call, when the core reads the body. */
   private static final StreamReadConstraints LIMITS =
@@ -176,6 +178,7 @@ final class Batch {
     }
     String[] text = {"", "", "", "", "", "", ""};
     byte[] body = Bytes.EMPTY;
+    boolean refuseInvalid = false;
     int seen = 0;
     for (String name; (name = parser.nextName()) != null; ) {
       int field = FIELDS.indexOf(name);
@@ -190,6 +193,11 @@ final class Batch {
       }
       if (field == BODY_FIELD) {
         body = slice();
+      } else if (field == REFUSE_FIELD) {
+        if (!value.isBoolean()) {
+          throw wrong(400, "needs true or false for \"" + name + '"');
+        }
+        refuseInvalid = parser.getBooleanValue();
       } else if (value == JsonToken.VALUE_STRING && parser.getStringLength() > 0) {
         text[field] = parser.getString();
       } else {
@@ -203,7 +211,7 @@ final class Batch {
     }
     String own = text[5].isEmpty() ? trace : TraceContext.of(text[5], text[6]).text();
     return new Request.Call(
-        new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller);
+        new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller, refuseInvalid);
   }
 
   private static String shown(String name) {

@@ -186,6 +186,7 @@ class RoutesTest extends ApiFixture {
         "[" + ENTRY + "},]",
         "[" + ENTRY + ",\"key\":\"other\"}]",
         "[" + ENTRY + ",\"idempotency_key\":\"i\"}]",
+        "[" + ENTRY + ",\"refuseInvalid\":\"true\"}]",
         "[" + ENTRY + ",\"idempotencyKey\":1}]",
         "[" + ENTRY + ",\"idempotencyKey\":\"\"}]",
         "[" + ENTRY + "}," + ENTRY + ",\"body\":{]}]"

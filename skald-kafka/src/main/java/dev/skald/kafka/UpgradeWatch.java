@@ -1,0 +1,18 @@
+package dev.skald.kafka;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import java.util.concurrent.ExecutionException;
+import tools.jackson.databind.JsonNode;
+
+/** Tells whether the cluster is changing its build, so that an invalid record may soon be valid. */
+record UpgradeWatch(Transport transport) {
+  boolean underWay() throws ExecutionException, InterruptedException {
+    return underWay(transport.send(HttpCall.of("GET", "v1", "admin", "builds")).get());
+  }
+
+  static boolean underWay(JsonNode builds) {
+    return builds.hasNonNull("next")
+        || builds.required("nodes").findValuesAsString("build").stream().distinct().count() != 1;
+  }
+}
