@@ -42,7 +42,8 @@ An independent tester found that both clients threw at a null that no annotation
 | Every reference is nullable in the generated types. | True, but each use of a field needs a check, and a state no longer has the type of the message that it came in. |
 | **The description allows all that a node may answer. Types follow the declarations, and the clients let a null through.** | Chosen. It is what Java's callers have. The description has each answered record twice. |
 
-msgspec can't let a null through a type that lacks it, so Python now parses with msgspec and checks the types itself.
+msgspec can't let a null through a type that lacks it, so Python also has a check of its own. Used for every answer, it took 29.7 ms for 10,000 small records,
+against msgspec's 1.3 ms. So it reads only what msgspec has turned down.
 
 Wrong guesses:
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from ._errors import UnreadableAnswer
-from ._json import Text, decode
+from ._json import Text, decode, decode_or_none
 from ._request import body_of, path_of
 from ._shape import conform
 
@@ -67,6 +67,9 @@ class Signal(Generic[In]):
 
 
 def read(text: Text, type_hash: str, form: Any, expected_hash: str) -> Any:
+    # msgspec is up to 20 times as quick as conform, but takes no undeclared null and no NaN.
+    if (usual := decode_or_none(text, form)) is not None:
+        return typed(usual, type_hash, Any, expected_hash)
     return typed(decode(text, object), type_hash, form, expected_hash)
 
 

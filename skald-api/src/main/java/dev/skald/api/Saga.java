@@ -53,7 +53,19 @@ public record Saga<I, O>(
           "Saga %s can't declare a result of type %s. Put it in a record"
               .formatted(name, type.getSimpleName()));
     }
-    return new Saga<>(name, version, inputType, steps, result, deadline, independentUndos, firstFinalStage, exposed, published, fairBy, type);
+    return new Saga<>(
+        name,
+        version,
+        inputType,
+        steps,
+        result,
+        deadline,
+        independentUndos,
+        firstFinalStage,
+        exposed,
+        published,
+        fairBy,
+        type);
   }
 
   /** The id of the child that a {@link Plan#child} step starts, in this saga's run {@code id}. */

@@ -40,7 +40,12 @@ final class Lane {
   /** Whether this attempt followed an invalid record, and began with no upgrade under way. */
   private boolean lastChance;
 
-  Lane(Target target, ReplayGuard guard, UpgradeWatch upgrade, boolean keepsDeadLetters, Runnable onProgress) {
+  Lane(
+      Target target,
+      ReplayGuard guard,
+      UpgradeWatch upgrade,
+      boolean keepsDeadLetters,
+      Runnable onProgress) {
     this.target = target;
     this.guard = guard;
     this.upgrade = upgrade;

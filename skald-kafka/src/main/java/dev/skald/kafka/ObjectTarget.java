@@ -28,7 +28,8 @@ final class ObjectTarget implements Target {
   }
 
   @Override
-  public List<Outcome> send(List<Delivery> batch, boolean lastChance) throws ExecutionException, InterruptedException {
+  public List<Outcome> send(List<Delivery> batch, boolean lastChance)
+      throws ExecutionException, InterruptedException {
     HttpCall call = HttpCall.of("POST", "v1", "batch").withBody(encode(batch, lastChance));
     JsonNode answers = transport.send(call.near(type, batch.getFirst().message().key())).get();
     if (!answers.isArray() || answers.size() != batch.size()) {

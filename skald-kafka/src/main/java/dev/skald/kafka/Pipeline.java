@@ -59,7 +59,8 @@ final class Pipeline implements AutoCloseable {
             .uncaughtExceptionHandler((thread, e) -> crash = e);
     for (int i = 0; i < LANES; i++) {
       Lane lane =
-          new Lane(target, guard, new UpgradeWatch(transport), deadLetters != null, progress::release);
+          new Lane(
+              target, guard, new UpgradeWatch(transport), deadLetters != null, progress::release);
       lanes.add(lane);
       threads.add(builder.start(lane::run));
     }

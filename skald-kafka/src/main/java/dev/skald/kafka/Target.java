@@ -12,5 +12,6 @@ interface Target {
    * @param lastChance whether an invalid call is to be refused for good
    * @throws ExecutionException if the request failed as a whole, which is no record's fault
    */
-  List<Outcome> send(List<Delivery> batch, boolean lastChance) throws ExecutionException, InterruptedException;
+  List<Outcome> send(List<Delivery> batch, boolean lastChance)
+      throws ExecutionException, InterruptedException;
 }

@@ -2,10 +2,10 @@ package dev.skald.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.App;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
-import dev.skald.api.App;
 import dev.skald.core.deploy.Announcement;
 import dev.skald.core.json.Json;
 import dev.skald.core.model.Catalog;
@@ -71,7 +71,9 @@ abstract class EmbeddedNode {
   static void beginUpgrade() {
     Catalog next = new Catalog(App.named("tapes").object("tape", new Tape(0, 0)));
     byte[] announcement = Json.write(new Announcement(next.manifest(), false, true));
-    transport.send(HttpCall.of("PUT", "v1", "admin", "builds", "next").withBody(announcement)).join();
+    transport
+        .send(HttpCall.of("PUT", "v1", "admin", "builds", "next").withBody(announcement))
+        .join();
   }
 
   static void endUpgrade() {

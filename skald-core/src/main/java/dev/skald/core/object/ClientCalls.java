@@ -111,7 +111,8 @@ final class ClientCalls {
     return response;
   }
 
-  private Response runOrRefuse(ObjectRow object, Request.Call request, RequestBody body) throws Failure {
+  private Response runOrRefuse(ObjectRow object, Request.Call request, RequestBody body)
+      throws Failure {
     try {
       return run(object, request, body);
     } catch (Failure failure) {

@@ -52,7 +52,9 @@ public final class OpenApi {
     catalog.sagas().stream()
         .map(SagaModel::saga)
         .filter(saga -> catalog.isInFeed(saga.name()))
-        .forEach(saga -> api.feed(saga.name(), "Follow the outcomes", api.withResult("ListedSaga", saga)));
+        .forEach(
+            saga ->
+                api.feed(saga.name(), "Follow the outcomes", api.withResult("ListedSaga", saga)));
     api.describeBatch();
     app.webhooks().forEach(webhook -> WebhookPaths.describe(api.document, webhook));
     return Json.write(api.document);
@@ -211,7 +213,10 @@ public final class OpenApi {
         .set("type", only(handler.owner()))
         .set("handler", only(handler.name()))
         .set("body", schemas.of(handler.type()))
-        .set("refuseInvalid", described("boolean", "If true, an invalid body gets 422 and uses up the idempotency key."));
+        .set(
+            "refuseInvalid",
+            described(
+                "boolean", "If true, an invalid body gets 422 and uses up the idempotency key."));
     for (String name : List.of("key", "idempotencyKey", "after", "traceparent", "tracestate")) {
       fields(entry).set(name, Schemas.typed("string"));
     }
@@ -275,7 +280,8 @@ public final class OpenApi {
     }
   }
 
-  private Operation aboutSaga(String method, String path, Saga<?, ?> saga, String id, String summary) {
+  private Operation aboutSaga(
+      String method, String path, Saga<?, ?> saga, String id, String summary) {
     return new Operation(method, path, saga.name(), id, summary)
         .answers(200, "The saga's status.", withResult("SagaStatus", saga))
         .fails(404, 410);

@@ -144,9 +144,9 @@ final class Schemas {
     String qualified = type.getName();
     String plain =
         qualified
-            .substring(qualified.lastIndexOf('.') + 1)
-            .replace('$', '.')
-            .replaceAll("[^A-Za-z0-9._]", "_")
+                .substring(qualified.lastIndexOf('.') + 1)
+                .replace('$', '.')
+                .replaceAll("[^A-Za-z0-9._]", "_")
             + (ofAnswers ? "-answer" : "");
     String name = plain;
     for (int n = 2; components.has(name); n++) {

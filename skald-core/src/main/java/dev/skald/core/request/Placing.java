@@ -44,7 +44,14 @@ public final class Placing {
     return switch (request) {
       case Request.Call r ->
           new Request.Call(
-              to, r.handler(), r.body(), r.idempotencyKey(), r.after(), r.trace(), r.caller(), r.refuseInvalid());
+              to,
+              r.handler(),
+              r.body(),
+              r.idempotencyKey(),
+              r.after(),
+              r.trace(),
+              r.caller(),
+              r.refuseInvalid());
       case Request.Read r -> new Request.Read(to, r.caller());
       case Request.Journal r -> new Request.Journal(to, r.cursor(), r.limit());
       case Request.StalledCalls r -> new Request.StalledCalls(to, r.cursor(), r.limit());

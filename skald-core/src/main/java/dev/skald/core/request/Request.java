@@ -142,13 +142,21 @@ public sealed interface Request {
       String caller,
       boolean refuseInvalid)
       implements Addressed {
-    public Call(Address address, String handler, byte[] body, String idempotencyKey, String after, String trace, String caller) {
+    public Call(
+        Address address,
+        String handler,
+        byte[] body,
+        String idempotencyKey,
+        String after,
+        String trace,
+        String caller) {
       this(address, handler, body, idempotencyKey, after, trace, caller, false);
     }
 
     /** The same call, to be handled only after the one with that key. */
     public Call following(String earlierKey) {
-      return new Call(address, handler, body, idempotencyKey, earlierKey, trace, caller, refuseInvalid);
+      return new Call(
+          address, handler, body, idempotencyKey, earlierKey, trace, caller, refuseInvalid);
     }
 
     @Override

@@ -143,7 +143,15 @@ public final class RequestCodec {
   }
 
   private static Request.Call readCall(Input in, boolean refuseInvalid) {
-    return new Request.Call(Address.read(in), in.string(), in.bytes(), in.string(), in.string(), in.string(), in.string(), refuseInvalid);
+    return new Request.Call(
+        Address.read(in),
+        in.string(),
+        in.bytes(),
+        in.string(),
+        in.string(),
+        in.string(),
+        in.string(),
+        refuseInvalid);
   }
 
   private static Output begin(Tag tag, Request.Addressed request, Output out) {

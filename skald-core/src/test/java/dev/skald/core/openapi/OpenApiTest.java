@@ -93,9 +93,10 @@ class OpenApiTest {
           .webhook("fines", WebhookVerifier.stripe("Hidden"), Tree.class, tree -> Delivery.ignore())
           .saga(
               Saga.of(
-                  "loan",
-                  Tree.class,
-                  plan -> plan.awaitSignal("returned", Colour.class, Duration.ofDays(1))).returning(Colour.class))
+                      "loan",
+                      Tree.class,
+                      plan -> plan.awaitSignal("returned", Colour.class, Duration.ofDays(1)))
+                  .returning(Colour.class))
           .saga(
               Saga.of(
                   "audit",
@@ -192,7 +193,10 @@ class OpenApiTest {
     assertThat(status.findPath("result").findPath("enum")).hasToString("[\"RED\",\"GREEN\"]");
 
     Saga<Tree, Tree[]> grove =
-        Saga.of("grove", Tree.class, plan -> plan.awaitSignal("grown", Tree[].class, Duration.ofDays(1)));
+        Saga.of(
+            "grove",
+            Tree.class,
+            plan -> plan.awaitSignal("grown", Tree[].class, Duration.ofDays(1)));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> grove.returning(Tree[].class))
         .withMessageContaining("Put it in a record");
