@@ -19,6 +19,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Cron expressions](cron.md) | A small parser of our own was safer than a library that depended on the locale. |
 | [Deleting](deleting.md) | A deletion must wait while a saga could still undo a step on that object. |
 | [Child sagas](child-sagas.md) | A child that waits for its root makes a tree atomic, and one that is held up must make way for its siblings. |
+| [Tries, time limits, conditions and routes](tries.md) | Fallbacks, rounds and handled refusals are one list of tries, and a throw must not pass for a refusal. |
 | [Waiting for people](waiting-for-people.md) | A plan should name the results that clients may see, since others can be secrets. |
 | [Signed webhooks](webhooks.md) | A fresh signature does not make a fresh event, and 200 for a late one loses a payment. |
 | [Deploys](deploys.md) | "This build can't do it" must never be read as "the application said no". |

@@ -50,7 +50,8 @@ public record Children<I>(Saga<?, ?> saga, BiFunction<I, Progress, List<Item>> i
         throw new IllegalArgumentException(
             "Saga %s needs a deadline of more than %s, since its child %s may wait so long for %s"
                 .formatted(parent, step.timeout(), saga.name(), step.name()));
-      } else if (step.options().allRests().compareTo(deadline) >= 0) {
+      } else if (step.stage() < saga.firstFinalStage()
+          && step.options().allRests().compareTo(deadline) >= 0) {
         throw new IllegalArgumentException(
             "Saga %s needs a deadline of more than %s, since its child %s may wait so long between rounds of %s"
                 .formatted(parent, step.options().allRests(), saga.name(), step.name()));

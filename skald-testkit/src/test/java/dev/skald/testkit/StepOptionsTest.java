@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,12 +115,14 @@ class StepOptionsTest {
                 .retryRefusals(ofDays(1));
           });
 
-  private static final Saga<String, String> PAID =
-      order(
+  private static final Saga<Card, String> PAID =
+      Saga.of(
+          "order",
+          Card.class,
           plan -> {
             plan.awaitSignal("go", String.class, ofHours(1));
             return plan.awaitSignal("paid", String.class, ofHours(1))
-                .matching((card, payment) -> payment.equals("paid by " + card));
+                .matching((card, payment) -> payment.equals("paid by " + card.name));
           });
 
   private final Cards cards = new Cards();
@@ -382,7 +385,7 @@ class StepOptionsTest {
   @ValueSource(booleans = {false, true})
   void aWaitPassesOverSignalsThatDoNotMatch(boolean early) throws Refusal {
     Sim sim = Sim.of(app(cards, PAID));
-    SagaRun<String> run = sim.start(PAID, "o", "visa");
+    SagaRun<String> run = sim.start(PAID, "o", new Card("visa"));
     if (!early) {
       run.signal("go", "");
     }
@@ -399,9 +402,32 @@ class StepOptionsTest {
   }
 
   @Test
+  void childrenThatRestMakeWayForTheRest() {
+    Saga<String, String> pay =
+        Saga.of(
+            "pay",
+            String.class,
+            plan ->
+                plan.pointOfNoReturn()
+                    .finish("charge", (name, done) -> new Cards.Charge("visa"))
+                    .retryRefusals(ofDays(1)));
+    List<String> names = IntStream.range(0, 300).mapToObj(Integer::toString).toList();
+    Saga<String, Void> saga =
+        order(plan -> plan.children("pay", pay, (card, done) -> names, name -> name));
+    Sim sim = Sim.of(app(cards, saga).saga(pay));
+    SagaRun<Void> run = sim.start(saga, "o", "");
+    sim.advance(ofHours(1));
+    assertThat(cards.byKey).hasSize(names.size());
+    cards.good.add("visa");
+
+    assertThat(run.await()).isEqualTo(Status.COMPLETED);
+    assertThat(cards.byKey).hasSize(2 * names.size());
+  }
+
+  @Test
   void aSignalThatIsPassedOverAddsNoTime() {
     Sim sim = Sim.of(app(cards, PAID));
-    SagaRun<String> run = sim.start(PAID, "o", "visa");
+    SagaRun<String> run = sim.start(PAID, "o", new Card("visa"));
     run.signal("go", "");
     sim.advance(ofMinutes(59));
     run.signal("paid", "failed");
@@ -434,6 +460,42 @@ class StepOptionsTest {
     sim.upgrade(app(cards, withRounds(2, 5, true)));
     sim.advance(ofDays(5));
     assertThat(cards.byKey).hasSize(2);
+  }
+
+  @Test
+  void aRoundWaitsForABuildThatHasItsPlan() {
+    Sim sim = Sim.of(app(cards, DUNNING));
+    SagaRun<String> run = sim.start(DUNNING, "o", "visa");
+    sim.advance(ofDays(1).minusSeconds(5));
+    sim.forceDeploy(app(cards, PAID)).finish();
+    sim.advance(ofSeconds(10));
+    assertThat(sim.stalled()).singleElement().asString().contains("lacks version 1");
+    cards.good.add("visa");
+    sim.upgrade(app(cards, DUNNING));
+
+    assertThat(run.result(String.class)).isEqualTo("charged visa");
+    assertThat(cards.byKey).hasSize(2);
+  }
+
+  record Card(String name) {}
+
+  record OldCard(String name) {}
+
+  @Test
+  void aHandlersSignalWaitsForABuildThatCanJudgeIt() throws Refusal {
+    App older = app(cards, PAID);
+    App newer = older.migration(Card.class, OldCard.class, old -> new Card(old.name));
+    Sim sim = Sim.of(newer);
+    SagaRun<String> run = sim.start(PAID, "o", new Card("visa"));
+    run.signal("go", "");
+    sim.forceDeploy(older).finish();
+    sim.send(new Account.Forward("failed"), "ada");
+    sim.send(new Account.Forward("paid by visa"), "ada");
+    sim.advance(ofMinutes(1));
+    assertThat(run.stalled()).isPresent();
+    sim.upgrade(newer);
+
+    assertThat(run.result(String.class)).isEqualTo("paid by visa");
   }
 
   @Test

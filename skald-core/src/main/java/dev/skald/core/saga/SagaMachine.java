@@ -303,8 +303,8 @@ final class SagaMachine {
       }
     }
     if (saga.status != SagaRow.Status.COMPENSATING && !allApplied(saga)) {
-      tryNext(
-          saga); // Even with no refusal, this shows whether it lacks the plan that it will need.
+      // Even with no refusal, this shows whether it lacks the plan that it will need.
+      tryNext(saga);
     }
     proceed(saga);
   }

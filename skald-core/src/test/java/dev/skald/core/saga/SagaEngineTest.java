@@ -132,7 +132,14 @@ public class SagaEngineTest {
                         plan.step("out", (booking, done) -> new Seat.Hold().to(booking.out()));
                         plan.step("back", (booking, done) -> new Seat.Hold().to(booking.back()));
                         return plan.step("pay", (booking, done) -> new Bank.Pay());
-                      })));
+                      }))
+              .saga(
+                  Saga.of(
+                      "bill",
+                      String.class,
+                      plan ->
+                          plan.step("pay", (bill, done) -> new Bank.Pay())
+                              .retryRefusals(Duration.ofMinutes(1)))));
   private final Topology topology = Topology.even(1, 1);
   private final LoneShard shard = new LoneShard(topology.shards().getFirst());
   private final Calls calls = new Calls();
@@ -161,6 +168,19 @@ public class SagaEngineTest {
             calls,
             new RefusedMessages(context),
             new Postings(context, outbox));
+  }
+
+  @Test
+  void aRoundIsMadeHoweverLateItsTimerRuns() throws Failure {
+    Request.Start start = Request.start("bill", "may", Json.write(""), 0);
+    sagas.start(start.address(), start, 0, answer -> {});
+    sagas.callRefused(calls.added.getFirst(), "declined");
+
+    shard.beginRound(context, 3_600_000);
+    sagas.runTimers();
+
+    assertThat(calls.added).hasSize(2);
+    assertThat(sagas.isBeingUndone(start.address())).isFalse();
   }
 
   @Test
