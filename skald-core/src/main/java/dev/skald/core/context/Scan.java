@@ -124,11 +124,14 @@ public final class Scan {
     }
     // A full page ends with a row that the reader may see, which the next one may not be.
     Key rest = at < keys.size() ? keys.get(at - 1).next() : page.next();
-    byte[] next = rest != null ? rest.from(prefixLength).copyRest().toBytes() : afterLast;
+    byte[] next = rest != null ? placeOf(rest, prefixLength) : afterLast;
     return Response.ok(Cursors.page(field, rows, next));
   }
 
-  private static Key after(Output prefix, String cursor) throws Failure {
+  /** What a cursor holds of a key. A first page may get nowhere, and readers take an empty cursor for the end, so the start of a list is a zero. */
+public static byte[] placeOf(Key key, int prefixLength) { return key.bytes().length == prefixLength ? new byte[1] : key.from(prefixLength).copyRest().toBytes(); }
+
+private static Key after(Output prefix, String cursor) throws Failure {
     try {
       return Key.of(prefix.raw(Cursors.decode(cursor)));
     } catch (MalformedException notOurs) {

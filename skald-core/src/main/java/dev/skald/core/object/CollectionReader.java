@@ -65,7 +65,7 @@ final class CollectionReader {
     Key rest = entries.size() < page.keys().size() ? page.keys().get(entries.size()) : page.next();
     return rest == null
         ? row
-        : row.text("more", Cursors.encode(rest.from(length).copyRest().toBytes()));
+        : row.text("more", Cursors.encode(Scan.placeOf(rest, length)));
   }
 
   Response page(ObjectRow object, String cursor, int limit) throws Failure {

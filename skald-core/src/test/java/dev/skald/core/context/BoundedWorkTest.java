@@ -1,5 +1,7 @@
 package dev.skald.core.context;
 
+import dev.skald.core.state.Row;
+import dev.skald.core.request.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
@@ -100,6 +102,20 @@ class BoundedWorkTest {
   }
 
   @Test
+void aFirstPageThatOnlySortsNewKeysIsNotTakenForTheLast() throws Failure {
+LoneShard first = new LoneShard(Topology.even(1, 1).shards().getFirst());
+Address owner = new Address("doc", "d");
+Context context = first.newContext();
+for (int i = 0; i < 40_000; i++) { context.rows.put(Key.of(Table.COLLECTION.key(owner).i32(i)), Row.Raw.EMPTY); }
+first.commit(context);
+
+Response answer = Scan.ofPrefix(context, Table.COLLECTION.key(owner), "", 10, "rows", BoundedWorkTest::describe);
+
+JsonNode page = Json.tree(answer.body());
+assertThat(page.get("rows")).isEmpty();
+assertThat(page.get("next").asString()).isNotEmpty(); }
+
+@Test
   void aJournalAmongOthersLargeEntriesIsReadInSeveralPages() throws Failure {
     Context context = shard.newContext();
     Journal journal = new Journal(context);
