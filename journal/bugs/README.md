@@ -405,6 +405,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Splitting a shard with two million queued calls took both halves down](call-backlog-stops-split.md)
 - [One page of a listing deposed leader after leader](listing-large-objects-deposes-leaders.md)
 - [A much-used queue stopped its shard for seconds](used-queue-gets-quarantined.md)
+- [An empty cursor ended a list before its first row](empty-cursor-ends-a-list.md)
 - [A page of a journal could read gigabytes on the loop](journal-page-reads-others-blocks.md)
 - [A wide saga took one reply for each commit](wide-saga-one-reply-a-commit.md)
 - [One stuck read stopped a shard's inbox](stuck-read-ahead.md)

@@ -128,10 +128,17 @@ public final class Scan {
     return Response.ok(Cursors.page(field, rows, next));
   }
 
-  /** What a cursor holds of a key. A first page may get nowhere, and readers take an empty cursor for the end, so the start of a list is a zero. */
-public static byte[] placeOf(Key key, int prefixLength) { return key.bytes().length == prefixLength ? new byte[1] : key.from(prefixLength).copyRest().toBytes(); }
+  /**
+   * What a cursor holds of a key. A first page may get nowhere, and readers take an empty cursor
+   * for the end, so the start of a list is a zero.
+   */
+  public static byte[] placeOf(Key key, int prefixLength) {
+    return key.bytes().length == prefixLength
+        ? new byte[1]
+        : key.from(prefixLength).copyRest().toBytes();
+  }
 
-private static Key after(Output prefix, String cursor) throws Failure {
+  private static Key after(Output prefix, String cursor) throws Failure {
     try {
       return Key.of(prefix.raw(Cursors.decode(cursor)));
     } catch (MalformedException notOurs) {

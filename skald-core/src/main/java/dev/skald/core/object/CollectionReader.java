@@ -63,9 +63,7 @@ final class CollectionReader {
       row.array("entries", entries);
     }
     Key rest = entries.size() < page.keys().size() ? page.keys().get(entries.size()) : page.next();
-    return rest == null
-        ? row
-        : row.text("more", Cursors.encode(Scan.placeOf(rest, length)));
+    return rest == null ? row : row.text("more", Cursors.encode(Scan.placeOf(rest, length)));
   }
 
   Response page(ObjectRow object, String cursor, int limit) throws Failure {

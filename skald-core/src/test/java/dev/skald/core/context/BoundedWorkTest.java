@@ -1,7 +1,5 @@
 package dev.skald.core.context;
 
-import dev.skald.core.state.Row;
-import dev.skald.core.request.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
@@ -13,9 +11,11 @@ import dev.skald.core.json.Json;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.model.Address;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.MapStore;
+import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.wire.Bytes;
 import java.time.Duration;
@@ -102,20 +102,25 @@ class BoundedWorkTest {
   }
 
   @Test
-void aFirstPageThatOnlySortsNewKeysIsNotTakenForTheLast() throws Failure {
-LoneShard first = new LoneShard(Topology.even(1, 1).shards().getFirst());
-Address owner = new Address("doc", "d");
-Context context = first.newContext();
-for (int i = 0; i < 40_000; i++) { context.rows.put(Key.of(Table.COLLECTION.key(owner).i32(i)), Row.Raw.EMPTY); }
-first.commit(context);
+  void aFirstPageThatOnlySortsNewKeysIsNotTakenForTheLast() throws Failure {
+    LoneShard first = new LoneShard(Topology.even(1, 1).shards().getFirst());
+    Address owner = new Address("doc", "d");
+    Context context = first.newContext();
+    for (int i = 0; i < 40_000; i++) {
+      context.rows.put(Key.of(Table.COLLECTION.key(owner).i32(i)), Row.Raw.EMPTY);
+    }
+    first.commit(context);
 
-Response answer = Scan.ofPrefix(context, Table.COLLECTION.key(owner), "", 10, "rows", BoundedWorkTest::describe);
+    Response answer =
+        Scan.ofPrefix(
+            context, Table.COLLECTION.key(owner), "", 10, "rows", BoundedWorkTest::describe);
 
-JsonNode page = Json.tree(answer.body());
-assertThat(page.get("rows")).isEmpty();
-assertThat(page.get("next").asString()).isNotEmpty(); }
+    JsonNode page = Json.tree(answer.body());
+    assertThat(page.get("rows")).isEmpty();
+    assertThat(page.get("next").asString()).isNotEmpty();
+  }
 
-@Test
+  @Test
   void aJournalAmongOthersLargeEntriesIsReadInSeveralPages() throws Failure {
     Context context = shard.newContext();
     Journal journal = new Journal(context);
