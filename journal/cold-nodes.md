@@ -32,7 +32,7 @@ A power cut is a race to finish C1. Leading at the peak needs C2's code before t
 | Neither | 9.1 and 9.2 s | p99 of 6.7 s |
 | The cache, with every trained method compiled ahead (`AOTCompileEagerly`) | 10.4 s | p99 of 5.3 s, with survivors that were already overloaded |
 | The cache, and 15,000 rehearsed sagas only while following | 7.9 s | A second at a fifth of the rate, with survivors that were already overloaded |
-| The cache, and the training run in the node only while following (chosen) | See below | At 20,000 a second: one second with a p99 of 1 s, and a pass |
+| The cache, and the training run in the node only while following (chosen) | 6.1 and 6.2 s, with all that follows | At 20,000 a second: one second with a p99 of 1 s, and a pass |
 
 **Compiling ahead looked best, and we landed it** (1549f376). It needs no made-up load in the node: initialising Skald's classes is enough. On one node it matched the
 rehearsal. On three it lost, because C1 then needs 5.9 CPU-s, and the methods that clients wait for are queued among thousands that nobody needs yet. It also gives hardly any of C2's code.
@@ -59,6 +59,9 @@ The slow start lets a trickle in, which shows the compiler every method, and dou
 refusing 27,000 checkouts a second. It goes by time and not by a window of open requests, since a saga that waits for a signal would hold its place. Doubling every 320 ms outran the cold code.
 On three nodes of 2 cores at half scale, all the day's changes together took the gap from 21.7 s to 7.0, and the share that finished from 86% to 99.9%.
 
+At full size, with a shortened run, the gap was then 6.2 s and the p99 from 10 s after the start was 203 ms. The whole workload passed, with 6.1 s and 30 ms.
+The backlog has only just drained by then, so the margin is a second or two.
+
 ## Who leads
 
 A cold replica stands last and claims nothing, if a peer said that it was warm when the replica started. It never hands a shard over for being cold, or the first node to get warm after a power cut would be given them all.
@@ -74,3 +77,9 @@ At three times, the survivors read 250 to 770 MB a second for it, because
 each shard reads through the others' entries. We did not change that, since smaller reads would cost more operations on disks that limit those.
 
 A dead node's three shards go two to one survivor and one to the other, each to a loop that already leads one. Only more shards could even that out, and we did not try it.
+
+## What is left
+
+`restart-at-peak` still failed at 25,000 a second, with p99s of 308 and 195 ms in a shortened run. The first shard that came back filled its loop for two seconds, and 4,300 starts were refused.
+The training can't warm the application's own code, and we suppose that C2 compiles much again when it meets that. The later two shards went almost unnoticed.
+`dead-then-restart` passed with a gap of 3.5 s. `slow-host` passed early in the day, with p99s of 27 to 31 ms, and we changed nothing for it.
