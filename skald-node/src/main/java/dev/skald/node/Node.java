@@ -148,7 +148,7 @@ final class Node {
             .map(
                 r ->
                     new NodeLoop(
-                        r, transport.port(r.index()), new HttpCaller(r, callsEach, answersEach)))
+                        r, transport.port(r.index()), new HttpCaller(r, callsEach, answersEach, config.data())))
             .toList();
     host =
         new Host(

@@ -8,6 +8,7 @@ import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletionStage;
  */
 public final class HttpCaller {
   private static final int IDLE_SECONDS = 30;
+  private static final long MOST_SPILLED_BYTES = 4L << 30;
 
   /** Finds a name's addresses. It may block. */
   interface Resolver {
@@ -47,19 +49,21 @@ public final class HttpCaller {
    * Requests that would need more than {@code maxConnections} wait for their turn.
    *
    * @param answerBytes see {@link AnswerBudget}
+   * @param folder where answers go that don't fit in that
    */
-  public HttpCaller(Reactor loop, int maxConnections, long answerBytes) {
-    this(loop, maxConnections, answerBytes, InetAddress::getAllByName, System.getenv());
+  public HttpCaller(Reactor loop, int maxConnections, long answerBytes, Path folder) {
+    this(loop, maxConnections, answerBytes, folder, InetAddress::getAllByName, System.getenv());
   }
 
   HttpCaller(
       Reactor loop,
       int maxConnections,
       long answerBytes,
+      Path folder,
       Resolver resolver,
       Map<String, String> environment) {
     this.loop = loop;
-    answers = new AnswerBudget(answerBytes);
+    answers = new AnswerBudget(answerBytes, new SpillFile(folder, MOST_SPILLED_BYTES), loop);
     spareBuffer = new SpareBuffer(loop);
     timeOuts = new TimeOuts(loop);
     this.maxConnections = maxConnections;

@@ -95,7 +95,7 @@ final class OutboundRequest {
     return new NotSentException("the request was not sent: " + Failure.describe(cause), cause);
   }
 
-  private void stopTimer() {
+  void stopTimer() {
     if (timer != null) {
       timer.cancel();
     }

@@ -20,6 +20,7 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
   static final int MAX_HEAD = 32 << 10;
 
   private final Channel channel;
+  private final AnswerBudget.Meter meter;
   private final Origin origin;
   private final Consumer<WholeResponse> onAnswer;
   private @Nullable OutboundRequest asked;
@@ -29,9 +30,8 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
     this.channel = channel;
     origin = pool.origin;
     this.onAnswer = onAnswer;
-    channel
-        .pipeline()
-        .addLast(pool.caller.answers.meter(channel, pool.service), new Aggregator(), this);
+    meter = pool.caller.answers.newMeter();
+    channel.pipeline().addLast(meter, new Aggregator(), this);
   }
 
   void expect(OutboundRequest request) {
@@ -65,8 +65,21 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
       return;
     }
     asked = null;
-    request.succeed(response);
+    if (meter.hasSpilled()) {
+      succeedOnceLoaded(request, response);
+    } else {
+      meter.release();
+      request.succeed(response);
+    }
     onAnswer.accept(response);
+  }
+
+  private void succeedOnceLoaded(OutboundRequest request, WholeResponse start) {
+    request.stopTimer(); // It would close a connection that may by then carry another request.
+    meter.load(
+        start.body(),
+        body -> request.succeed(new WholeResponse(start.status(), start.headers(), body, start.keepAlive())),
+        request::fail);
   }
 
   /** On HTTP/2, Netty checks a length only against a body that is not empty. */

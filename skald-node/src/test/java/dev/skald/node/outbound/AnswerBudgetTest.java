@@ -2,246 +2,202 @@ package dev.skald.node.outbound;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2MultiplexHandler;
-import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
+import io.netty.handler.codec.http.HttpContent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AnswerBudgetTest {
-  private static final int LIMIT = 30_000_000;
-  private static final int READ = 64 << 10;
-  private static final int AT_ONCE = 1_000_000_000;
-  private static final byte[] BYTES = new byte[READ];
+  private static final int MEMORY = 1_000_000;
+  private static final int DISK = 40_000_000;
+  private static final int PART = 25_000;
+  private static final int PARTS = 16;
+  private static final byte[] BYTES = new byte[5_000_000];
 
-  private long millis;
-  private long peak;
-  private boolean declared = true;
-  private final AnswerBudget budget = new AnswerBudget(LIMIT, () -> millis * 1_000_000);
-  private final List<Answer> open = new ArrayList<>();
+  static {
+    new SplittableRandom(1).nextBytes(BYTES);
+  }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void slowAnswersStayWithinTheBudgetAndAllEnd(boolean declared) {
-    this.declared = declared;
-    begin(200, "files", 3_900_000, 100_000);
+  private final EmbeddedChannel clock = new EmbeddedChannel();
+  private final Path folder;
+  private final AnswerBudget budget;
+  private final List<Answer> whole = new ArrayList<>();
+  private final List<Throwable> failures = new ArrayList<>();
+  private int begun;
 
-    run(120);
-
-    assertThat(peak).isLessThan(LIMIT + 3 * 3_900_000 + 200 * READ);
-    assertThat(open).isEmpty();
+  AnswerBudgetTest(@TempDir Path folder) {
+    this.folder = folder;
+    clock.freezeTime();
+    budget = new AnswerBudget(MEMORY, new SpillFile(folder, DISK), clock.eventLoop());
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void quickAnswersPassManySlowOnes(boolean declared) {
-    this.declared = declared;
-    begin(80, "files", 2_000_000, 40_000);
-    run(11);
+  @ValueSource(ints = {0, 1, 3, 20})
+  void quickAnswersDoNotWaitForThoseThatStall(int count) {
+    List<Answer> stalled = begin(count);
+    deliver(stalled, PARTS - 1);
 
-    List<Answer> small = begin(20, "files", 200_000, AT_ONCE);
-    run(1);
-    assertThat(open).doesNotContainAnyElementsOf(small);
+    List<Answer> quick = begin(60);
+    deliver(quick, PARTS);
+    end(quick);
+    assertThat(whole).isEqualTo(quick);
 
-    List<Answer> large = begin(30, "files", 2_000_000, AT_ONCE);
-    run(5);
-    assertThat(open).doesNotContainAnyElementsOf(large);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void answersThatFillTheBudgetDoNotWaitForAFewSlowerOnes(boolean declared) {
-    this.declared = declared;
-    List<Answer> slow = begin(5, "files", 2_000_000, 20_000);
-    run(2);
-
-    begin(30, "files", 2_000_000, 1_000_000);
-    run(8);
-
-    assertThat(open).isEqualTo(slow);
-  }
-
-  /** The first answers are a little ahead, so the passes go to them. */
-  @ParameterizedTest
-  @CsvSource({
-    "true, 60, 1, 0.9, 0",
-    "false, 60, 1, 0.9, 0",
-    "true, 60, 2, 0.9, 0",
-    "true, 400, 1, 0.9, 0",
-    "true, 400, 2, 0.5, 0",
-    "true, 60, 2, 0.9, 20000",
-    "true, 60, 1, 0.3, 200000",
-    "false, 400, 1, 0.3, 200000"
-  })
-  void quickAnswersDoNotWaitForOnesThatStallOrSlowDown(
-      boolean declared, int count, int troubled, double share, int laterBytesASecond) {
-    this.declared = declared;
-    List<Answer> slowed = begin(troubled, "files", 3_900_000, 8_000_000);
-    slowed.forEach(answer -> answer.changePace(share, laterBytesASecond));
-    run(0.1);
-    begin(count, "files", 3_900_000, 8_000_000);
-
-    run(5);
-
-    assertThat(open).isEqualTo(slowed);
-    assertThat(peak).isLessThan(LIMIT + 3 * 3_900_000 + count * READ);
-  }
-
-  @Test
-  @ExpectedToFail("A service has three passes, and each is kept until its answer ends")
-  void quickAnswersDoNotWaitForThreeThatStallTogether() {
-    quickAnswersDoNotWaitForOnesThatStallOrSlowDown(true, 60, 3, 0.9, 0);
+    deliver(stalled, 1);
+    end(stalled);
+    assertThat(whole).hasSize(60 + count);
+    assertThat(folder).isEmptyDirectory();
   }
 
   @Test
   void answersThatAllStallStayWithinTheBudget() {
-    begin(200, "files", 3_900_000, 8_000_000).forEach(answer -> answer.changePace(0.9, 0));
+    List<Answer> stalled = begin(60);
+    deliver(stalled, PARTS);
 
-    run(60);
-
-    assertThat(peak).isLessThan(LIMIT + 3 * 3_900_000 + 200 * READ);
+    assertThat(stalled.stream().mapToInt(answer -> answer.start.readableBytes()).sum())
+        .isLessThanOrEqualTo(MEMORY + 60 * PART);
+    end(stalled);
+    assertThat(whole).isEqualTo(stalled);
   }
 
   @Test
-  void shortAnswersAndOtherServicesPassWhenSlowOnesHoldEverything() {
-    List<Answer> slow = begin(600, "files", 3_900_000, 100_000);
-    run(5);
+  void answersThatEndTogetherAreLoadedOneAtATime() {
+    List<Answer> answers = begin(10);
+    deliver(answers, PARTS);
+    answers.forEach(Answer::end);
 
-    begin(5, "files", 1000, AT_ONCE);
-    begin(5, "files", 200_000, AT_ONCE);
-    begin(2, "pay", 3_900_000, AT_ONCE);
-    run(3);
-
-    assertThat(open).isEqualTo(slow);
-  }
-
-  @Test
-  void http2AnswersDoNotFailForWhatOthersHold() {
-    begin(600, "files", 3_900_000, 100_000);
-    run(5);
-    assertThat(peak).isGreaterThan(LIMIT);
-    var connection =
-        new EmbeddedChannel(
-            Http2FrameCodecBuilder.forClient().build(),
-            new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
-    List<Throwable> failures = new ArrayList<>();
-
-    for (int i = 0; i < 10; i++) {
-      var opening = new Http2StreamChannelBootstrap(connection).open();
-      connection.runPendingTasks();
-      Channel stream = opening.getNow();
-      stream
-          .pipeline()
-          .addLast(
-              budget.meter(stream, "pay"),
-              new ChannelInboundHandlerAdapter() {
-                @Override
-                public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                  failures.add(cause);
-                }
-              })
-          .fireChannelRead(new DefaultHttpContent(Unpooled.wrappedBuffer(BYTES)));
+    for (int loaded = 0; loaded <= 10; loaded++) {
+      assertThat(whole).hasSize(loaded);
+      passAMillisecond();
     }
+  }
+
+  @Test
+  void answersThatEndOrAreCutOffGiveBackTheirMemoryAndDisk() {
+    for (int round = 0; round < 4; round++) {
+      List<Answer> answers = begin(80);
+      deliver(answers, PARTS);
+      answers.subList(0, 40).forEach(answer -> answer.channel.close());
+      end(answers.subList(40, 80));
+    }
+    List<Answer> last = begin(1);
+    deliver(last, MEMORY / PART);
 
     assertThat(failures).isEmpty();
+    assertThat(last.getFirst().meter.hasSpilled()).isFalse();
   }
 
   @Test
-  void aClosedConnectionGivesBackWhatItHeld() {
-    List<Answer> timedOut = begin(20, "files", 3_900_000, 100_000);
-    Answer waiting = begin(1, "files", 3_900_000, 100_000).getFirst();
-    run(3);
-    assertThat(waiting.channel.config().isAutoRead()).isFalse();
+  void beyondTheLimitOnDiskLargeAnswersFailAndSmallOnesPass() {
+    List<Answer> large = begin(120);
+    deliver(large, PARTS);
+    List<Answer> small = begin(5);
+    deliver(small, 1);
+    end(small);
 
-    timedOut.forEach(answer -> answer.channel.close());
-
-    assertThat(waiting.channel.config().isAutoRead()).isTrue();
+    assertThat(failures).isNotEmpty().hasOnlyElementsOfType(IOException.class);
+    assertThat(whole).isEqualTo(small);
+    large.forEach(answer -> answer.channel.close());
   }
 
-  private List<Answer> begin(int count, String service, int length, int bytesASecond) {
-    List<Answer> begun =
-        Stream.generate(() -> new Answer(service, length, bytesASecond)).limit(count).toList();
-    open.addAll(begun);
-    return begun;
+  @Test
+  void nothingFollowsAPartThatCouldNotBeWritten() throws IOException {
+    List<Answer> answers = begin(1);
+    Files.delete(folder);
+    deliver(answers, MEMORY / PART + 1);
+    Files.createDirectory(folder);
+    deliver(answers, 1);
+
+    assertThat(failures).singleElement().isInstanceOf(IOException.class);
+    assertThat(answers.getFirst().partsSeen).isEqualTo(MEMORY / PART);
   }
 
-  private void run(double seconds) {
-    for (int step = 0; step < seconds * 10; step++) {
-      millis += 100;
-      for (Answer answer : open) {
-        answer.channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
-        answer.channel.runScheduledPendingTasks();
-      }
-      for (boolean more = true; more; ) {
-        more = false;
-        for (Answer answer : List.copyOf(open)) {
-          more |= answer.read();
-        }
-        peak = Math.max(peak, open.stream().mapToLong(answer -> answer.received).sum());
-      }
+  @Test
+  void aSpilledAnswerMayBeNoLongerThanAnyOther() {
+    List<Answer> answers = begin(1);
+    deliver(answers, ResponseReader.MAX_RESPONSE / PART + 1);
+
+    assertThat(failures).singleElement().isInstanceOf(TooLongFrameException.class);
+    answers.getFirst().channel.close();
+  }
+
+  private List<Answer> begin(int count) {
+    return Stream.generate(Answer::new).limit(count).toList();
+  }
+
+  private void deliver(List<Answer> answers, int parts) {
+    for (int i = 0; i < parts; i++) {
+      answers.forEach(Answer::receivePart);
     }
   }
 
-  /** What is not read piles up in its socket. */
-  private final class Answer {
-    final EmbeddedChannel channel = new EmbeddedChannel();
-    final long beganAt = millis;
-    final int length;
-    final int bytesASecond;
-    int received;
-    long changeAfterMillis = Long.MAX_VALUE;
-    int laterBytesASecond;
+  private void end(List<Answer> answers) {
+    for (Answer answer : answers) {
+      answer.end();
+      passAMillisecond();
+    }
+  }
 
-    Answer(String service, int length, int bytesASecond) {
-      this.length = length;
-      this.bytesASecond = bytesASecond;
-      channel.freezeTime();
-      channel.pipeline().addLast(budget.meter(channel, service));
-      var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-      if (declared) {
-        HttpUtil.setContentLength(head, length);
-      }
-      channel.writeInbound(head);
+  private void passAMillisecond() {
+    clock.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+    clock.runScheduledPendingTasks();
+  }
+
+  /** Each has other bytes. It gathers what the meter passes on. */
+  private final class Answer extends ChannelInboundHandlerAdapter {
+    final AnswerBudget.Meter meter = budget.newMeter();
+    final EmbeddedChannel channel = new EmbeddedChannel(meter, this);
+    final ByteBuf start = Unpooled.buffer();
+    final int from = begun++;
+    int to = from;
+    int partsSeen;
+
+    void receivePart() {
+      channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(BYTES, to, PART)));
+      to += PART;
     }
 
-    void changePace(double afterShare, int laterBytesASecond) {
-      changeAfterMillis = (long) (afterShare * length * 1000 / bytesASecond);
-      this.laterBytesASecond = laterBytesASecond;
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object part) {
+      partsSeen++;
+      start.writeBytes(((HttpContent) part).content());
     }
 
-    boolean read() {
-      long early = Math.min(millis - beganAt, changeAfterMillis);
-      long late = millis - beganAt - early;
-      long sent = Math.min(length, (early * bytesASecond + late * laterBytesASecond) / 1000);
-      int bytes = (int) Math.min(READ, sent - received);
-      if (bytes == 0 || !channel.config().isAutoRead()) {
-        return false;
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      failures.add(cause);
+    }
+
+    void end() {
+      if (meter.hasSpilled()) {
+        meter.load(ByteBufUtil.getBytes(start), this::check, failures::add);
+      } else {
+        meter.release();
+        check(ByteBufUtil.getBytes(start));
       }
-      received += bytes;
-      channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(BYTES, 0, bytes)));
-      if (received == length) {
-        channel.writeInbound(LastHttpContent.EMPTY_LAST_CONTENT);
-        open.remove(this);
+    }
+
+    private void check(byte[] body) {
+      if (Arrays.equals(body, 0, body.length, BYTES, from, to)) {
+        whole.add(this);
       }
-      return true;
     }
   }
 }

@@ -24,6 +24,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class HttpCallerTest {
+  @TempDir static Path spills;
+
   private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
 
   /** In a scripted answer, closes the connection. */
@@ -43,7 +47,7 @@ class HttpCallerTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
-  private HttpCaller caller = new HttpCaller(loops.first(), 3, 64 << 20);
+  private HttpCaller caller = new HttpCaller(loops.first(), 3, 64 << 20, spills);
   private volatile String answer = OK;
 
   /** So many connections, from the first, answer nothing more. */
@@ -227,7 +231,7 @@ class HttpCallerTest {
   @Test
   void aRequestIsUnsentOnlyIfNoneOfItLeft() {
     answer = "";
-    caller = new HttpCaller(loops.first(), 1, 64 << 20);
+    caller = new HttpCaller(loops.first(), 1, 64 << 20, spills);
     var written = caller.send(service, Http.get(uri), 60_000).toCompletableFuture();
     eventually(() -> assertThat(requests).hasSize(1));
     var waiting = caller.send(service, Http.get(uri), 50).toCompletableFuture();
@@ -321,7 +325,7 @@ class HttpCallerTest {
           lookedUp.add(host);
           return addresses;
         };
-    caller = new HttpCaller(loops.first(), 3, 64 << 20, resolver, Map.of());
+    caller = new HttpCaller(loops.first(), 3, 64 << 20, spills, resolver, Map.of());
   }
 
   private CompletableFuture<Http.Response> send(Http.Request request) {

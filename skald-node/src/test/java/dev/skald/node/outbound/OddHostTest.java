@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Through a proxy, a name is never looked up, so nothing else stops an impossible one. */
 @Timeout(120)
 class OddHostTest {
+  @TempDir static Path spills;
+
   static List<String> addresses() {
     return List.of(
         "http://joe´s-shop.example.test/hook",
@@ -36,7 +40,7 @@ class OddHostTest {
           Service.of("hooks", String.class, "")
               .withProxy(URI.create("http://127.0.0.1:" + proxy.getLocalPort()));
       var answer =
-          new HttpCaller(loops.first(), 3, 64 << 20)
+          new HttpCaller(loops.first(), 3, 64 << 20, spills)
               .send(service, Http.get(URI.create(address)), 5000);
 
       assertThatThrownBy(answer.toCompletableFuture()::get)

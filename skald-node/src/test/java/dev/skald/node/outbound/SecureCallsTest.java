@@ -76,10 +76,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Calls over TLS and HTTP/2, to a server that echoes each request's body. */
 @Timeout(120)
 class SecureCallsTest {
+  @TempDir static Path spills;
+
   private static final int LARGE = 3 << 20;
 
   private final TestLoops loops = new TestLoops(1).start();
-  private final HttpCaller caller = new HttpCaller(loops.first(), 100, 2 << 20);
+  private final HttpCaller caller = new HttpCaller(loops.first(), 100, 2 << 20, spills);
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final List<Channel> connections = new CopyOnWriteArrayList<>();
@@ -348,7 +350,7 @@ class SecureCallsTest {
   }
 
   @Test
-  void largeAnswersOverHttp1TakeTurnsInTheirBudget() throws Exception {
+  void http1AnswersBeyondTheBudgetArriveWhole() throws Exception {
     service = service.withTls(clientTls(false));
     SslContext tls = SslContextBuilder.forServer(certificate, key).build();
     URI uri = serve("https", channel -> speakHttp1(secure(channel, tls)));
@@ -359,20 +361,14 @@ class SecureCallsTest {
   }
 
   @Test
-  void anHttp2AnswerBeyondTheBudgetFailsAlone() throws Exception {
+  void http2AnswersBeyondTheBudgetArriveWhole() throws Exception {
     URI uri = serveHttp2(100);
 
     // From the loop, so that both are asked for before the connection is open.
     URI large = uri.resolve("/large");
     var answers = loops.first().submit(() -> List.of(post(large), post(large))).get();
 
-    var outcomes =
-        answers.stream()
-            .map(answer -> answer.handle((whole, no) -> no == null ? "whole" : no.getMessage()))
-            .map(CompletableFuture::join);
-    assertThat(outcomes)
-        .containsExactlyInAnyOrder(
-            "whole", "its answer was dropped, since too many large ones came at once");
+    answers.forEach(answer -> assertThat(answer.join().body()).hasSize(LARGE));
     assertThat(post(uri.resolve("/large")).get().body()).hasSize(LARGE);
     assertThat(connections).hasSize(1);
   }

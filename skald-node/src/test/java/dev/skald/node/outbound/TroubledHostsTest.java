@@ -15,18 +15,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** One service's many troubled hosts must not keep another service from its own. */
 class TroubledHostsTest {
+  @TempDir static Path spills;
+
   private static final int MOST_CONNECTIONS = 40;
 
   private final TestLoops loops = new TestLoops(1).start();
   private final CompletableFuture<Void> testEnded = new CompletableFuture<>();
   private final List<AutoCloseable> sockets = new ArrayList<>();
   private final HttpCaller caller =
-      new HttpCaller(loops.first(), MOST_CONNECTIONS, 64 << 20, this::resolve, Map.of());
+      new HttpCaller(loops.first(), MOST_CONNECTIONS, 64 << 20, spills, this::resolve, Map.of());
 
   @AfterEach
   void stop() throws Exception {
