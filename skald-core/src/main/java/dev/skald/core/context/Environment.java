@@ -19,7 +19,7 @@ public record Environment(
     int node,
     ClusterMap clusterMap,
     Catalog catalog,
-    Settings settings,
+    MemoryShares shares,
     Growth growth,
     Leaders leaders,
     RejoinPacer rejoinPacer,
@@ -46,7 +46,7 @@ public record Environment(
         node,
         clusterMap,
         catalog,
-        settings,
+        new MemoryShares(node, clusterMap, settings),
         growth,
         leaders,
         rejoinPacer,
@@ -70,6 +70,11 @@ public record Environment(
       SlowCode slowCode,
       Observer observer) {
     this(node, clusterMap, catalog, settings, growth, leaders, rejoinPacer, slowCode, observer, 0);
+  }
+
+  /** Its sizes are one replica's share, which shrinks as the node gains replicas. */
+  public Settings settings() {
+    return shares.each();
   }
 
   /** The latest known. A later call may give another. */

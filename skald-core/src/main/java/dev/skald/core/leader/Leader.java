@@ -283,6 +283,7 @@ public final class Leader {
 
   public void tick() {
     context.batch.tick();
+    context.rows.resizeCache(context.env.settings().cacheBytes());
     cutRequests.tick();
     context.noteRetention();
     context.noteRunning();

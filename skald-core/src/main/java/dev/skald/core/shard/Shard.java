@@ -109,7 +109,7 @@ final class Shard implements Replica.Owner {
 
   private CheckpointPolicy newCheckpointPolicy(CommittedState of) {
     return new CheckpointPolicy(
-        loop, log, of, env.settings().checkpointBytes(), index -> checkpointed(of, index));
+        loop, log, of, () -> env.settings().checkpointBytes(), index -> checkpointed(of, index));
   }
 
   private void checkpointed(CommittedState of, long index) {

@@ -2,6 +2,7 @@ package dev.skald.core.state;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /** Decides when a replica's recent batches go to its store, and when it must wait for that. */
@@ -19,7 +20,7 @@ public final class CheckpointPolicy {
   private final Log log;
   private final CommittedState state;
   private final LongConsumer done;
-  private final int limit;
+  private final IntSupplier limit;
   private int early = EARLY_CHECKPOINTS;
   private long threshold;
   private long lastApplied;
@@ -28,7 +29,7 @@ public final class CheckpointPolicy {
   private boolean held;
   private long hurriedTo;
 
-  public CheckpointPolicy(Loop loop, Log log, CommittedState state, int limit, LongConsumer done) {
+  public CheckpointPolicy(Loop loop, Log log, CommittedState state, IntSupplier limit, LongConsumer done) {
     this.loop = loop;
     this.log = log;
     this.state = state;
@@ -40,7 +41,7 @@ public final class CheckpointPolicy {
 
   /** Random, so that a node's replicas don't all checkpoint at once. */
   private long nextThreshold() {
-    int size = limit >> early;
+    int size = limit.getAsInt() >> early;
     early = Math.max(0, early - 1);
     return size - loop.random().nextLong(size / 4 + 1);
   }
@@ -53,6 +54,9 @@ public final class CheckpointPolicy {
 
   public void tick() {
     long now = loop.millis();
+    if (threshold > limit.getAsInt()) {
+      threshold = nextThreshold();
+    }
     if (lastApplied != state.applied()) {
       lastApplied = state.applied();
       changedAt = now;
@@ -104,6 +108,6 @@ public final class CheckpointPolicy {
 
   /** Whether the store has fallen so far behind that memory would pass its bound. */
   public boolean backlogged() {
-    return state.unsavedBytes() > 2L * limit;
+    return state.unsavedBytes() > 2L * limit.getAsInt();
   }
 }

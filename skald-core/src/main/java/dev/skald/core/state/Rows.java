@@ -49,7 +49,8 @@ public final class Rows {
   private final CommittedState committed;
   private final IntSupplier format;
   private final Slots slots = new Slots();
-  private final RowCache objects;
+  private RowCache objects;
+  private long cacheBytes;
   private final EmptyRanges emptyRanges = new EmptyRanges();
 
   /** The keys of uncommitted rows in order, for each table that has been scanned since a commit. */
@@ -84,6 +85,7 @@ public final class Rows {
 
   /** A view that keeps about {@code cacheBytes} of objects and collections' entries. */
   public Rows(CommittedState committed, IntSupplier format, long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     objects = new RowCache(cacheBytes);
     this.format = format;
     this.committed = committed;
@@ -172,6 +174,14 @@ public final class Rows {
     } catch (MalformedException unreadable) {
       // This must not pass for a bad frame, which its sender would repeat for ever.
       throw new IllegalStateException("A row can't be read: " + hex(key), unreadable);
+    }
+  }
+
+  /** That empties the cache, so a change of under a quarter is ignored. */
+  public void resizeCache(long bytes) {
+    if (Math.abs(bytes - cacheBytes) > bytes / 4) {
+      cacheBytes = bytes;
+      objects = new RowCache(bytes);
     }
   }
 

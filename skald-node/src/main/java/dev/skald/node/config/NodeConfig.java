@@ -180,13 +180,15 @@ public record NodeConfig(
 
   /** Each replica may hold three checkpoints' worth of batches, and may have to lead. */
   public Settings settings() {
-    long checkpoint = Math.clamp(memory.batches() / 3 / replicas(), 1 << 20, 64 << 20);
+    int replicas = replicas();
+    long checkpoint = Math.clamp(memory.batches() / 3 / replicas, Settings.LEAST_CHECKPOINT_BYTES, 64 << 20);
     return new Settings(
         retention,
         (int) checkpoint,
         Settings.DEFAULT.queueWindow(),
         eraseWithin(),
-        memory.objects() / replicas());
+        memory.objects() / replicas,
+        replicas);
   }
 
   /** The stores share a part of the open-file limit that clients and calls can't take. */

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.context.MemoryShares;
 import dev.skald.core.port.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeConfigTest {
   private static final String TEXT =
@@ -89,14 +90,19 @@ class NodeConfigTest {
   }
 
   @Test
-  @ExpectedToFail("A node counts its stores only when it starts")
   void buffersStayWithinTheirShareAsARunningNodeGainsStores() throws IOException {
     holdStores(12);
     NodeConfig config = load(TEXT);
-    Settings running = config.settings();
+    ClusterMap map = config.clusterMap();
+    MemoryShares shares = new MemoryShares(config.node(), map, config.settings());
+    assertThat(shares.each()).isEqualTo(config.settings());
 
-    holdStores(48);
+    while (map.topology().shards().size() < 48) {
+      map.topology().shards().forEach(shard -> map.learn(shard.lowerHalf(), shard.upperHalf()));
+    }
 
+    Settings running = shares.each();
+    assertThat(48 * running.cacheBytes()).isLessThanOrEqualTo(config.memory().objects());
     assertThat(3L * 48 * running.checkpointBytes()).isLessThanOrEqualTo(config.memory().batches());
   }
 
