@@ -15,6 +15,7 @@ import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Reshaper;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -87,6 +88,18 @@ class LeasesTest {
       shop.time.runFor(millis);
     }
 
+    void handOver() {
+      new Reshaper(shop.cluster).tell("lead-nothing", shop.cluster.node(server));
+    }
+
+    long longestGapMillis() {
+      long longest = 0;
+      for (int i = 1; i < departures.size(); i++) {
+        longest = Math.max(longest, departures.get(i) - departures.get(i - 1));
+      }
+      return longest / 1000;
+    }
+
     long waitMicros(int percentile) {
       return waits.stream().sorted().toList().get(waits.size() * percentile / 100);
     }
@@ -135,15 +148,59 @@ class LeasesTest {
   }
 
   @Test
-  void aNewServerWaitsOutThePermitsOfTheOld() {
+  void aPlannedHandOverHoldsUpNoCallForLong() {
+    Rush rush = new Rush(6, 1, 400, 1);
+    rush.run(200, 3000);
+    int first = rush.server;
+    rush.handOver();
+    rush.run(200, 5000);
+    assertThat(rush.server).isNotEqualTo(first);
+    System.out.println("FIG planned " + rush.longestGapMillis() + " " + rush.waitMicros(99));
+    assertThat(rush.longestGapMillis()).isLessThan(150);
+    assertThat(rush.waitMicros(99)).isLessThan(200_000);
+  }
+
+  @Test
+  void aBacklogKeepsToTheLimitThroughAHandOver() {
     Rush rush = new Rush(6, 1, 200, 1);
-    rush.run(100, 3000);
-    rush.shop.cluster.node(rush.server).crash();
-    long crashedAt = rush.shop.time.micros();
+    rush.run(300, 3000);
+    int first = rush.server;
+    rush.handOver();
     rush.run(300, 5000);
-    assertThat(rush.departures.stream().map(micros -> (micros - crashedAt) / 1000))
-        .noneMatch(millis -> millis > Lease.MILLIS && millis < Lease.MILLIS + 1000)
-        .anyMatch(millis -> millis > 4000);
+    assertThat(rush.server).isNotEqualTo(first);
+    System.out.println("FIG backlog " + rush.longestGapMillis() + " " + rush.waits.size());
+    assertThat(rush.waits).hasSizeGreaterThan(5 * 170);
+    rush.assertLimitHeld();
+  }
+
+  @Test
+  void afterAFailoverOnlyTheDeadNodesShareWaits() {
+    Rush rush = new Rush(6, 1, 200, 1);
+    rush.run(300, 3000);
+    rush.shop.cluster.node(rush.server).crash();
+    rush.run(300, 5000);
+    System.out.println("FIG crash " + rush.longestGapMillis() + " " + rush.waits.size());
+    assertThat(rush.longestGapMillis()).isLessThan(Lease.MILLIS);
+    rush.assertLimitHeld();
+  }
+
+  /** Spare permits leave at once in a burst, and so would be on top of the new server's own. */
+  @Test
+  void aNewServerCountsThePermitsOfNodesThatItCannotHear() {
+    Rush rush = new Rush(6, 1, 400, 1);
+    rush.run(250, 3000);
+    int first = rush.server;
+    int heard = (first + 3) % 6;
+    rush.handOver();
+    while (rush.server == first) {
+      rush.run(rush.random.nextInt(4) == 0 ? 1000 : 0, 1);
+    }
+    rush.shop
+        .cluster
+        .network()
+        .trap(frame -> frame.kind() == Frames.Kind.PERMIT_REQUEST && frame.from() != heard);
+    rush.run(30_000, 100);
+    rush.run(0, 3000);
     rush.assertLimitHeld();
   }
 

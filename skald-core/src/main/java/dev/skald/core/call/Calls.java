@@ -110,7 +110,6 @@ public final class Calls implements CallIntake {
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
   private final Resolutions resolutions;
-  private final long openedAt;
   private long nextDeadlineCheck;
 
   /** The last reading of the loop's clock. */
@@ -126,10 +125,19 @@ public final class Calls implements CallIntake {
     outcomes = new Outcomes(context, ages, this);
     inquiries = new RunnerInquiries(context);
     resolutions = new Resolutions(context, ages, outcomes, inquiries);
-    openedAt = nextDeadlineCheck = ranAt = context.loop.millis();
+    nextDeadlineCheck = ranAt = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
     resident.all().forEach(slot -> service(slot.service).calls.adopt(slot));
+    context.rows.forEachKey(Table.PERMITS, key -> permitServer(PermitAccount.serviceOf(key)));
     context.beforeSplit(() -> spillWhile(oldest -> true));
+  }
+
+  /** Null if this build has no such service, or another shard has its server. */
+  private @Nullable PermitServer permitServer(String name) {
+    ServiceModel model = context.env.catalog().service(name);
+    return model == null || !context.shard.holds(Lease.hashOfServer(name))
+        ? null
+        : permitServers.computeIfAbsent(name, unused -> new PermitServer(context, model.service()));
   }
 
   private void spillWhile(Predicate<Slot> oldestSpills) {
@@ -203,12 +211,9 @@ public final class Calls implements CallIntake {
   /** Takes a node's request for permits to call a service whose permit server is here. */
   public void receivePermitRequest(int node, Input frame) {
     int shard = frame.i32();
-    String name = frame.string();
-    ServiceModel model = context.env.catalog().service(name);
-    if (model != null && context.shard.holds(Lease.hashOfServer(name))) {
-      permitServers
-          .computeIfAbsent(name, unused -> new PermitServer(context, model.service(), openedAt))
-          .receive(node, shard, frame);
+    PermitServer server = permitServer(frame.string());
+    if (server != null) {
+      server.receive(node, shard, frame);
     } else {
       // The sender has not heard of a split.
       context.loop.send(node, context.env.clusterMap().about(context.shard.id()).toFrame());

@@ -8,6 +8,7 @@ import dev.skald.core.lease.Grant;
 import dev.skald.core.lease.Lease;
 import dev.skald.core.lease.Line;
 import dev.skald.core.lease.PermitReport;
+import dev.skald.core.state.Key;
 import dev.skald.core.wire.Input;
 import dev.skald.core.wire.Output;
 import java.util.LinkedHashMap;
@@ -18,8 +19,8 @@ import java.util.Set;
 /**
  * Holds the whole cluster to one service's limits, by leasing permits to nodes. A permit counts
  * against the rate from its grant until a second after its attempt began, and as in flight until
- * that has ended. It runs in the leader of the shard that the service's name hashes to, and stores
- * nothing.
+ * that has ended. It runs in the leader of the shard that the service's name hashes to. Each grant is
+ * logged before it is sent, so the next leader carries on from the same {@link PermitAccount}s.
  */
 final class PermitServer {
   /** The rest of the rate is for small differences in the time that requests take to arrive. */
@@ -50,13 +51,14 @@ final class PermitServer {
     long heardAt;
     long granted;
     long departed;
+    long aged;
     long unused;
     long ended;
 
     /** What {@link #granted} would be with all the spare permits that it last asked for. */
     long ample;
 
-    /** What it has already done was counted by an earlier server, or when its lease lapsed. */
+    /** What it has already done was counted when its lease lapsed. */
     Holder(int node, PermitReport first) {
       this.node = node;
       run = first.run();
@@ -65,6 +67,22 @@ final class PermitServer {
       unused = first.unused();
       granted = departed + unused;
       ended = first.ended();
+    }
+
+    /** Until it reports, its last second's attempts count as still to begin. */
+    Holder(PermitAccount account) {
+      run = account.run();
+      node = account.node();
+      replyTo = account.replyTo();
+      askedAt = account.askedAt();
+      granted = account.granted();
+      departed = aged = account.aged();
+      unused = account.unused();
+      ended = account.ended();
+    }
+
+    PermitAccount toAccount() {
+      return new PermitAccount(run, node, replyTo, askedAt, granted, aged, unused, ended);
     }
   }
 
@@ -82,23 +100,47 @@ final class PermitServer {
 
   private final Bucket bucket;
   private final Departures departures;
-  private final long opensAt;
+
+  /** Those of {@link #departures} that are assumed of holders whose leases have lapsed. */
+  private final Departures lapsed;
+
+  private int loggedLapsed;
   private long mayDepart;
   private long inFlight;
   private long urgentAt;
   private long tickedAt;
 
-  /** {@code since} is when this leader took the shard. */
-  PermitServer(Context context, Service<?> service, long since) {
+  PermitServer(Context context, Service<?> service) {
     this.context = context;
     this.service = service;
     rate = USED_SHARE * service.maxPerSecond();
-    tickedAt = context.loop.millis();
-    bucket = new Bucket(since, 0);
-    departures = new Departures(since);
-    urgentAt = since - NEW_CALLS_EXPECTED_MILLIS;
-    // It waits out its predecessor's leases, and then the second in which their attempts count.
-    opensAt = since + LAPSE_MILLIS + (rate > 0 ? 1000 : 0);
+    long now = context.loop.millis();
+    tickedAt = now;
+    bucket = new Bucket(now, 1);
+    departures = new Departures(now);
+    lapsed = new Departures(now);
+    urgentAt = now - NEW_CALLS_EXPECTED_MILLIS;
+    for (Key key : context.rows.keys(PermitAccount.keysOf(service.name()), Integer.MAX_VALUE)) {
+      inherit(new Holder(context.rows.require(key, PermitAccount::read)), now);
+    }
+  }
+
+  private void inherit(Holder holder, long now) {
+    holders.put(holder.run, holder);
+    holder.heardAt = now; // Its lease began before this leader did.
+    mayDepart += holder.granted - holder.departed - holder.unused;
+    inFlight += holder.granted - holder.ended;
+    if (holder.run != PermitAccount.LAPSED) {
+      context.loop.send(holder.node, frameTo(holder).bool(false).toBytes());
+    }
+  }
+
+  private Output frameTo(Holder holder) {
+    return Frames.start(Frames.Kind.PERMIT, holder.replyTo, 64).string(service.name());
+  }
+
+  private Key keyOf(long run) {
+    return PermitAccount.key(service.name(), run);
   }
 
   void receive(int node, int shard, Input frame) {
@@ -115,9 +157,10 @@ final class PermitServer {
     holder.replyTo = shard;
     holder.askedAt = report.sentAt();
     holder.heardAt = now;
-    grant(holder, Math.max(0, report.received() - holder.granted)); // From an earlier server.
+    grant(holder, Math.max(0, report.received() - holder.granted)); // From a lapsed lease.
     departures.add(now, report.departed() - holder.departed, report.ages());
     account(holder, report.departed(), report.unused(), report.ended());
+    holder.aged = report.aged();
     long onTheWay = holder.granted - report.received();
     line.set(holder, report.wanted() - onTheWay, report.urgent() - onTheWay);
     holder.ample = report.received() + report.wanted() + report.spare();
@@ -145,13 +188,12 @@ final class PermitServer {
       return;
     }
     long now = context.loop.millis();
-    if (now >= opensAt) {
-      serveLine(now);
-      if (line.wanted() == 0) {
-        shareSpare(now);
-      }
+    serveLine(now);
+    if (line.wanted() == 0) {
+      shareSpare(now);
     }
     for (Holder holder : owedAnswer) {
+      context.rows.put(keyOf(holder.run), holder.toAccount());
       Grant grant = new Grant(holder.run, holder.askedAt, holder.granted, holders.size());
       context.afterCommit(() -> answer(holder, grant));
     }
@@ -208,11 +250,8 @@ final class PermitServer {
 
   private void sendAnswers() {
     answers.forEach(
-        (holder, grant) -> {
-          Output frame =
-              Frames.start(Frames.Kind.PERMIT, holder.replyTo, 64).string(service.name());
-          context.loop.send(holder.node, grant.writeTo(frame).toBytes());
-        });
+        (holder, grant) ->
+          context.loop.send(holder.node, grant.writeTo(frameTo(holder).bool(true)).toBytes()));
     answers.clear();
   }
 
@@ -230,11 +269,26 @@ final class PermitServer {
       if (now - holder.heardAt > LAPSE_MILLIS) {
         long departed = holder.granted - holder.unused;
         departures.add(now, (int) (departed - holder.departed));
+        lapsed.add(now, (int) (departed - holder.departed));
         account(holder, departed, holder.unused, holder.granted);
         line.set(holder, 0, 0);
         owedAnswer.remove(holder);
         each.remove();
+        context.rows.delete(keyOf(holder.run));
       }
+    }
+    logLapsed(lapsed.count(now));
+  }
+
+  private void logLapsed(int permits) {
+    if (permits == loggedLapsed) {
+      return;
+    }
+    loggedLapsed = permits;
+    if (permits == 0) {
+      context.rows.delete(keyOf(PermitAccount.LAPSED));
+    } else {
+      context.rows.put(keyOf(PermitAccount.LAPSED), PermitAccount.ofLapsed(permits));
     }
   }
 }

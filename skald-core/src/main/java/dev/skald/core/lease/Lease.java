@@ -193,9 +193,20 @@ public final class Lease {
     expire(now);
     want(claim, newCalls, heldCalls);
     int enough = enoughSpare(now);
-    if (!server.hasMoved(now) && !isDue(now, enough)) {
-      return;
+    if (server.hasMoved(now) || isDue(now, enough)) {
+      send(claim.loop, claim.shard, enough, now);
     }
+  }
+
+  /** Answers a new server, which assumes the worst of this node until it hears from it. */
+  synchronized void reportTo(int node, Loop loop, int shard) {
+    long now = loop.millis();
+    expire(now);
+    server.movedTo(node);
+    send(loop, shard, enoughSpare(now), now);
+  }
+
+  private void send(Loop loop, int shard, int enough, long now) {
     drop(Math.max(0, spare - enough));
     spare = Math.min(spare, enough);
     reported =
@@ -211,7 +222,7 @@ public final class Lease {
             line.urgent(),
             enough - spare);
     evenAt = Math.clamp(evenAt, now, now + REPORTS_AHEAD * gapMillis()) + gapMillis();
-    server.send(reported, claim.loop, claim.shard);
+    server.send(reported, loop, shard);
   }
 
   /**
@@ -219,7 +230,7 @@ public final class Lease {
    * keep under half of a limit, and nothing of a tiny one.
    */
   private int enoughSpare(long now) {
-    int rate = departures.count(now);
+    int rate = claims.isEmpty() ? 0 : departures.count(now);
     return Math.min(
         (int) (rate / 10.0 + 2.5 * Math.sqrt(rate)), scarcest(service) / (2 * holders + 8));
   }

@@ -2,6 +2,7 @@ package dev.skald.core.lease;
 
 import dev.skald.api.Service;
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.wire.Input;
 import java.util.Map;
@@ -26,12 +27,16 @@ public final class Leases {
         name -> new Lease(service, run, new ServerLink(name, clusterMap, leaders), now));
   }
 
-  /** Takes the rest of a frame with a {@link Grant}. */
-  public void receive(Input frame, long now) {
+  /** Takes the rest of a frame from a server. It has a {@link Grant}, or asks for a report. */
+  public void receive(int server, Input frame, Loop loop, int shard) {
     Lease lease = byService.get(frame.string());
-    Grant grant = Grant.read(frame);
-    if (lease != null) {
-      lease.receive(grant, now);
+    if (lease == null) {
+      return;
+    }
+    if (frame.bool()) {
+      lease.receive(Grant.read(frame), loop.millis());
+    } else {
+      lease.reportTo(server, loop, shard);
     }
   }
 }

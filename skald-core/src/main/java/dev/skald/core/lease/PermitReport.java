@@ -53,6 +53,11 @@ public record PermitReport(
     return report;
   }
 
+  /** How many had departed over a second before it was sent. */
+  public long aged() {
+    return Math.max(0, departed - ages.stream().mapToLong(Integer::longValue).sum());
+  }
+
   Output writeTo(Output out) {
     out.i64(run).i64(sentAt).varint(received).varint(departed).varint(unused).varint(ended);
     out.varint(ages.size());

@@ -12,6 +12,7 @@ final class ServerLink {
   private final String service;
   private final int hash;
   private final ClusterMap clusterMap;
+  private final Leaders leaders;
   private final LeaderClient leader;
   private int shard;
   private boolean unanswered;
@@ -20,6 +21,7 @@ final class ServerLink {
   ServerLink(String service, ClusterMap clusterMap, Leaders leaders) {
     this.service = service;
     this.clusterMap = clusterMap;
+    this.leaders = leaders;
     hash = Lease.hashOfServer(service);
     leader = new LeaderClient(leaders);
   }
@@ -35,6 +37,12 @@ final class ServerLink {
     }
     Output frame = Frames.start(Frames.Kind.PERMIT_REQUEST, shard, 192).i32(from).string(service);
     loop.send(leader.node(), report.writeTo(frame).toBytes());
+  }
+
+  void movedTo(int node) {
+    int holding = clusterMap.topology().shardOf(hash).id();
+    leaders.doubt(holding, leaders.of(holding), node);
+    answered();
   }
 
   void answered() {

@@ -81,6 +81,7 @@ final class Ownership {
           PARKED_EVENT,
           STALLED,
           REFUSED_MESSAGE,
+          PERMITS,
           INDEX_ENTRY,
           INDEX_POSTED,
           QUARANTINE ->

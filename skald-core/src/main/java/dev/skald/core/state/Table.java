@@ -88,6 +88,8 @@ public enum Table {
   MIGRATION(39),
   /** When the shard, or one that sends to it, may have lost commits with a node. */
   HISTORY(68),
+  /** The permits that a node holds for a service with declared limits. */
+  PERMITS(75),
   /** An index's entry: a term, and the key of an object or a saga that has it. */
   INDEX_ENTRY(80),
   /** The terms that an object or a saga has posted. */
