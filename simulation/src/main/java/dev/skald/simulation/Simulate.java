@@ -79,6 +79,18 @@ public final class Simulate implements Callable<Integer> {
   List<Integer> flatOut = new ArrayList<>();
 
   @Option(
+      names = "--host-death",
+      paramLabel = "NODES",
+      description = "Instead of seeds, kill one of so many nodes while the provider is slow.")
+  @Nullable Integer hostDeath;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "With --host-death, the provider's declared calls a second.")
+  int limit;
+
+  @Option(
       names = "--under-way",
       paramLabel = "N",
       description = "With --flat-out, the checkouts that each node's clients keep under way.")
@@ -93,10 +105,10 @@ public final class Simulate implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "With --peak or --flat-out, each node's loops.")
+      description = "With --peak, --flat-out or --host-death, each node's loops.")
   int loops = 1;
 
-  @Option(names = "--checkouts", paramLabel = "N", description = "With --peak, how many a second.")
+  @Option(names = "--checkouts", paramLabel = "N", description = "With --peak or --host-death, how many a second.")
   int checkouts = 25_000;
 
   @Option(names = "--events", paramLabel = "N", description = "With --peak, how many a second.")
@@ -144,6 +156,9 @@ public final class Simulate implements Callable<Integer> {
     if (!flatOut.isEmpty()) {
       return measureFlatOut();
     }
+    if (hostDeath != null) {
+      return measureHostDeath(hostDeath);
+    }
     if (seeds < 1 || threads < 1 || (minutes != null && minutes < 1)) {
       System.err.println("--seeds, --threads and --minutes must be at least 1");
       return CommandLine.ExitCode.USAGE;
@@ -157,6 +172,17 @@ public final class Simulate implements Callable<Integer> {
       worker.join();
     }
     return report((System.nanoTime() - start) / 1e9);
+  }
+
+  private int measureHostDeath(int nodes) {
+    if (nodes < 3 || loops < 1 || checkouts < 100 || limit < 0) {
+      System.err.println(
+          "--host-death needs at least 3 nodes, a loop, 100 checkouts a second and a limit of 0");
+      return CommandLine.ExitCode.USAGE;
+    }
+    System.out.println(HostDeath.HEADING);
+    System.out.println(new HostDeath(nodes, loops, checkouts, limit).run(System.out::println));
+    return 0;
   }
 
   private int measurePeak() {

@@ -127,7 +127,7 @@ public final class Calls implements CallIntake {
     resolutions = new Resolutions(context, ages, outcomes, inquiries);
     nextDeadlineCheck = ranAt = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
-    resident.all().forEach(slot -> service(slot.service).calls.adopt(slot));
+    resident.all().forEach(slot -> service(slot.service));
     context.rows.forEachKey(Table.PERMITS, key -> permitServer(PermitAccount.serviceOf(key)));
     context.beforeSplit(() -> spillWhile(oldest -> true));
   }

@@ -61,6 +61,10 @@ final class Throttle {
   private final List<CallQueue> stepTurns =
       new ArrayList<>(List.of(CallQueue.RETRIES, CallQueue.HELD_STEPS, CallQueue.FAILING));
   private final long probeMillis;
+
+  /** About how many calls the last leader had in flight, and so how wide windows begin. */
+  private final int inherited;
+
   private int inFlight;
   private int stepsInARow;
   private double turnsOwed;
@@ -75,6 +79,12 @@ final class Throttle {
   Throttle(Context context, String service, ResidentCalls resident) {
     this.context = context;
     calls = new ServiceQueue(context, service, resident);
+    resident.all().forEach(slot -> {
+      if (slot.service.equals(service)) {
+        calls.adopt(slot);
+      }
+    });
+    inherited = calls.size(CallQueue.RETRIES);
     bodies = new BodyBudget(context.settings);
     ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
@@ -147,7 +157,7 @@ final class Throttle {
     Window known = windows.get(call.action());
     return known != null
         ? known
-        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis));
+        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis).inheriting(inherited));
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
@@ -318,7 +328,7 @@ final class Throttle {
   }
 
   private Window windowOf(CallLine line) {
-    return heldWindows.computeIfAbsent(line, unused -> new Window(HELD_WINDOW, probeMillis));
+    return heldWindows.computeIfAbsent(line, unused -> new Window(HELD_WINDOW, probeMillis).inheriting(inherited));
   }
 
   /**

@@ -49,6 +49,12 @@ final class Window {
     limit = initial;
   }
 
+  /** Starts it no narrower than an earlier leader's was known to be. */
+  Window inheriting(int calls) {
+    limit = Math.max(limit, calls);
+    return this;
+  }
+
   double usualMillis() {
     return usualMillis;
   }

@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Nodes that run one application, and all that surrounds them. Nothing moves until time does. */
 public final class Cluster {
+  /**
+   * Larger clusters are run to measure them, and checks of replays would take a quarter of that.
+   */
+  private static final int MOST_NODES_CHECKED = 99;
+
   private final App app;
   private Layout layout;
   private final Topology founding;
@@ -36,6 +41,7 @@ public final class Cluster {
   private final List<Node> nodes = new ArrayList<>();
   private Topology topology;
   private int knownNodes;
+  private boolean checksReplays;
   private Consumer<ShardSpec> onChange = shard -> {};
 
   /**
@@ -56,6 +62,7 @@ public final class Cluster {
       @Nullable Snapshot backup) {
     this.app = app;
     this.layout = layout;
+    checksReplays = layout.nodes() <= MOST_NODES_CHECKED;
     founders = IntStream.range(0, layout.nodes()).mapToObj(this::describe).toList();
     topology = founding = FirstPlacement.of(founders, layout.shards());
     knownNodes = layout.nodes();
@@ -83,6 +90,15 @@ public final class Cluster {
 
   public Layout layout() {
     return layout;
+  }
+
+  /** Spares the leaders that begin from now on the checks of their records, which are slow. */
+  public void skipReplayChecks() {
+    checksReplays = false;
+  }
+
+  boolean checksReplays() {
+    return checksReplays;
   }
 
   /** Changes the layout, and so the settings, with which nodes start from now on. */

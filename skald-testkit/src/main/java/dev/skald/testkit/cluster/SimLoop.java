@@ -27,11 +27,6 @@ final class SimLoop implements Loop {
   /** On a starved machine it takes longer, and another replica meets the same handler. */
   private static final long SLOW_WATCHDOG_MILLIS = 1000;
 
-  /**
-   * Larger clusters are run to measure them, and checks of replays would take a quarter of that.
-   */
-  private static final int MOST_NODES_CHECKED = 99;
-
   private final Cluster cluster;
   private final Node node;
   private final Timeline time;
@@ -182,7 +177,7 @@ final class SimLoop implements Loop {
 
   @Override
   public boolean checksReplays() {
-    return cluster.layout().nodes() <= MOST_NODES_CHECKED;
+    return cluster.checksReplays();
   }
 
   @Override

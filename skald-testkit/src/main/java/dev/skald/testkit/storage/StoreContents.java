@@ -22,6 +22,9 @@ final class StoreContents {
   /** The key of a row that fails its checksum. */
   byte @Nullable [] damagedKey;
 
+  /** No row expires before this, which spares a large store a scan each second. */
+  private long earliestExpiry = Long.MIN_VALUE;
+
   StoreContents copy() {
     StoreContents copy = new StoreContents();
     copy.rows.putAll(rows);
@@ -43,6 +46,9 @@ final class StoreContents {
             rows.remove(key);
           } else {
             rows.put(key, Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+            if (key[0] >= FIRST_EXPIRING[0] && key[0] < FIRST_LASTING[0]) {
+              earliestExpiry = Math.min(earliestExpiry, Bytes.getLong(bytes, valueAt));
+            }
           }
         });
     position = to;
@@ -50,12 +56,18 @@ final class StoreContents {
 
   /** Drops most expired rows but not all, because replicas don't drop them in step. */
   void expire(long time, long keptFrom, RandomGenerator random) {
+    if (time <= earliestExpiry) {
+      return;
+    }
+    earliestExpiry = Long.MAX_VALUE;
     rows.subMap(FIRST_EXPIRING, FIRST_LASTING)
         .entrySet()
         .removeIf(
             row -> {
               long limit = row.getKey()[0] == Store.JOURNAL_TABLE ? time : Math.min(time, keptFrom);
-              return Bytes.getLong(row.getValue(), 0) < limit && random.nextInt(4) != 0;
+              long expiry = Bytes.getLong(row.getValue(), 0);
+              earliestExpiry = Math.min(earliestExpiry, expiry);
+              return expiry < limit && random.nextInt(4) != 0;
             });
   }
 
