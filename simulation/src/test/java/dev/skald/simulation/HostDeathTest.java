@@ -10,7 +10,6 @@ class HostDeathTest {
   @ValueSource(ints = {0, 450})
   void underOneInAHundredMissTheirDeadlinesThoughTheProviderIsSlow(int limit) {
     HostDeath.Outcome outcome = new HostDeath(3, 1, 300, limit).run(line -> {});
-    System.out.println("FIG " + outcome);
 
     assertThat(outcome.inFlightAtDeath()).isGreaterThan(3400);
     assertThat(outcome.refused()).isLessThan(outcome.accepted() / 5);

@@ -155,7 +155,6 @@ class LeasesTest {
     rush.handOver();
     rush.run(200, 5000);
     assertThat(rush.server).isNotEqualTo(first);
-    System.out.println("FIG planned " + rush.longestGapMillis() + " " + rush.waitMicros(99));
     assertThat(rush.longestGapMillis()).isLessThan(150);
     assertThat(rush.waitMicros(99)).isLessThan(200_000);
   }
@@ -168,7 +167,6 @@ class LeasesTest {
     rush.handOver();
     rush.run(300, 5000);
     assertThat(rush.server).isNotEqualTo(first);
-    System.out.println("FIG backlog " + rush.longestGapMillis() + " " + rush.waits.size());
     assertThat(rush.waits).hasSizeGreaterThan(5 * 170);
     rush.assertLimitHeld();
   }
@@ -179,7 +177,6 @@ class LeasesTest {
     rush.run(300, 3000);
     rush.shop.cluster.node(rush.server).crash();
     rush.run(300, 5000);
-    System.out.println("FIG crash " + rush.longestGapMillis() + " " + rush.waits.size());
     assertThat(rush.longestGapMillis()).isLessThan(Lease.MILLIS);
     rush.assertLimitHeld();
   }

@@ -110,7 +110,7 @@ final class ServiceQueue implements Row {
     return line;
   }
 
-  private CallLine lineOf(Key row) {
+  CallLine lineOf(Key row) {
     return line(lineId(row));
   }
 

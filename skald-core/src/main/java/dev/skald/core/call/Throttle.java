@@ -25,6 +25,9 @@ final class Throttle {
   private static final int NEW_WINDOW = 512;
   private static final int HELD_WINDOW = 64;
 
+  /** The part of an action's new calls in flight that its held-back ones may add at once. */
+  private static final double HELD_WIDTH = 0.25;
+
   private static final long PROBE_MILLIS = 100;
 
   /** How often it looks for a backlog while no call is held back. */
@@ -65,6 +68,9 @@ final class Throttle {
   /** About how many calls the last leader had in flight, and so how wide windows begin. */
   private final int inherited;
 
+  /** How long those took, by Little's law. */
+  private final double inheritedMillis;
+
   private int inFlight;
   private int stepsInARow;
   private double turnsOwed;
@@ -85,6 +91,8 @@ final class Throttle {
       }
     });
     inherited = calls.size(CallQueue.RETRIES);
+    int normalRate = calls.inheritedPace().normalRate();
+    inheritedMillis = normalRate == 0 ? 0 : Math.min(1000.0 * inherited / normalRate, calls.usualPolicy().timeout().toMillis());
     bodies = new BodyBudget(context.settings);
     ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
@@ -136,9 +144,18 @@ final class Throttle {
     if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
-      calls.add(CallQueue.heldBack(call), context.passed(), call);
+      holdBack(call, context.passed(), now);
     }
     return context.passed();
+  }
+
+  /** With a slow service, the line's window would take too many round trips to grow by itself. */
+  private void holdBack(Call call, long due, long now) {
+    Key row = calls.add(CallQueue.heldBack(call), due, call);
+    Window usual = windowOf(call);
+    if (!usual.troubled(now)) {
+      windowOf(calls.lineOf(row)).widenTo((int) (HELD_WIDTH * usual.inFlight()));
+    }
   }
 
   /** Counts a call that has not been tried, and says whether it is new rather than held back. */
@@ -157,7 +174,7 @@ final class Throttle {
     Window known = windows.get(call.action());
     return known != null
         ? known
-        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis).inheriting(inherited));
+        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis).widenTo(inherited));
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
@@ -226,13 +243,13 @@ final class Throttle {
   }
 
   /**
-   * Gives the least time left to a step whose retry waits for the pace. A retry that waits for its
+   * Gives the least time in which a step's retry must begin, of those that wait for the pace or a permit. A retry that waits for its
    * window does not count, since refusing other sagas would not help it. One that is too late to
    * save its saga joins the undos, where it holds up no step that is still in time.
    */
   private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
     long least = Long.MAX_VALUE;
-    if (!pacer.applies() || calls.waitedMillis(CallQueue.RETRIES) <= Pacer.HOLD_UP_MILLIS) {
+    if ((!pacer.applies() && permits == null) || calls.waitedMillis(CallQueue.RETRIES) <= Pacer.HOLD_UP_MILLIS) {
       return least;
     }
     for (CallLine line : calls.lines(CallQueue.RETRIES)) {
@@ -245,7 +262,8 @@ final class Throttle {
         if (left > 0
             || call.history().mayBeDropped()
             || Outcomes.isListed(CallQueue.RETRIES, call)) {
-          least = left > 0 ? Math.min(least, left) : least;
+          long toBegin = Math.max(1, left - (long) windowOf(line).usualMillis());
+          least = left > 0 ? Math.min(least, toBegin) : least;
           break;
         }
         if (!context.hasRoom()) {
@@ -299,7 +317,7 @@ final class Throttle {
       }
       heldBackAt = now;
       calls.remove(slot);
-      calls.add(CallQueue.heldBack(call), due, call);
+      holdBack(call, due, now);
     }
     return null;
   }
@@ -328,7 +346,7 @@ final class Throttle {
   }
 
   private Window windowOf(CallLine line) {
-    return heldWindows.computeIfAbsent(line, unused -> new Window(HELD_WINDOW, probeMillis).inheriting(inherited));
+    return heldWindows.computeIfAbsent(line, unused -> new Window(HELD_WINDOW, probeMillis).widenTo(inherited).expect(inheritedMillis));
   }
 
   /**

@@ -49,10 +49,22 @@ final class Window {
     limit = initial;
   }
 
-  /** Starts it no narrower than an earlier leader's was known to be. */
-  Window inheriting(int calls) {
-    limit = Math.max(limit, calls);
+  /** Widens it to what the service is known to take, unless its own calls have lately failed. */
+  Window widenTo(int calls) {
+    if (failures == 0) {
+      limit = Math.max(limit, calls);
+    }
     return this;
+  }
+
+  /** Until a call has ended, they are thought to take at least this long. */
+  Window expect(double millis) {
+    usualMillis = Math.max(usualMillis, millis);
+    return this;
+  }
+
+  int inFlight() {
+    return inFlight;
   }
 
   double usualMillis() {
