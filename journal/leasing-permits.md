@@ -59,3 +59,29 @@ The factor made no difference, so it is gone.
 
 **Near the limit, calls must wait.** At 93% each node has about one spare permit, so it would have to ask for nearly every call. Few frames, no waits and a full limit
 can't all be had. We bound the frames.
+
+## A change of server cost two seconds
+
+An independent tester paused one node for 0.8 s, and calls stopped for 5 s: the lead left and was handed back, and each new server waited out leases of which it knew nothing.
+Every wave of a restart would have done the same.
+
+| option | trouble |
+| --- | --- |
+| The old server sends its books at a planned hand-over | It needs a second rule for failovers, which would still cost 2 s. Not built. |
+| Open once every node has reported | One dead node stops all for 2 s, and 600 nodes must answer for a service that three call. Not built. |
+| **Log each node's account with its grant** | Chosen. Grants already waited for a commit, so the cost is one small row for each answer, and nothing without a limit. |
+
+The rule: a server counts all that the log says a node may have used, until the node reports or its lease has lapsed. This replaces the wait in the argument above.
+
+- An account has no times of departure, since the next leader has another clock. The last second's departures count as still to come, and the node's first report dates them.
+  The new server asks for that report, because a node that waits in line would say nothing for a third of a second.
+- What lapsed nodes may have used is an account of its own. Keeping each node's row for another second is unsafe: a late report would overwrite it with smaller totals.
+- The first build began with an empty bucket, which the wait used to fill. Under a limit of 5 a second, the first call then waited 220 ms.
+
+Simulated in `LeasesTest`, on six nodes and one seed:
+
+| change of server | longest gap between departures, ms |
+| --- | --- |
+| Planned, at half the limit | 34 |
+| Planned, with a backlog | 296, and 93% of the limit was used over those 5 s |
+| Crash, with a backlog | 829 |

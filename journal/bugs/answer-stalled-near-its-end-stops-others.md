@@ -15,3 +15,7 @@ since a paused answer's pace is unknown. The third is still kept for one that is
 **Test.** `AnswerBudgetTest.quickAnswersDoNotWaitForOnesThatStallOrSlowDown`. All eight cases failed before. `quickAnswersDoNotWaitForThreeThatStallTogether` is expected to fail.
 
 **On the way.** Looking only for silence would miss an answer that drops to a trickle. Taking the pass back from a stalled holder has no bound, as `answersThatAllStallStayWithinTheBudget` would show.
+
+**Later.** Any number of passes can be taken by as many stalled answers, so passes, paces and pauses were all removed. Once memory is full, the rest of a large answer goes to a `SpillFile`, and no answer waits for another.
+A loop has one file, in blocks, since one for each answer would double the descriptors that calls take. Answers that end together are loaded one to a round.
+The writes are on the loop and never synced. Their cost on a slow disk was not measured. The tests of paces went too, and `quickAnswersDoNotWaitForThoseThatStall` took their place.

@@ -11,3 +11,7 @@
 **Still open.** The count is taken only at the start. A node that comes to hold far more than `3 × shardsPerNode` replicas while it runs, because shards are split by hand or most nodes are removed, keeps its larger buffers until it restarts. Three nodes of 768 MiB that were split by hand from 2 shards to 32 took 8,545 checkouts with notes of 20 KB before one halted.
 
 **Test.** `NodeConfigTest.buffersAndFilesAreSharedOutAmongAllTheStoresThatTheFolderHolds` and `GrowingTest.aGrownClusterIsRestoredWithAsManyShardsForEachNode`. `NodeConfigTest.buffersStayWithinTheirShare*` is expected to fail.
+
+**Later.** A node that gained replicas while it ran had the same fault. `MemoryShares` now divides the batches' and the cache's memory again whenever the topology changes, and each replica takes its share at its next tick.
+A counter shared by all replicas would use memory better, but every loop would write to it at every batch. Open files are still divided at the start.
+The test is `NodeConfigTest.buffersStayWithinTheirShareAsARunningNodeGainsStores`.

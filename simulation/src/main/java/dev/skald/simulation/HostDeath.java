@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import dev.skald.api.App;
 import dev.skald.api.Http;
+import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.core.json.Json;
 import dev.skald.core.lease.Lease;
@@ -9,14 +10,13 @@ import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
-import dev.skald.api.Retry;
-import dev.skald.simulation.load.Client;
 import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Order;
 import dev.skald.tidewell.Payments;
@@ -55,7 +55,10 @@ final class HostDeath {
   private static final int DIES_AT_SECOND = 73;
   private static final int LOAD_SECONDS = 88;
 
-  /** It counts the checkouts of the peak. One is late if it had neither completed nor been declined by its deadline. */
+  /**
+   * It counts the checkouts of the peak. One is late if it had neither completed nor been declined
+   * by its deadline.
+   */
   record Outcome(int inFlightAtDeath, int accepted, int refused, int late, int mostCallsASecond) {}
 
   private final int checkouts;
@@ -64,7 +67,9 @@ final class HostDeath {
   private final Client client;
   private final RandomGenerator random;
 
-  /** By idempotency key. A repeat joins a request that is under way, or else takes as long again. */
+  /**
+   * By idempotency key. A repeat joins a request that is under way, or else takes as long again.
+   */
   private final Map<String, CompletableFuture<Http.Response>> atProvider = new HashMap<>();
 
   private int second;
@@ -89,7 +94,9 @@ final class HostDeath {
                     .withLimits(limit, 0));
     int shards = Math.max(nodes, checkouts / CHECKOUTS_A_SHARD);
     Layout layout = new Layout(nodes, loops, shards, Settings.DEFAULT);
-    cluster = new Cluster(app, layout.with(LogLimits.retaining(LOG_BYTES_A_SHARD * shards / nodes)), 1, null);
+    cluster =
+        new Cluster(
+            app, layout.with(LogLimits.retaining(LOG_BYTES_A_SHARD * shards / nodes)), 1, null);
     cluster.skipReplayChecks();
     time = cluster.time();
     client = new Client(cluster);
@@ -112,7 +119,8 @@ final class HostDeath {
         permitServer().losePower();
       }
       boolean counts = second >= PEAKS_AT_SECOND;
-      double rate = checkouts * Math.min(1, Math.pow(2, (second - PEAKS_AT_SECOND) / DOUBLING_SECONDS));
+      double rate =
+          checkouts * Math.min(1, Math.pow(2, (second - PEAKS_AT_SECOND) / DOUBLING_SECONDS));
       for (int i = 0; second < LOAD_SECONDS && i < rate; i++) {
         String id = second + "-" + i;
         time.afterMicros(
@@ -123,7 +131,13 @@ final class HostDeath {
       mostCalls = Math.max(mostCalls, calls);
       progress.accept(
           String.format(
-              Locale.ROOT, "%6d | %8d %7d | %10d %10d", second, accepted, refused, calls, atProvider.size()));
+              Locale.ROOT,
+              "%6d | %8d %7d | %10d %10d",
+              second,
+              accepted,
+              refused,
+              calls,
+              atProvider.size()));
     }
     return new Outcome(inFlightAtDeath, accepted, refused, late, mostCalls);
   }

@@ -108,7 +108,10 @@ public final class Simulate implements Callable<Integer> {
       description = "With --peak, --flat-out or --host-death, each node's loops.")
   int loops = 1;
 
-  @Option(names = "--checkouts", paramLabel = "N", description = "With --peak or --host-death, how many a second.")
+  @Option(
+      names = "--checkouts",
+      paramLabel = "N",
+      description = "With --peak or --host-death, how many a second.")
   int checkouts = 25_000;
 
   @Option(names = "--events", paramLabel = "N", description = "With --peak, how many a second.")
@@ -177,7 +180,7 @@ public final class Simulate implements Callable<Integer> {
   private int measureHostDeath(int nodes) {
     if (nodes < 3 || loops < 1 || checkouts < 100 || limit < 0) {
       System.err.println(
-          "--host-death needs at least 3 nodes, a loop, 100 checkouts a second and a limit of 0");
+          "--host-death needs at least 3 nodes, a loop, 100 checkouts a second and no negative limit");
       return CommandLine.ExitCode.USAGE;
     }
     System.out.println(HostDeath.HEADING);

@@ -148,7 +148,9 @@ final class Node {
             .map(
                 r ->
                     new NodeLoop(
-                        r, transport.port(r.index()), new HttpCaller(r, callsEach, answersEach, config.data())))
+                        r,
+                        transport.port(r.index()),
+                        new HttpCaller(r, callsEach, answersEach, config.data())))
             .toList();
     host =
         new Host(

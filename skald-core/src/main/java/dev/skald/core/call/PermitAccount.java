@@ -38,7 +38,14 @@ record PermitAccount(
 
   static PermitAccount read(Input in) {
     return new PermitAccount(
-        in.i64(), in.varint(), in.i32(), in.i64(), in.varlong(), in.varlong(), in.varlong(), in.varlong());
+        in.i64(),
+        in.varint(),
+        in.i32(),
+        in.i64(),
+        in.varlong(),
+        in.varlong(),
+        in.varlong(),
+        in.varlong());
   }
 
   @Override

@@ -19,8 +19,8 @@ import java.util.Set;
 /**
  * Holds the whole cluster to one service's limits, by leasing permits to nodes. A permit counts
  * against the rate from its grant until a second after its attempt began, and as in flight until
- * that has ended. It runs in the leader of the shard that the service's name hashes to. Each grant is
- * logged before it is sent, so the next leader carries on from the same {@link PermitAccount}s.
+ * that has ended. It runs in the leader of the shard that the service's name hashes to. Each grant
+ * is logged before it is sent, so the next leader carries on from the same {@link PermitAccount}s.
  */
 final class PermitServer {
   /** The rest of the rate is for small differences in the time that requests take to arrive. */
@@ -251,7 +251,7 @@ final class PermitServer {
   private void sendAnswers() {
     answers.forEach(
         (holder, grant) ->
-          context.loop.send(holder.node, grant.writeTo(frameTo(holder).bool(true)).toBytes()));
+            context.loop.send(holder.node, grant.writeTo(frameTo(holder).bool(true)).toBytes()));
     answers.clear();
   }
 

@@ -85,14 +85,21 @@ final class Throttle {
   Throttle(Context context, String service, ResidentCalls resident) {
     this.context = context;
     calls = new ServiceQueue(context, service, resident);
-    resident.all().forEach(slot -> {
-      if (slot.service.equals(service)) {
-        calls.adopt(slot);
-      }
-    });
+    resident
+        .all()
+        .forEach(
+            slot -> {
+              if (slot.service.equals(service)) {
+                calls.adopt(slot);
+              }
+            });
     inherited = calls.size(CallQueue.RETRIES);
     int normalRate = calls.inheritedPace().normalRate();
-    inheritedMillis = normalRate == 0 ? 0 : Math.min(1000.0 * inherited / normalRate, calls.usualPolicy().timeout().toMillis());
+    inheritedMillis =
+        normalRate == 0
+            ? 0
+            : Math.min(
+                1000.0 * inherited / normalRate, (double) calls.usualPolicy().timeout().toMillis());
     bodies = new BodyBudget(context.settings);
     ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
@@ -174,7 +181,8 @@ final class Throttle {
     Window known = windows.get(call.action());
     return known != null
         ? known
-        : windows.computeIfAbsent(call.action(), unused -> new Window(NEW_WINDOW, probeMillis).widenTo(inherited));
+        : windows.computeIfAbsent(
+            call.action(), unused -> new Window(NEW_WINDOW, probeMillis).widenTo(inherited));
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
@@ -243,13 +251,15 @@ final class Throttle {
   }
 
   /**
-   * Gives the least time in which a step's retry must begin, of those that wait for the pace or a permit. A retry that waits for its
-   * window does not count, since refusing other sagas would not help it. One that is too late to
-   * save its saga joins the undos, where it holds up no step that is still in time.
+   * Gives the least time in which a step's retry must begin, of those that wait for the pace or a
+   * permit. A retry that waits for its window does not count, since refusing other sagas would not
+   * help it. One that is too late to save its saga joins the undos, where it holds up no step that
+   * is still in time.
    */
   private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
     long least = Long.MAX_VALUE;
-    if ((!pacer.applies() && permits == null) || calls.waitedMillis(CallQueue.RETRIES) <= Pacer.HOLD_UP_MILLIS) {
+    if ((!pacer.applies() && permits == null)
+        || calls.waitedMillis(CallQueue.RETRIES) <= Pacer.HOLD_UP_MILLIS) {
       return least;
     }
     for (CallLine line : calls.lines(CallQueue.RETRIES)) {
@@ -346,7 +356,9 @@ final class Throttle {
   }
 
   private Window windowOf(CallLine line) {
-    return heldWindows.computeIfAbsent(line, unused -> new Window(HELD_WINDOW, probeMillis).widenTo(inherited).expect(inheritedMillis));
+    return heldWindows.computeIfAbsent(
+        line,
+        unused -> new Window(HELD_WINDOW, probeMillis).widenTo(inherited).expect(inheritedMillis));
   }
 
   /**

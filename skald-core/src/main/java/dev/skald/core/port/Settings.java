@@ -26,7 +26,13 @@ public record Settings(
   public static final Settings DEFAULT = new Settings(Duration.ofHours(24), 16 << 20, 8192);
 
   public Settings(Duration retention, int checkpointBytes, int queueWindow) {
-    this(retention, checkpointBytes, queueWindow, Duration.ofHours(24), checkpointBytes / 2, Integer.MAX_VALUE);
+    this(
+        retention,
+        checkpointBytes,
+        queueWindow,
+        Duration.ofHours(24),
+        checkpointBytes / 2,
+        Integer.MAX_VALUE);
   }
 
   /** With sizes that let {@code count} replicas fit in the same memory, down to a least size. */
@@ -36,6 +42,7 @@ public record Settings(
     }
     int least = Math.min(checkpointBytes, LEAST_CHECKPOINT_BYTES);
     int checkpoint = Math.clamp((long) checkpointBytes * replicas / count, least, checkpointBytes);
-    return new Settings(retention, checkpoint, queueWindow, eraseWithin, cacheBytes * replicas / count, count);
+    return new Settings(
+        retention, checkpoint, queueWindow, eraseWithin, cacheBytes * replicas / count, count);
   }
 }

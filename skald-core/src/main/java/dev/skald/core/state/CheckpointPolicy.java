@@ -29,7 +29,8 @@ public final class CheckpointPolicy {
   private boolean held;
   private long hurriedTo;
 
-  public CheckpointPolicy(Loop loop, Log log, CommittedState state, IntSupplier limit, LongConsumer done) {
+  public CheckpointPolicy(
+      Loop loop, Log log, CommittedState state, IntSupplier limit, LongConsumer done) {
     this.loop = loop;
     this.log = log;
     this.state = state;

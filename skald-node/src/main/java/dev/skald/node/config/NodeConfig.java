@@ -181,7 +181,8 @@ public record NodeConfig(
   /** Each replica may hold three checkpoints' worth of batches, and may have to lead. */
   public Settings settings() {
     int replicas = replicas();
-    long checkpoint = Math.clamp(memory.batches() / 3 / replicas, Settings.LEAST_CHECKPOINT_BYTES, 64 << 20);
+    long checkpoint =
+        Math.clamp(memory.batches() / 3 / replicas, Settings.LEAST_CHECKPOINT_BYTES, 64 << 20);
     return new Settings(
         retention,
         (int) checkpoint,

@@ -28,7 +28,9 @@ final class AnswerBudget {
   private final SpillFile file;
   private final ScheduledExecutorService loop;
 
-  /** They run one to a round, so that each answer's action can read it before the next is loaded. */
+  /**
+   * They run one to a round, so that each answer's action can read it before the next is loaded.
+   */
   private final Queue<Runnable> loads = new ArrayDeque<>();
 
   private long held;

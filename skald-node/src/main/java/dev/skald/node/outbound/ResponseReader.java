@@ -78,7 +78,9 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
     request.stopTimer(); // It would close a connection that may by then carry another request.
     meter.load(
         start.body(),
-        body -> request.succeed(new WholeResponse(start.status(), start.headers(), body, start.keepAlive())),
+        body ->
+            request.succeed(
+                new WholeResponse(start.status(), start.headers(), body, start.keepAlive())),
         request::fail);
   }
 

@@ -11,10 +11,10 @@ import dev.skald.node.TestLoops;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
-import java.util.List;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
