@@ -31,8 +31,10 @@ import tools.jackson.databind.JsonNode;
  * order of key, and then has each owner confirm its entry and give its row.
  */
 public final class Lookup {
-  /** A state or a result may have a megabyte, so only this many are asked for at once. */
-  private static final int LARGE_ROWS_AT_ONCE = 32;
+  private static final int ROWS_AT_ONCE = 128;
+
+/** A shard reads a bounded number of rows, deleted ones included, so a page may ask again. */
+private static final int MOST_READS = 8;
 
   /** A page asks for no more rows once it has this much. */
   private static final int FULL_BYTES = 4 << 20;
@@ -57,13 +59,13 @@ public final class Lookup {
   private final IndexModel index;
   private final Question question;
   private final Term term;
-  private final byte[] from;
+  
   private final Shards shards;
   private final Consumer<Response> done;
 
   private final TreeSet<byte[]> candidates = new TreeSet<>(ORDER);
   private final List<JsonObject> rows = new ArrayList<>();
-  private long bytes;
+  private long bytes; private int reads; private int atOnce = ROWS_AT_ONCE;
 
   /** The first key that some bucket has yet to be read from, or null if all have ended. */
   private byte @Nullable [] unread;
@@ -80,7 +82,7 @@ public final class Lookup {
     this.shards = shards;
     this.done = done;
     term = index.termFor(question.values());
-    from = question.cursor().isEmpty() ? Bytes.EMPTY : placeOf(question.cursor());
+    unread = question.cursor().isEmpty() ? Bytes.EMPTY : placeOf(question.cursor());
   }
 
   /** Gives {@code {"objects" or "sagas": [...], "next"}}, or the first failure of any shard. */
@@ -103,70 +105,64 @@ public final class Lookup {
       done.accept(Response.problem(ResultCode.INVALID, String.valueOf(invalid.getMessage())));
       return;
     }
-    lookup.readEntries();
+    lookup.proceed();
   }
 
-  private void readEntries() {
-    Search search = new Search.Entries(index.type(), term);
-    ask(
-        IntStream.range(0, Term.BUCKETS)
-            .<Request>mapToObj(
-                bucket ->
-                    new Request.Find(
-                        term.hashOf(bucket), search, Cursors.encode(from), question.limit() + 1))
-            .toList(),
-        this::addEntries);
-  }
+private void proceed() {
+ if (rows.size() == question.limit() || bytes >= FULL_BYTES) { finish(); }
+ else if (!candidates.isEmpty()) { askOwners(); }
+ else if (unread != null && reads++ < MOST_READS) { askBuckets(Cursors.encode(unread)); }
+ else { finish(); }
+}
 
-  private void addEntries(byte[] body) {
-    JsonNode page = Json.tree(body);
-    page.path("entries")
-        .forEach(entry -> candidates.add(entry.path("key").asString().getBytes(UTF_8)));
-    if (page.hasNonNull("next")) {
-      byte[] next = Cursors.decode(page.path("next").asString());
-      unread = unread == null || ORDER.compare(next, unread) < 0 ? next : unread;
-    }
-    if (unread != null) {
-      candidates.tailSet(unread).clear();
-    }
-  }
+private void askBuckets(String from) {
+ Search search = new Search.Entries(index.type(), term);
+ shards.ask(IntStream.range(0, Term.BUCKETS).<Request>mapToObj(bucket -> new Request.Find(term.hashOf(bucket), search, from, question.limit() + 1)).toList(), this::takeEntries);
+}
 
-  private void addRow(byte[] body) {
-    if (body.length > 0) {
-      rows.add(JsonObject.of(body));
-      bytes += body.length;
-    }
+private void takeEntries(List<Response> responses) {
+ unread = null;
+ for (Response response : responses) {
+  if (response.code() != ResultCode.OK) { done.accept(response); return; }
+  JsonNode page = Json.tree(response.body());
+  page.path("entries").forEach(entry -> candidates.add(entry.path("key").asString().getBytes(UTF_8)));
+  if (page.hasNonNull("next")) {
+   byte[] next = Cursors.decode(page.path("next").asString());
+   unread = unread == null || ORDER.compare(next, unread) < 0 ? next : unread;
   }
+ }
+ if (unread != null) { candidates.tailSet(unread).clear(); }
+ proceed();
+}
 
-  private void ask(List<Request> requests, Consumer<byte[]> take) {
-    shards.ask(
-        requests,
-        responses -> {
-          for (Response response : responses) {
-            if (response.code() != ResultCode.OK) {
-              done.accept(response);
-              return;
-            }
-            take.accept(response.body());
-          }
-          proceed();
-        });
-  }
+private void askOwners() {
+ int count = Math.min(atOnce, question.limit() - rows.size());
+ shards.ask(candidates.stream().limit(count).map(this::toOwner).toList(), this::takeRows);
+}
 
-  private void proceed() {
-    int room = bytes < FULL_BYTES ? question.limit() - rows.size() : 0;
-    int most =
-        question.withState() || index.findsSagas() ? Math.min(room, LARGE_ROWS_AT_ONCE) : room;
-    List<Request> requests = new ArrayList<>();
-    while (requests.size() < most && !candidates.isEmpty()) {
-      String key = new String(candidates.removeFirst(), UTF_8);
-      Search match = new Search.Match(index.type(), key, term, question.withState());
-      requests.add(new Request.Find(catalog.address(index.type(), key).hash(), match, "", 1));
-    }
-    if (!requests.isEmpty()) {
-      ask(requests, this::addRow);
-      return;
-    }
+private Request toOwner(byte[] candidate) {
+ String key = new String(candidate, UTF_8);
+ Search match = new Search.Match(index.type(), key, term, question.withState());
+ return new Request.Find(catalog.address(index.type(), key).hash(), match, "", 1);
+}
+
+/** The page ends before the first row that could not be had, or fails if it would get nowhere. */
+private void takeRows(List<Response> responses) {
+ Response first = responses.getFirst();
+ if (first.code().isTransient() && responses.size() > 1) {
+  atOnce = 1; // A node refuses answers that are too large together.
+  askOwners();
+  return;
+ } else if (first.code() != ResultCode.OK) { done.accept(first); return; }
+ for (Response response : responses) {
+  if (response.code() != ResultCode.OK || bytes >= FULL_BYTES) { finish(); return; }
+  candidates.removeFirst();
+  if (response.body().length > 0) { rows.add(JsonObject.of(response.body())); bytes += response.body().length; }
+ }
+ proceed();
+}
+
+private void finish() {
     byte[] next = candidates.isEmpty() ? unread : candidates.first();
     String field = index.findsSagas() ? "sagas" : "objects";
     done.accept(Response.ok(Cursors.page(field, rows, next == null ? null : cursorAt(next))));
