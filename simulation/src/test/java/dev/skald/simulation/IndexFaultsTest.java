@@ -121,12 +121,19 @@ class IndexFaultsTest {
   void anIndexIsFilledAgainOnceANodeIsGivenUp(long seed) {
     start(BY_COLOUR, 3, seed);
     // Only the first shard loses commits, so the others keep what it had sent them.
-Network.Trap behind = cluster.network().trap(frame -> frame.to() == 1 && frame.kind() == Frames.Kind.REPLICATION && frame.target() == 0);
-paint(CARDS);
-assertThat(cluster.time().runUntil(client::idle, 120_000)).isTrue();
-cluster.time().runFor(2000);
-cluster.node(1).crash();
-behind.open();
+    Network.Trap behind =
+        cluster
+            .network()
+            .trap(
+                frame ->
+                    frame.to() == 1
+                        && frame.kind() == Frames.Kind.REPLICATION
+                        && frame.target() == 0);
+    paint(CARDS);
+    assertThat(cluster.time().runUntil(client::idle, 120_000)).isTrue();
+    cluster.time().runFor(2000);
+    cluster.node(1).crash();
+    behind.open();
     cluster.node(0).losePower();
     cluster.node(2).losePower();
     cluster.node(2).disk().wipe();

@@ -16,6 +16,8 @@ import dev.skald.core.model.Catalog;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What an application sees of its indexes. */
@@ -143,6 +145,43 @@ class IndexTest {
   private static String foundBy(Sim sim, Index<Order> index) {
     sim.upgrade(PLAIN.index(index));
     return String.join("", sim.find(index));
+  }
+
+  record Run(String name, int orders) {
+    static final AtomicInteger READS = new AtomicInteger();
+
+    @Override
+    public String name() {
+      READS.incrementAndGet();
+      return name;
+    }
+  }
+
+  @Test
+  void aSagasInputIsNotReadAgainAtEachChildsReport() {
+    Saga<Payment, Void> child =
+        Saga.of(
+            "child",
+            Payment.class,
+            plan -> plan.step("pay", (it, done) -> new Order.Pay().to(it.order())));
+    Saga<Run, Void> run =
+        Saga.of(
+            "run",
+            Run.class,
+            plan ->
+                plan.children(
+                    "all",
+                    child,
+                    (it, done) ->
+                        IntStream.range(0, it.orders())
+                            .mapToObj(i -> new Payment("o" + i))
+                            .toList(),
+                    Payment::order));
+    Index<Void> byName = Index.of(run, "byName").by("input.name", "status");
+    Sim sim = Sim.of(PLAIN.saga(child).saga(run).index(byName));
+    sim.start(run, "r", new Run("May", 200)).await();
+    assertThat(sim.find(byName, "May", "completed")).containsExactly("r");
+    assertThat(Run.READS).hasValueLessThan(20);
   }
 
   record OldOrder(Optional<Buyer> buyer, Stage stage, long owed) {}

@@ -33,8 +33,8 @@ import tools.jackson.databind.JsonNode;
 public final class Lookup {
   private static final int ROWS_AT_ONCE = 128;
 
-/** A shard reads a bounded number of rows, deleted ones included, so a page may ask again. */
-private static final int MOST_READS = 8;
+  /** A shard reads a bounded number of rows, deleted ones included, so a page may ask again. */
+  private static final int MOST_READS = 8;
 
   /** A page asks for no more rows once it has this much. */
   private static final int FULL_BYTES = 4 << 20;
@@ -59,13 +59,15 @@ private static final int MOST_READS = 8;
   private final IndexModel index;
   private final Question question;
   private final Term term;
-  
+
   private final Shards shards;
   private final Consumer<Response> done;
 
   private final TreeSet<byte[]> candidates = new TreeSet<>(ORDER);
   private final List<JsonObject> rows = new ArrayList<>();
-  private long bytes; private int reads; private int atOnce = ROWS_AT_ONCE;
+  private long bytes;
+  private int reads;
+  private int atOnce = ROWS_AT_ONCE;
 
   /** The first key that some bucket has yet to be read from, or null if all have ended. */
   private byte @Nullable [] unread;
@@ -108,61 +110,86 @@ private static final int MOST_READS = 8;
     lookup.proceed();
   }
 
-private void proceed() {
- if (rows.size() == question.limit() || bytes >= FULL_BYTES) { finish(); }
- else if (!candidates.isEmpty()) { askOwners(); }
- else if (unread != null && reads++ < MOST_READS) { askBuckets(Cursors.encode(unread)); }
- else { finish(); }
-}
-
-private void askBuckets(String from) {
- Search search = new Search.Entries(index.type(), term);
- shards.ask(IntStream.range(0, Term.BUCKETS).<Request>mapToObj(bucket -> new Request.Find(term.hashOf(bucket), search, from, question.limit() + 1)).toList(), this::takeEntries);
-}
-
-private void takeEntries(List<Response> responses) {
- unread = null;
- for (Response response : responses) {
-  if (response.code() != ResultCode.OK) { done.accept(response); return; }
-  JsonNode page = Json.tree(response.body());
-  page.path("entries").forEach(entry -> candidates.add(entry.path("key").asString().getBytes(UTF_8)));
-  if (page.hasNonNull("next")) {
-   byte[] next = Cursors.decode(page.path("next").asString());
-   unread = unread == null || ORDER.compare(next, unread) < 0 ? next : unread;
+  private void proceed() {
+    if (rows.size() == question.limit() || bytes >= FULL_BYTES) {
+      finish();
+    } else if (!candidates.isEmpty()) {
+      askOwners();
+    } else if (unread != null && reads++ < MOST_READS) {
+      askBuckets(Cursors.encode(unread));
+    } else {
+      finish();
+    }
   }
- }
- if (unread != null) { candidates.tailSet(unread).clear(); }
- proceed();
-}
 
-private void askOwners() {
- int count = Math.min(atOnce, question.limit() - rows.size());
- shards.ask(candidates.stream().limit(count).map(this::toOwner).toList(), this::takeRows);
-}
+  private void askBuckets(String from) {
+    Search search = new Search.Entries(index.type(), term);
+    shards.ask(
+        IntStream.range(0, Term.BUCKETS)
+            .<Request>mapToObj(
+                bucket -> new Request.Find(term.hashOf(bucket), search, from, question.limit() + 1))
+            .toList(),
+        this::takeEntries);
+  }
 
-private Request toOwner(byte[] candidate) {
- String key = new String(candidate, UTF_8);
- Search match = new Search.Match(index.type(), key, term, question.withState());
- return new Request.Find(catalog.address(index.type(), key).hash(), match, "", 1);
-}
+  private void takeEntries(List<Response> responses) {
+    unread = null;
+    for (Response response : responses) {
+      if (response.code() != ResultCode.OK) {
+        done.accept(response);
+        return;
+      }
+      JsonNode page = Json.tree(response.body());
+      page.path("entries")
+          .forEach(entry -> candidates.add(entry.path("key").asString().getBytes(UTF_8)));
+      if (page.hasNonNull("next")) {
+        byte[] next = Cursors.decode(page.path("next").asString());
+        unread = unread == null || ORDER.compare(next, unread) < 0 ? next : unread;
+      }
+    }
+    if (unread != null) {
+      candidates.tailSet(unread).clear();
+    }
+    proceed();
+  }
 
-/** The page ends before the first row that could not be had, or fails if it would get nowhere. */
-private void takeRows(List<Response> responses) {
- Response first = responses.getFirst();
- if (first.code().isTransient() && responses.size() > 1) {
-  atOnce = 1; // A node refuses answers that are too large together.
-  askOwners();
-  return;
- } else if (first.code() != ResultCode.OK) { done.accept(first); return; }
- for (Response response : responses) {
-  if (response.code() != ResultCode.OK || bytes >= FULL_BYTES) { finish(); return; }
-  candidates.removeFirst();
-  if (response.body().length > 0) { rows.add(JsonObject.of(response.body())); bytes += response.body().length; }
- }
- proceed();
-}
+  private void askOwners() {
+    int count = Math.min(atOnce, question.limit() - rows.size());
+    shards.ask(candidates.stream().limit(count).map(this::toOwner).toList(), this::takeRows);
+  }
 
-private void finish() {
+  private Request toOwner(byte[] candidate) {
+    String key = new String(candidate, UTF_8);
+    Search match = new Search.Match(index.type(), key, term, question.withState());
+    return new Request.Find(catalog.address(index.type(), key).hash(), match, "", 1);
+  }
+
+  /** The page ends before the first row that could not be had, or fails if it would get nowhere. */
+  private void takeRows(List<Response> responses) {
+    Response first = responses.getFirst();
+    if (first.code().isTransient() && responses.size() > 1) {
+      atOnce = 1; // A node refuses answers that are too large together.
+      askOwners();
+      return;
+    } else if (first.code() != ResultCode.OK) {
+      done.accept(first);
+      return;
+    }
+    for (Response response : responses) {
+      if (response.code() != ResultCode.OK || bytes >= FULL_BYTES) {
+        finish();
+        return;
+      }
+      candidates.removeFirst();
+      if (response.body().length > 0) {
+        rows.add(JsonObject.of(response.body()));
+        bytes += response.body().length;
+      }
+    }
+    proceed();
+  }
+
+  private void finish() {
     byte[] next = candidates.isEmpty() ? unread : candidates.first();
     String field = index.findsSagas() ? "sagas" : "objects";
     done.accept(Response.ok(Cursors.page(field, rows, next == null ? null : cursorAt(next))));

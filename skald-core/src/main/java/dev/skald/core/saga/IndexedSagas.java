@@ -10,14 +10,27 @@ import dev.skald.core.model.SagaModel;
 import dev.skald.core.model.Term;
 import dev.skald.core.request.JsonObject;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Works out sagas' terms, and posts them as the sagas go on. */
 final class IndexedSagas implements Owners {
+  private static final int MOST_REMEMBERED = 1024;
+
+  /** All that an index sees of a saga and that can change. */
+  private record Phase(String status, List<String> signals) {}
+
+  /**
+   * The phases in which some running sagas were last posted. Reading a large input again at each of
+   * thousands of children's reports would be quadratic.
+   */
+  private final SequencedMap<Address, Phase> posted = new LinkedHashMap<>();
+
   private final TurnContext context;
   private final SagaStore store;
   private final Planner planner;
@@ -46,7 +59,17 @@ final class IndexedSagas implements Owners {
       return;
     }
     try {
-      postings.set(saga.address, termsOf(saga), saga.ended() ? context.expiry() : NEVER);
+      Phase before = posted.remove(saga.address);
+      Phase phase = new Phase(saga.status.label, awaited(saga, planOf(saga)));
+      if (!phase.equals(before)) {
+        postings.set(saga.address, termsOf(saga), saga.ended() ? context.expiry() : NEVER);
+      }
+      if (!saga.ended()) {
+        posted.put(saga.address, phase);
+      }
+      if (posted.size() > MOST_REMEMBERED) {
+        posted.pollFirstEntry();
+      }
     } catch (Failure unreadable) {
       postings.fail(saga.address, List.of(), unreadable);
     }
@@ -58,6 +81,7 @@ final class IndexedSagas implements Owners {
 
   @Override
   public Owners.Reading readTerms(Address owner) throws Failure {
+    posted.remove(owner);
     SagaRow saga = isIndexed(owner) ? store.load(owner) : null;
     if (saga == null || saga.purged) {
       return Owners.Reading.NOTHING;
@@ -81,12 +105,16 @@ final class IndexedSagas implements Owners {
     return !context.catalog.indexesOf(saga.type()).isEmpty();
   }
 
-  private List<Term> termsOf(SagaRow saga) throws Failure {
+  private SagaModel planOf(SagaRow saga) throws Failure {
     SagaModel plan = planner.planOf(saga);
     if (plan == null) {
       throw Failure.wrongBuild(Planner.lacking(saga));
     }
-    return termsOf(saga, plan, store.origin(saga).input());
+    return plan;
+  }
+
+  private List<Term> termsOf(SagaRow saga) throws Failure {
+    return termsOf(saga, planOf(saga), store.origin(saga).input());
   }
 
   /** A saga that waits for several signals at once has the terms of each. */

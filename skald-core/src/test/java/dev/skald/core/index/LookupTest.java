@@ -1,59 +1,78 @@
 package dev.skald.core.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.skald.api.App;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import dev.skald.core.model.Catalog;
-import dev.skald.core.request.Cursors;
 import dev.skald.api.Index;
 import dev.skald.core.json.Json;
+import dev.skald.core.model.Catalog;
+import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
-import java.util.List;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** How a look-up deals with shards that give only part of what it asks. */
 class LookupTest {
   record Card(int colour) {}
 
   private static final Catalog CATALOG =
-      new Catalog(App.named("cards").object("card", new Card(0)).index(Index.of(Card.class, "all")));
+      new Catalog(
+          App.named("cards").object("card", new Card(0)).index(Index.of(Card.class, "all")));
   private static final List<String> KEYS = List.of("a", "b", "c");
 
   @Test
   void itReadsAgainIfABucketHasGotNowhere() {
     int[] reads = {0};
     Response nowhere = Response.ok(Cursors.page("entries", List.of(), new byte[0]));
-    assertThat(keysIn(page("", (request, together) -> reads[0]++ == 0 ? nowhere : answer(request)))).isEqualTo(KEYS);
+    assertThat(keysIn(page("", (request, together) -> reads[0]++ == 0 ? nowhere : answer(request))))
+        .isEqualTo(KEYS);
   }
 
   @Test
   void aPageEndsBeforeARowThatCannotBeHadAndTheNextFailsOnIt() {
     BiFunction<Request.Find, Integer, Response> withoutB =
-        (request, together) -> request.search() instanceof Search.Match it && it.key().equals("b") ? Response.CROWDED : answer(request);
+        (request, together) ->
+            request.search() instanceof Search.Match it && it.key().equals("b")
+                ? Response.CROWDED
+                : answer(request);
     Response first = page("", withoutB);
     assertThat(keysIn(first)).containsExactly("a");
     String next = Json.tree(first.body()).path("next").asString();
     assertThat(page(next, withoutB).status()).isEqualTo(429);
-    assertThat(keysIn(page(next, (request, together) -> answer(request)))).containsExactly("b", "c");
+    assertThat(keysIn(page(next, (request, together) -> answer(request))))
+        .containsExactly("b", "c");
   }
 
   @Test
   void rowsThatAreTooLargeTogetherAreAskedForSingly() {
-    Response page = page("", (request, together) -> request.search() instanceof Search.Match && together > 1 ? Response.CROWDED : answer(request));
+    Response page =
+        page(
+            "",
+            (request, together) ->
+                request.search() instanceof Search.Match && together > 1
+                    ? Response.CROWDED
+                    : answer(request));
     assertThat(keysIn(page)).isEqualTo(KEYS);
   }
 
   private static Response answer(Request.Find request) {
     String from = new String(Cursors.decode(request.cursor()), UTF_8);
-return Response.ok(
+    return Response.ok(
         request.search() instanceof Search.Match match
             ? rowOf(match.key()).toBytes()
-            : Cursors.page("entries", KEYS.stream().filter(key -> key.compareTo(from) >= 0).map(LookupTest::rowOf).toList(), null));
+            : Cursors.page(
+                "entries",
+                KEYS.stream()
+                    .filter(key -> key.compareTo(from) >= 0)
+                    .map(LookupTest::rowOf)
+                    .toList(),
+                null));
   }
 
   private static JsonObject rowOf(String key) {
@@ -66,7 +85,11 @@ return Response.ok(
     Lookup.run(
         CATALOG,
         new Lookup.Question("card", "all", List.of(), true, cursor, 100),
-        (requests, done) -> done.accept(requests.stream().map(each -> shards.apply((Request.Find) each, requests.size())).toList()),
+        (requests, done) ->
+            done.accept(
+                requests.stream()
+                    .map(each -> shards.apply((Request.Find) each, requests.size()))
+                    .toList()),
         page::add);
     assertThat(page).hasSize(1);
     return page.getFirst();
