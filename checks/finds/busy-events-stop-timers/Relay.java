@@ -1,14 +1,15 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
-/** A long job of events that pass from object to object, beside a reminder and a hold that times out. */
+/** Long jobs of events, beside a reminder and a hold that times out. */
 public class Relay {
   public record Desk(long hops, long rang, long held) {
     @Exposed
-    public record Launch(int first, int runners, long until) implements Event<Desk> {
+    public record Launch(int runners, long until) implements Event<Desk> {
       public Desk apply(Desk desk, Turn<Desk> turn) {
-        for (int i = first; i < first + runners; i++) turn.send(new Hop(i, until), "r" + i % 1000);
+        for (int i = 0; i < runners; i++) turn.send(new Hop(i, until), "r" + i % 1000);
         return desk;
       }
     }
@@ -16,6 +17,21 @@ public class Relay {
     public record Hop(int place, long until) implements Event<Desk> {
       public Desk apply(Desk desk, Turn<Desk> turn) {
         if (System.currentTimeMillis() < until) turn.send(new Hop(place + 1, until), "r" + (place + 1) % 1000);
+        return new Desk(desk.hops + 1, desk.rang, desk.held);
+      }
+    }
+
+    @Exposed
+    public record Mail(int letters) implements Event<Desk> {
+      public Desk apply(Desk desk, Turn<Desk> turn) {
+        for (int i = 0; i < letters; i++) turn.send(new Letter(), "r" + i);
+        return desk;
+      }
+    }
+
+    public record Letter() implements Event<Desk> {
+      public Desk apply(Desk desk, Turn<Desk> turn) {
+        LockSupport.parkNanos(500_000);
         return new Desk(desk.hops + 1, desk.rang, desk.held);
       }
     }
