@@ -6,17 +6,18 @@ import random
 import threading
 import time
 from urllib.parse import quote
-from harness import BASE, Cluster, javac, serve, until, verdict
+from harness import BASE, CHECKOUT, Cluster, serve, until, verdict
 from operating import QUICK_JVM, errors
+from restoring import compiled_for
 from works import BOXES, UNANSWERED
 
 CHILD = {"root": "limb", "limb": "leaf", "rush": "twig", "timed": "twig"}
 NAMES = ["", "a", "a.b", "~", "%7E", "%", "a/b", "..", "é 漢", "a~limb.kids.a", "?#", "x:y", "😀"]
 
 
-def cluster(*options, **more):
+def cluster(*options, indexed=False, **more):
     options = ["--provider", f"http://127.0.0.1:{BASE}", *options]
-    return Cluster("Trees", javac("../Trees.java"), options=options, jvm=QUICK_JVM, **more)
+    return Cluster("Trees", compiled_for(CHECKOUT, "../Trees.java", 1 + indexed), options=options, jvm=QUICK_JVM, **more)
 
 
 def part(name="", traits="", plain=0, kids=()):

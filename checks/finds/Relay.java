@@ -39,7 +39,7 @@ public class Relay {
     @Exposed
     public record Remind() implements Event<Desk> {
       public Desk apply(Desk desk, Turn<Desk> turn) {
-        turn.schedule("ring", turn.now().plusSeconds(2), new Ring());
+        turn.schedule("ring", turn.now().plusSeconds(5), new Ring());
         return desk;
       }
     }
@@ -65,7 +65,7 @@ public class Relay {
 
   static final Saga<Nothing, Nothing> BOOKING = Saga.of("booking", Nothing.class, plan -> {
     plan.step("hold", (input, done) -> new Desk.Hold().to(done.id()));
-    return plan.awaitSignal("paid", Nothing.class, Duration.ofSeconds(2));
+    return plan.awaitSignal("paid", Nothing.class, Duration.ofSeconds(5));
   });
 
   public static void main(String[] args) {
