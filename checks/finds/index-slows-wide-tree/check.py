@@ -14,4 +14,6 @@ for indexed in (False, True):
     seconds.append(round(time.time() - began, 1))
     root = c.saga("root/payroll")
     kill_all(c)
-verdict(seconds[1] < min(45, 5 * seconds[0]), f"it took {seconds[0]} s; with the index, after {seconds[1]} s it is {root}")
+verdict(
+    seconds[1] < min(45, 5 * seconds[0]), f"it took {seconds[0]} s; with the index, after {seconds[1]} s it is {root}"
+)

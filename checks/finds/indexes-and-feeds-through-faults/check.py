@@ -102,7 +102,9 @@ def audit(when):
     for line in operate(c, "export", "order").splitlines():
         if '"entries"' in line:
             entries[json.loads(line)["key"]] += [entry["value"] for entry in json.loads(line)["entries"]]
-    wrong.extend(f"{when}: {key} is exported wrongly" for key, n in NOTES.items() if sorted(entries[key]) != [*range(n)])
+    wrong.extend(
+        f"{when}: {key} is exported wrongly" for key, n in NOTES.items() if sorted(entries[key]) != [*range(n)]
+    )
 
 
 def judge_route(when):
