@@ -3,7 +3,7 @@ second, just before a tree with 3,000 paying children starts. It fails if the ba
 any 3 s before the tree, or if the tree or over 1% of accepted purchases miss their deadline of 60 s."""
 import collections
 import time
-from harness import BASE, Offer, percentile, serve, until, verdict
+from harness import Offer, percentile, serve, until, verdict
 from trees import cluster, part
 from works import pause, restart
 
