@@ -23,6 +23,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Waiting for people](waiting-for-people.md) | A plan should name the results that clients may see, since others can be secrets. |
 | [Signed webhooks](webhooks.md) | A fresh signature does not make a fresh event, and 200 for a late one loses a payment. |
 | [Deploys](deploys.md) | "This build can't do it" must never be read as "the application said no". |
+| [Indexes](indexes.md) | An index is data, so any change to it is seen. Entries and the word that they are complete share a channel. |
 | [Finding things](finding-things.md) | Scans make searches slow, but cost a checkout no index rows. |
 | [States, outcomes and collections for other stores](states-in-the-feed.md) | Dropping one key erases a state from every block that shares it. |
 | [Outcomes and durations](business-metrics.md) | Counting by position, from times already read, costs a few nanoseconds. |
