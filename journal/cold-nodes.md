@@ -83,3 +83,7 @@ A dead node's three shards go two to one survivor and one to the other, each to 
 `restart-at-peak` still failed at 25,000 a second, with p99s of 308 and 195 ms in a shortened run. The first shard that came back filled its loop for two seconds, and 4,300 starts were refused.
 The training can't warm the application's own code, and we suppose that C2 compiles much again when it meets that. The later two shards went almost unnoticed.
 `dead-then-restart` passed with a gap of 3.5 s. `slow-host` passed early in the day, with p99s of 27 to 31 ms, and we changed nothing for it.
+
+The last runs, of 110f8ae2, were on a host whose other tenants kept our cores waiting for 333 s, against about 20 in quiet runs. `power-cut` passed again, with 6.4 s and 34 ms.
+`restart-at-peak` had p99s of 5.6 s and 114 ms. `slow-host` failed too, with a gap of 1.08 s and p99s of 241 ms before the fault, 134 during it and 68 after.
+We did not find out whether the host or the day's changes caused that.
