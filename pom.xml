@@ -162,6 +162,7 @@
       </activation>
       <modules>
         <module>examples/bank</module>
+        <module>examples/marketplace</module>
         <module>examples/spring</module>
         <module>examples/tickets</module>
       </modules>
