@@ -14,7 +14,8 @@ public record Bank(URI endpoint) {
   private static final long MOST_CENTS = 1_000_000_000;
 
   /** Takes money from a card, and gives a receipt. */
-  public record Charge(String card, long cents) implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
+  public record Charge(String card, long cents)
+      implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
     @Override
     public Http.Request request(Bank bank, Attempt attempt) {
       return Http.post(bank.endpoint.resolve("/charges"), this);
@@ -32,7 +33,8 @@ public record Bank(URI endpoint) {
   }
 
   /** Sends money to a seller's account, and gives a receipt. */
-  public record Transfer(String account, long cents) implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
+  public record Transfer(String account, long cents)
+      implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
     @Override
     public Http.Request request(Bank bank, Attempt attempt) {
       return Http.post(bank.endpoint.resolve("/transfers"), this);
@@ -56,7 +58,8 @@ public record Bank(URI endpoint) {
   }
 
   private CompletionStage<?> reverse(String receipt, Attempt attempt) {
-    return attempt.http(Http.post(endpoint.resolve("/reversals"), Map.of("receipt", receipt)), Bank::receipt);
+    return attempt.http(
+        Http.post(endpoint.resolve("/reversals"), Map.of("receipt", receipt)), Bank::receipt);
   }
 
   private static String receipt(Http.Response answer) throws Refusal {

@@ -39,7 +39,8 @@ public record Listing(String seller, long priceCents, int available, int held) {
       if (listing.available < units) {
         throw new Refusal("sold out");
       }
-      return turn.reply(listing.plus(-units, units), new Quote(listing.seller, units * listing.priceCents));
+      return turn.reply(
+          listing.plus(-units, units), new Quote(listing.seller, units * listing.priceCents));
     }
 
     @Override

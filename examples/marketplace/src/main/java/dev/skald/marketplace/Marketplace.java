@@ -35,6 +35,8 @@ public final class Marketplace {
   }
 
   public static void main(String[] args) {
-    Skald.run(args, config -> app(URI.create(config.app("partners")), Duration.parse(config.app("grace"))));
+    Skald.run(
+        args,
+        config -> app(URI.create(config.app("partners")), Duration.parse(config.app("grace"))));
   }
 }

@@ -15,8 +15,11 @@ public record Payroll(List<Share> shares) {
 
   public static final Saga<Share, String> PAYOUT = Saga.of("payout", Share.class, Payroll::payOne);
 
-  public static final Saga<Payroll, Void> SAGA = Saga.of("payroll", Payroll.class,
-      plan -> plan.children("pay", PAYOUT, (payroll, done) -> payroll.shares, Share::seller));
+  public static final Saga<Payroll, Void> SAGA =
+      Saga.of(
+          "payroll",
+          Payroll.class,
+          plan -> plan.children("pay", PAYOUT, (payroll, done) -> payroll.shares, Share::seller));
 
   private static Result<String> payOne(Plan<Share> plan) {
     plan.step("debit", (share, done) -> new Seller.Debit(share.cents).to(share.seller));

@@ -6,7 +6,8 @@ import dev.skald.api.Saga;
 
 /** One line of an order. It holds its units, and sells them only if the whole order completes. */
 public record Purchase(String listing, int units) {
-  public static final Saga<Purchase, Listing.Quote> SAGA = Saga.of("purchase", Purchase.class, Purchase::plan);
+  public static final Saga<Purchase, Listing.Quote> SAGA =
+      Saga.of("purchase", Purchase.class, Purchase::plan);
 
   public Purchase {
     if (units < 1) {
@@ -19,7 +20,10 @@ public record Purchase(String listing, int units) {
     var quote = plan.step("hold", (line, done) -> new Listing.Hold(line.units).to(line.listing));
     plan.pointOfNoReturn(); // A child waits here for its order to decide.
     plan.finish("sell", (line, done) -> new Listing.Sell(line.units).to(line.listing));
-    plan.finish("credit", (line, done) -> new Seller.Credit(done.id(), done.get(quote).cents()).to(done.get(quote).seller()));
+    plan.finish(
+        "credit",
+        (line, done) ->
+            new Seller.Credit(done.id(), done.get(quote).cents()).to(done.get(quote).seller()));
     return quote;
   }
 }

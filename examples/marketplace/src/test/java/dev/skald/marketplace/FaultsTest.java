@@ -37,10 +37,13 @@ class FaultsTest {
 
   private static void placeOrders(Sim sim, Market market, Saga<Order, Long> plan, String prefix) {
     for (int i = 0; i < 5; i++) {
-      List<Purchase> lines = List.of(
-          new Purchase("mug", sim.random().nextInt(1, 3)),
-          new Purchase(pick(sim, List.of("anvil", "anvil", "hat")), sim.random().nextInt(1, 3)));
-      Order order = new Order(pick(sim, Market.BUYERS), pick(sim, CARDS), pick(sim, ADDRESSES), lines);
+      List<Purchase> lines =
+          List.of(
+              new Purchase("mug", sim.random().nextInt(1, 3)),
+              new Purchase(
+                  pick(sim, List.of("anvil", "anvil", "hat")), sim.random().nextInt(1, 3)));
+      Order order =
+          new Order(pick(sim, Market.BUYERS), pick(sim, CARDS), pick(sim, ADDRESSES), lines);
       SagaRun<Long> run = market.order(plan, prefix + i, order);
       sim.advance(Duration.ofMillis(sim.random().nextInt(1, 500)));
       if (sim.random().nextInt(6) == 0) {
@@ -53,7 +56,12 @@ class FaultsTest {
   }
 
   private static void paySellers(Sim sim, Market market, String id) {
-    market.payroll(id, sim.find(Seller.OWED).stream().filter(key -> sim.random().nextInt(3) > 0).map(key -> new Payroll.Share(key, 1_000)).toList());
+    market.payroll(
+        id,
+        sim.find(Seller.OWED).stream()
+            .filter(key -> sim.random().nextInt(3) > 0)
+            .map(key -> new Payroll.Share(key, 1_000))
+            .toList());
   }
 
   private static <T> T pick(Sim sim, List<T> choices) {

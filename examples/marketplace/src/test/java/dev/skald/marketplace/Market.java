@@ -29,10 +29,12 @@ final class Market {
   static final int UNITS = 12;
   static final List<String> BUYERS = List.of("ada", "bob");
   static final List<String> SELLERS = List.of("potter", "smith", "closed");
-  static final Map<String, Listing.Open> LISTINGS = new TreeMap<>(Map.of(
-      "mug", new Listing.Open("potter", 1_000, UNITS),
-      "anvil", new Listing.Open("smith", 30_000, UNITS),
-      "hat", new Listing.Open("closed", 2_000, UNITS)));
+  static final Map<String, Listing.Open> LISTINGS =
+      new TreeMap<>(
+          Map.of(
+              "mug", new Listing.Open("potter", 1_000, UNITS),
+              "anvil", new Listing.Open("smith", 30_000, UNITS),
+              "hat", new Listing.Open("closed", 2_000, UNITS)));
 
   private static final URI PARTNERS = URI.create("https://partners.example");
 
@@ -52,11 +54,13 @@ final class Market {
 
   Market(Sim sim) throws Refusal {
     this.sim = sim;
-    sim.serve(PARTNERS.getHost(), request -> {
-      String key = request.header("Idempotency-Key").orElseThrow();
-      var answer = partners.answer(request.path(), key, request.body());
-      return FakeResponse.json(answer.status(), answer.text());
-    });
+    sim.serve(
+        PARTNERS.getHost(),
+        request -> {
+          String key = request.header("Idempotency-Key").orElseThrow();
+          var answer = partners.answer(request.path(), key, request.body());
+          return FakeResponse.json(answer.status(), answer.text());
+        });
     listingFeed = sim.follow(Listing.class);
     orderFeed = sim.follow(Order.SAGA);
     for (String buyer : BUYERS) {
@@ -93,13 +97,16 @@ final class Market {
     long earned = FEE_CENTS * fees.stream().filter(fee -> fee.status() == Status.COMPLETED).count();
     assertEquals(BUYERS.size() * DEPOSIT + partners.balance(), inWallets + owed + earned);
 
-    LISTINGS.forEach((key, listing) -> {
-      long paid = completed(Payroll.SAGA, payrolls).stream()
-          .flatMap(id -> payrolls.get(id).shares().stream())
-          .filter(share -> share.seller().equals(listing.seller()))
-          .mapToLong(Payroll.Share::cents).sum();
-      assertEquals(sold(key) * listing.priceCents() - paid, owed(listing.seller()), key);
-    });
+    LISTINGS.forEach(
+        (key, listing) -> {
+          long paid =
+              completed(Payroll.SAGA, payrolls).stream()
+                  .flatMap(id -> payrolls.get(id).shares().stream())
+                  .filter(share -> share.seller().equals(listing.seller()))
+                  .mapToLong(Payroll.Share::cents)
+                  .sum();
+          assertEquals(sold(key) * listing.priceCents() - paid, owed(listing.seller()), key);
+        });
   }
 
   private void auditStock() {
@@ -112,19 +119,26 @@ final class Market {
 
   private void auditDeliveries() {
     List<String> paid = completed(Order.SAGA, orders);
-    var undeliverable = paid.stream().filter(id -> orders.get(id).address().equals("nowhere")).toList();
+    var undeliverable =
+        paid.stream().filter(id -> orders.get(id).address().equals("nowhere")).toList();
     assertEquals(undeliverable, sim.find(Ticket.OPEN));
     assertEquals(paid.size() - undeliverable.size(), partners.deliveries());
   }
 
   private void auditIndexes() {
     assertEquals(List.of(), sim.find(Order.WAITING, "review"));
-    assertEquals(SELLERS.stream().filter(key -> owed(key) > 0).sorted().toList(), sim.find(Seller.OWED));
-    LISTINGS.forEach((key, listing) ->
-        assertEquals(sold(key) == UNITS ? List.of(key) : List.of(), sim.find(Listing.SOLD_OUT, listing.seller())));
+    assertEquals(
+        SELLERS.stream().filter(key -> owed(key) > 0).sorted().toList(), sim.find(Seller.OWED));
+    LISTINGS.forEach(
+        (key, listing) ->
+            assertEquals(
+                sold(key) == UNITS ? List.of(key) : List.of(),
+                sim.find(Listing.SOLD_OUT, listing.seller())));
     for (String buyer : BUYERS) {
       assertEquals(
-          completed(Order.SAGA, orders).stream().filter(id -> orders.get(id).buyer().equals(buyer)).toList(),
+          completed(Order.SAGA, orders).stream()
+              .filter(id -> orders.get(id).buyer().equals(buyer))
+              .toList(),
           sim.find(Order.BY_BUYER, buyer, "completed"));
     }
   }
@@ -152,10 +166,13 @@ final class Market {
     return completed(Order.SAGA, orders).stream()
         .flatMap(id -> orders.get(id).lines().stream())
         .filter(line -> line.listing().equals(listing))
-        .mapToLong(Purchase::units).sum();
+        .mapToLong(Purchase::units)
+        .sum();
   }
 
   private <I> List<String> completed(Saga<I, ?> saga, Map<String, I> started) {
-    return started.keySet().stream().filter(id -> sim.saga(saga, id).status() == Status.COMPLETED).toList();
+    return started.keySet().stream()
+        .filter(id -> sim.saga(saga, id).status() == Status.COMPLETED)
+        .toList();
   }
 }

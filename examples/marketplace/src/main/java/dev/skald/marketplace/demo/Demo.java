@@ -31,8 +31,15 @@ public final class Demo {
     Collection<String> spans = ConcurrentHashMap.newKeySet();
     HttpServer server = serve(outside, partners, spans);
     try {
-      cluster.skald("up", "--main=" + Marketplace.class.getName(), "--classpath=" + args[1], "--port=" + port, "--memory=1GiB",
-          "--app=partners=" + outside, "--app=grace=" + GRACE, "--set=traces=" + outside);
+      cluster.skald(
+          "up",
+          "--main=" + Marketplace.class.getName(),
+          "--classpath=" + args[1],
+          "--port=" + port,
+          "--memory=1GiB",
+          "--app=partners=" + outside,
+          "--app=grace=" + GRACE,
+          "--set=traces=" + outside);
       App app = Marketplace.app(outside, GRACE);
       try (SkaldClient skald = SkaldClient.connect(app, cluster.nodes(), cluster.adminToken())) {
         new Tour(skald, cluster, partners, spans).run();
@@ -45,23 +52,32 @@ public final class Demo {
   }
 
   /** Plays the bank, the courier, and a collector that keeps batches of spans undecoded. */
-  private static HttpServer serve(URI address, FakePartners partners, Collection<String> spans) throws IOException {
+  private static HttpServer serve(URI address, FakePartners partners, Collection<String> spans)
+      throws IOException {
     var server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
-    server.createContext("/", exchange -> {
-      try (exchange) {
-        var answer = partners.answer(exchange.getRequestURI().getPath(),
-            Objects.requireNonNull(exchange.getRequestHeaders().getFirst("Idempotency-Key")), exchange.getRequestBody().readAllBytes());
-        byte[] json = JsonMapper.shared().writeValueAsBytes(answer.text());
-        exchange.sendResponseHeaders(answer.status(), json.length);
-        exchange.getResponseBody().write(json);
-      }
-    });
-    server.createContext("/v1/traces", exchange -> {
-      try (exchange) {
-        spans.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-        exchange.sendResponseHeaders(200, -1);
-      }
-    });
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            var answer =
+                partners.answer(
+                    exchange.getRequestURI().getPath(),
+                    Objects.requireNonNull(
+                        exchange.getRequestHeaders().getFirst("Idempotency-Key")),
+                    exchange.getRequestBody().readAllBytes());
+            byte[] json = JsonMapper.shared().writeValueAsBytes(answer.text());
+            exchange.sendResponseHeaders(answer.status(), json.length);
+            exchange.getResponseBody().write(json);
+          }
+        });
+    server.createContext(
+        "/v1/traces",
+        exchange -> {
+          try (exchange) {
+            spans.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
     server.start();
     return server;
   }

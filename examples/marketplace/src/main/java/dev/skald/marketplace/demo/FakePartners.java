@@ -23,7 +23,9 @@ public final class FakePartners {
   public synchronized Answer answer(String path, String key, byte[] json) {
     JsonNode body = JsonMapper.shared().readTree(json);
     Answer answer = answers.computeIfAbsent(key, unseen -> apply(path, body));
-    return body.path("card").asString("").equals("slow") && !awake ? new Answer(504, "timed out") : answer;
+    return body.path("card").asString("").equals("slow") && !awake
+        ? new Answer(504, "timed out")
+        : answer;
   }
 
   public synchronized void wakeUp() {
@@ -41,10 +43,20 @@ public final class FakePartners {
 
   private Answer apply(String path, JsonNode body) {
     return switch (path) {
-      case "/charges" -> body.path("card").asString().equals("declined") ? new Answer(402, "the card was declined") : move(body.path("cents").asLong());
-      case "/transfers" -> body.path("account").asString().equals("closed") ? new Answer(402, "the account is closed") : move(-body.path("cents").asLong());
-      case "/reversals" -> move(-Objects.requireNonNull(centsByReceipt.get(body.path("receipt").asString())));
-      case "/deliveries" -> body.path("address").asString().equals("nowhere") ? new Answer(422, "no such address") : new Answer(200, "parcel-" + ++deliveries);
+      case "/charges" ->
+          body.path("card").asString().equals("declined")
+              ? new Answer(402, "the card was declined")
+              : move(body.path("cents").asLong());
+      case "/transfers" ->
+          body.path("account").asString().equals("closed")
+              ? new Answer(402, "the account is closed")
+              : move(-body.path("cents").asLong());
+      case "/reversals" ->
+          move(-Objects.requireNonNull(centsByReceipt.get(body.path("receipt").asString())));
+      case "/deliveries" ->
+          body.path("address").asString().equals("nowhere")
+              ? new Answer(422, "no such address")
+              : new Answer(200, "parcel-" + ++deliveries);
       default -> new Answer(404, "no such path");
     };
   }

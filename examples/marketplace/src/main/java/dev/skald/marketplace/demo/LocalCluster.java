@@ -22,7 +22,8 @@ record LocalCluster(String skaldCommand, Path dir) {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(skaldCommand);
     command.add("--dir=" + dir);
-    Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException(command + " failed: " + output);
@@ -31,7 +32,11 @@ record LocalCluster(String skaldCommand, Path dir) {
   }
 
   List<URI> nodes() {
-    return description().path("nodes").valueStream().map(node -> URI.create(node.path("http").asString())).toList();
+    return description()
+        .path("nodes")
+        .valueStream()
+        .map(node -> URI.create(node.path("http").asString()))
+        .toList();
   }
 
   String adminToken() {
@@ -49,7 +54,9 @@ record LocalCluster(String skaldCommand, Path dir) {
     StringBuilder all = new StringBuilder();
     try (HttpClient http = HttpClient.newHttpClient()) {
       for (URI node : nodes()) {
-        var request = HttpRequest.newBuilder(node.resolve("/metrics")).header("Authorization", "Bearer " + adminToken());
+        var request =
+            HttpRequest.newBuilder(node.resolve("/metrics"))
+                .header("Authorization", "Bearer " + adminToken());
         all.append(http.send(request.build(), BodyHandlers.ofString()).body());
       }
     }

@@ -40,7 +40,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Uses each feature on a running cluster, and throws at the first answer that is wrong. */
-record Tour(SkaldClient skald, LocalCluster cluster, FakePartners partners, Collection<String> spans) {
+record Tour(
+    SkaldClient skald, LocalCluster cluster, FakePartners partners, Collection<String> spans) {
   private static final Duration WAIT = Duration.ofMinutes(2);
   private static final long DEPOSIT = 5_000;
   private static final long FEE = 900;
@@ -52,8 +53,12 @@ record Tour(SkaldClient skald, LocalCluster cluster, FakePartners partners, Coll
   private static final Purchase TWO_ANVILS = new Purchase("anvil", 2);
 
   void run() throws Exception {
-    var changes = new Feed<>(skald.feedCursors(Listing.class), cursor -> skald.changes(Listing.class, cursor, 100));
-    var outcomes = new Feed<>(skald.feedCursors(Order.SAGA), cursor -> skald.outcomes(Order.SAGA, cursor, 100));
+    var changes =
+        new Feed<>(
+            skald.feedCursors(Listing.class), cursor -> skald.changes(Listing.class, cursor, 100));
+    var outcomes =
+        new Feed<>(
+            skald.feedCursors(Order.SAGA), cursor -> skald.outcomes(Order.SAGA, cursor, 100));
     skald.send(new Wallet.Deposit(DEPOSIT), "ada");
     skald.send(new Listing.Open("potter", 1_000, MUGS), "mug");
     skald.send(new Listing.Open("smith", 30_000, ANVILS), "anvil");
@@ -72,9 +77,16 @@ record Tour(SkaldClient skald, LocalCluster cluster, FakePartners partners, Coll
 
   private void childrenAndFallbacks() {
     System.out.println("\nOrders from several sellers");
-    expect("the wallet pays", 3_000L, buy("small", "visa", MUG, new Purchase("hat", 1)).result(Long.class));
-    expect("the card pays when the wallet can't", 31_000L, buy("large", "visa", MUG, ANVIL).result(Long.class));
-    expect("with a declined card", Phase.COMPENSATED, buy("declined", "declined", MUG, ANVIL).phase());
+    expect(
+        "the wallet pays",
+        3_000L,
+        buy("small", "visa", MUG, new Purchase("hat", 1)).result(Long.class));
+    expect(
+        "the card pays when the wallet can't",
+        31_000L,
+        buy("large", "visa", MUG, ANVIL).result(Long.class));
+    expect(
+        "with a declined card", Phase.COMPENSATED, buy("declined", "declined", MUG, ANVIL).phase());
     expect("in the bank", 31_000L, partners.balance());
   }
 
@@ -100,7 +112,10 @@ record Tour(SkaldClient skald, LocalCluster cluster, FakePartners partners, Coll
   private void routeBack() throws IOException, InterruptedException {
     System.out.println("\nNew orders go back to the first plan, while one awaits review");
     // In a real program, OpenTelemetry's instrumentation makes the caller's span.
-    Span caller = Span.wrap(SpanContext.create("1".repeat(32), "2".repeat(16), TraceFlags.getSampled(), TraceState.getDefault()));
+    Span caller =
+        Span.wrap(
+            SpanContext.create(
+                "1".repeat(32), "2".repeat(16), TraceFlags.getSampled(), TraceState.getDefault()));
     Runnable start = () -> skald.start(Order.SAGA, "reviewed", order("visa", TWO_ANVILS));
     Context.current().with(caller).wrap(start).run();
     await("the index lists it", () -> findSagas(Order.WAITING, "review").containsKey("reviewed"));
@@ -113,20 +128,25 @@ record Tour(SkaldClient skald, LocalCluster cluster, FakePartners partners, Coll
     System.out.println("\nA node is killed during a rush for mugs, and between a fee's rounds");
     Saga<Fee, Boolean> fee = Fee.saga(Demo.GRACE);
     skald.start(fee, "may", new Fee("declined", "visa", FEE));
-    await("the fee's next round is due", () -> skald.inspect(fee, "may").flatMap(SagaStatus::nextRoundAt).isPresent());
+    await(
+        "the fee's next round is due",
+        () -> skald.inspect(fee, "may").flatMap(SagaStatus::nextRoundAt).isPresent());
     List<CompletableFuture<SagaStatus>> rush = new ArrayList<>();
     for (int i = 0; i < RUSH; i++) {
       rush.add(skald.async().run(Order.SAGA, "rush-" + i, order("visa", MUG), WAIT));
       if (i == RUSH / 2) {
         rush.getFirst().join(); // So that the others are well under way.
         cluster.kill("n1");
-        System.out.println("  n1 is killed, with orders open: " + rush.stream().filter(run -> !run.isDone()).count());
+        System.out.println(
+            "  n1 is killed, with orders open: "
+                + rush.stream().filter(run -> !run.isDone()).count());
       }
       Thread.sleep(5);
     }
     expect("every order ends", true, rush.stream().allMatch(run -> run.join().ended()));
     await("mugs are sold out", () -> find(Listing.SOLD_OUT, "potter").containsKey("mug"));
-    expect("the spare card pays the fee", true, skald.await(fee, "may", WAIT).result(Boolean.class));
+    expect(
+        "the spare card pays the fee", true, skald.await(fee, "may", WAIT).result(Boolean.class));
     cluster.skald("up");
   }
 
@@ -149,30 +169,63 @@ record Tour(SkaldClient skald, LocalCluster cluster, FakePartners partners, Coll
     await("three are owed money", () -> find(Seller.OWED).size() == 3);
     List<Payroll.Share> shares = new ArrayList<>();
     find(Seller.OWED).forEach((key, seller) -> shares.add(new Payroll.Share(key, seller.cents())));
-    expect("one undoes all", "payout/first~payroll.pay.closed: the account is closed",
+    expect(
+        "one undoes all",
+        "payout/first~payroll.pay.closed: the account is closed",
         skald.run(Payroll.SAGA, "first", new Payroll(shares), WAIT).reason().orElseThrow());
     shares.removeIf(share -> share.seller().equals("closed"));
-    expect("without that one", Phase.COMPLETED, skald.run(Payroll.SAGA, "second", new Payroll(shares), WAIT).phase());
+    expect(
+        "without that one",
+        Phase.COMPLETED,
+        skald.run(Payroll.SAGA, "second", new Payroll(shares), WAIT).phase());
     await("only that one is still owed", () -> find(Seller.OWED).keySet().equals(Set.of("closed")));
   }
 
-  private void audit(Feed<FeedPage.Change<Listing>> changes, Feed<FeedPage.Ended> outcomes) throws IOException, InterruptedException {
+  private void audit(Feed<FeedPage.Change<Listing>> changes, Feed<FeedPage.Ended> outcomes)
+      throws IOException, InterruptedException {
     System.out.println("\nThe audit");
-    long owed = skald.state(Wallet.class, "ada").cents() + skald.state(Seller.class, "closed").cents();
+    long owed =
+        skald.state(Wallet.class, "ada").cents() + skald.state(Seller.class, "closed").cents();
     expect("the marketplace keeps only its fee", FEE, DEPOSIT + partners.balance() - owed);
 
     Map<String, Listing> mirror = new HashMap<>();
-    changes.poll().forEach(change -> change.state().ifPresent(now -> mirror.put(change.key(), now)));
-    expect("mugs in the feed", new Listing("potter", 1_000, 0, 0), Objects.requireNonNull(mirror.get("mug")));
-    expect("anvils in the feed", new Listing("smith", 30_000, ANVILS - 5, 0), Objects.requireNonNull(mirror.get("anvil")));
+    changes
+        .poll()
+        .forEach(change -> change.state().ifPresent(now -> mirror.put(change.key(), now)));
+    expect(
+        "mugs in the feed",
+        new Listing("potter", 1_000, 0, 0),
+        Objects.requireNonNull(mirror.get("mug")));
+    expect(
+        "anvils in the feed",
+        new Listing("smith", 30_000, ANVILS - 5, 0),
+        Objects.requireNonNull(mirror.get("anvil")));
 
-    List<String> completed = outcomes.poll().stream().filter(ended -> ended.status().phase() == Phase.COMPLETED).map(FeedPage.Ended::id).toList();
-    expect("completed orders in the feed, one for each delivery or ticket", partners.deliveries() + 1, completed.size());
-    await("the index has the same", () -> findSagas(Order.BY_BUYER, "ada", "completed").keySet().equals(Set.copyOf(completed)));
+    List<String> completed =
+        outcomes.poll().stream()
+            .filter(ended -> ended.status().phase() == Phase.COMPLETED)
+            .map(FeedPage.Ended::id)
+            .toList();
+    expect(
+        "completed orders in the feed, one for each delivery or ticket",
+        partners.deliveries() + 1,
+        completed.size());
+    await(
+        "the index has the same",
+        () -> findSagas(Order.BY_BUYER, "ada", "completed").keySet().equals(Set.copyOf(completed)));
 
-    expect("the potter's sales in the export", (long) MUGS, Pattern.compile("~order\\.buy\\.mug").matcher(cluster.skald("export", "seller")).results().count());
+    expect(
+        "the potter's sales in the export",
+        (long) MUGS,
+        Pattern.compile("~order\\.buy\\.mug")
+            .matcher(cluster.skald("export", "seller"))
+            .results()
+            .count());
     System.out.println("  metrics, less what n1 had counted before it was killed:");
-    cluster.metrics().lines().filter(line -> line.startsWith("skald_saga_seconds_count") && line.contains("\"order\""))
+    cluster
+        .metrics()
+        .lines()
+        .filter(line -> line.startsWith("skald_saga_seconds_count") && line.contains("\"order\""))
         .forEach(line -> System.out.println("    " + line));
   }
 
