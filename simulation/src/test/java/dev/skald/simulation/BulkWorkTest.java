@@ -119,6 +119,18 @@ public class BulkWorkTest {
     assertThat(done()).isLessThan(PIECES * 3 / 4);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"TIME_OUTS", "SCHEDULES"})
+  void timersFireWhileEventsKeepEveryWindowFull(Kind kind) {
+    long dueAt = shop.time.trueMillis() + 1000 * DUE_SECONDS;
+    shop.ask(call(mills.getFirst(), "prepare", new Mill.Prepare(kind, mills, 0, dueAt)));
+    shop.run(DUE_SECONDS - 1);
+    assertThat(shop.ask(call("boss", "pass", new Mill.Pass(0, 9000))).code()).isEqualTo(ResultCode.OK);
+    shop.run(7);
+
+    assertThat(done()).isGreaterThan(GROUP / 4);
+  }
+
   /** Returns as it all falls due. */
   private void prepare(Kind kind) {
     long dueAt = shop.time.trueMillis() + 1000 * DUE_SECONDS;
@@ -193,6 +205,19 @@ public class BulkWorkTest {
       @Override
       public Mill apply(Mill mill, Turn<Mill> turn) {
         IntStream.range(0, count).forEach(i -> turn.send(new Grind(), mills.get(i % mills.size())));
+        return mill;
+      }
+    }
+
+    /** Each event sends another, for ever. */
+    @Exposed
+    public record Pass(int next, int count) implements Event<Mill> {
+      @Override
+      public Mill apply(Mill mill, Turn<Mill> turn) {
+        Delay.thisTurn(PIECE_MICROS);
+        for (int i = next; i < next + count; i++) {
+          turn.send(new Pass(i + 1, 1), "runner" + i);
+        }
         return mill;
       }
     }

@@ -22,6 +22,7 @@ import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.wire.Input;
 import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,7 @@ public final class Leader {
   private final StalledCensus census;
   private final SplitCleanup cleanup;
   private final List<Task> tasks;
+  private final List<BulkSender> bulkSenders = new ArrayList<>();
 
   private final BuildChange buildChange;
 
@@ -127,7 +129,9 @@ public final class Leader {
   }
 
   private Task bulkThatSends(BooleanSupplier hasWork, Runnable work) {
-    return task(WorkClass.BULK, () -> hasWork.getAsBoolean() && outbox.hasRoomForBulk(false), work);
+    BulkSender sender = new BulkSender(outbox, hasWork, work);
+    bulkSenders.add(sender);
+    return task(WorkClass.BULK, sender::ready, sender::run);
   }
 
   private Task messages(WorkClass workClass, Lane lane) {
@@ -291,6 +295,7 @@ public final class Leader {
     context.lineage.servesIn(context.env.clusterMap().history());
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
+    bulkSenders.forEach(BulkSender::tick);
     outbox.tick();
     inbox.tick();
     objects.tick(inbox.eventsPileUp());

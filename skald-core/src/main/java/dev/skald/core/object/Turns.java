@@ -171,9 +171,9 @@ final class Turns {
         return true;
       }
     }
+    boolean fansOut = fansOut(done);
     for (Effect effect : done.turn().effects()) {
-      if (effect instanceof Effect.Post post
-          && outbox.congested(post.to(), Lane.EVENTS, fansOut(done))) {
+      if (effect instanceof Effect.Post post && outbox.congested(post.to(), Lane.EVENTS, fansOut)) {
         return true;
       }
     }
