@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.util.ReferenceCountUtil;
@@ -19,20 +21,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that one loop holds of answers that have partly arrived. Once that is full, the
- * rest of a large answer goes to a {@link SpillFile}, so that no answer waits for another.
+ * rest of a large answer goes to a {@link SpillFile}, so that no answer waits for another to end. Those take turns at the file, since a round that read all their sockets could last for seconds.
  */
 final class AnswerBudget {
   private static final int SMALL_BYTES = 16 << 10;
+  private static final int BYTES_A_READ = 64 << 10;
+  private static final int BYTES_A_ROUND = 1 << 20;
+
+  /** A use of the file, which waits for a round that has room for its bytes. */
+  private record Turn(int bytes, Runnable work) {}
 
   private final long limit;
   private final SpillFile file;
   private final ScheduledExecutorService loop;
-
-  /**
-   * They run one to a round, so that each answer's action can read it before the next is loaded.
-   */
-  private final Queue<Runnable> loads = new ArrayDeque<>();
-
+  private final Queue<Turn> turns = new ArrayDeque<>();
+  private boolean roundDue;
   private long held;
 
   AnswerBudget(long limit, SpillFile file, ScheduledExecutorService loop) {
@@ -45,32 +48,48 @@ final class AnswerBudget {
     return new Meter();
   }
 
-  private void scheduleLoad() {
-    var unused = loop.schedule(this::loadNext, 1, TimeUnit.MILLISECONDS);
+  private void enqueue(int bytes, Runnable work) {
+    if (!roundDue) {
+      scheduleRound();
+    }
+    turns.add(new Turn(bytes, work));
   }
 
-  private void loadNext() {
-    Runnable load = loads.remove();
-    if (!loads.isEmpty()) {
-      scheduleLoad();
+  private void scheduleRound() {
+    roundDue = true;
+    var unused = loop.schedule(this::runRound, 1, TimeUnit.MILLISECONDS);
+  }
+
+  private void runRound() {
+    for (int left = BYTES_A_ROUND; left > 0 && !turns.isEmpty(); ) {
+      Turn turn = turns.remove();
+      left -= turn.bytes;
+      turn.work.run();
     }
-    load.run();
+    roundDue = false;
+    if (!turns.isEmpty()) {
+      scheduleRound();
+    }
   }
 
   /**
    * Goes just before the handler that gathers a connection's or a stream's answers. The parts that
    * it spills reach that handler empty.
    */
-  final class Meter extends ChannelInboundHandlerAdapter {
+  final class Meter extends ChannelDuplexHandler {
     private int inMemory;
     private SpillFile.@Nullable Tail tail;
     private boolean failed;
+    private boolean paused;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       try {
         if (!failed && message instanceof HttpContent part && part.content().isReadable()) {
           add(part.content());
+          if (tail != null) {
+            awaitTurn(context.channel());
+          }
         }
       } catch (IOException | TooLongFrameException cause) {
         failed = true;
@@ -98,6 +117,27 @@ final class AnswerBudget {
       tail.append(bytes);
     }
 
+    /** An unread HTTP/2 stream would stop its connection, which limits its own reads anyway. */
+    private void awaitTurn(Channel channel) {
+      if (!paused && !(channel instanceof Http2StreamChannel)) {
+        setPaused(channel, true);
+        enqueue(BYTES_A_READ, () -> setPaused(channel, false));
+      }
+    }
+
+    private void setPaused(Channel channel, boolean paused) {
+      this.paused = paused;
+      channel.config().setAutoRead(!paused);
+    }
+
+    /** The handler that gathers the answer would ask for more by itself. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (!paused) {
+        context.read();
+      }
+    }
+
     boolean hasSpilled() {
       return tail != null;
     }
@@ -108,10 +148,8 @@ final class AnswerBudget {
       int charged = inMemory;
       tail = null;
       inMemory = 0;
-      if (loads.isEmpty()) {
-        scheduleLoad();
-      }
-      loads.add(
+      // It ends its round, so that its action can read it before the next is loaded.
+      enqueue(BYTES_A_ROUND,
           () -> {
             held -= charged;
             try (rest) {

@@ -90,6 +90,19 @@ class AnswerBudgetTest {
   }
 
   @Test
+  void aRoundReadsOnlyAFewOfTheAnswersThatSpill() {
+    List<Answer> answers = begin(64);
+    deliver(answers, 1);
+    answers.forEach(Answer::receivePart);
+
+    for (int round = 0; round <= 4; round++) {
+      assertThat(answers).filteredOn(Answer::isRead).hasSize(16 * round);
+      passAMillisecond();
+    }
+    end(answers);
+  }
+
+  @Test
   void answersThatEndOrAreCutOffGiveBackTheirMemoryAndDisk() {
     for (int round = 0; round < 4; round++) {
       List<Answer> answers = begin(80);
@@ -145,6 +158,9 @@ class AnswerBudgetTest {
   private void deliver(List<Answer> answers, int parts) {
     for (int i = 0; i < parts; i++) {
       answers.forEach(Answer::receivePart);
+      while (!answers.stream().allMatch(Answer::isRead)) {
+        passAMillisecond();
+      }
     }
   }
 
@@ -168,6 +184,10 @@ class AnswerBudgetTest {
     final int from = begun++;
     int to = from;
     int partsSeen;
+
+    boolean isRead() {
+      return channel.config().isAutoRead();
+    }
 
     void receivePart() {
       channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(BYTES, to, PART)));
