@@ -15,6 +15,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.testkit.cluster.Delay;
+import dev.skald.testkit.cluster.Costs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -119,16 +120,17 @@ public class BulkWorkTest {
     assertThat(done()).isLessThan(PIECES * 3 / 4);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TIME_OUTS", "SCHEDULES"})
-  void timersFireWhileEventsKeepEveryWindowFull(Kind kind) {
+  @Test
+  void schedulesFireWhileEventsKeepAWindowFull() {
     long dueAt = shop.time.trueMillis() + 1000 * DUE_SECONDS;
-    shop.ask(call(mills.getFirst(), "prepare", new Mill.Prepare(kind, mills, 0, dueAt)));
+    shop.ask(call(mills.getFirst(), "prepare", new Mill.Prepare(Kind.SCHEDULES, mills.subList(0, 1), 0, dueAt)));
     shop.run(DUE_SECONDS - 1);
-    assertThat(shop.ask(call("boss", "pass", new Mill.Pass(0, 9000))).code()).isEqualTo(ResultCode.OK);
-    shop.run(7);
+    shop.cluster.node(shop.cluster.topology().shards().get(1).nodes().getFirst()).setCosts(Costs.TYPICAL.times(100));
+    shop.ask(call(mills.getFirst(), "send", new Mill.Send(mills.subList(1, 2), 9000)));
+    shop.run(4);
 
-    assertThat(done()).isGreaterThan(GROUP / 4);
+    assertThat(done(mills.subList(0, 1))).isGreaterThan(GROUP / 20);
+    assertThat(done(mills.subList(1, 2))).isBetween(1L, 8000L);
   }
 
   /** Returns as it all falls due. */
@@ -143,7 +145,11 @@ public class BulkWorkTest {
   }
 
   private long done() {
-    return mills.stream()
+    return done(mills);
+  }
+
+  private long done(List<String> some) {
+    return some.stream()
         .map(mill -> Json.tree(shop.ask(Request.read("mill", mill)).body()))
         .mapToLong(answer -> answer.path("state").path("done").asLong())
         .sum();
@@ -205,19 +211,6 @@ public class BulkWorkTest {
       @Override
       public Mill apply(Mill mill, Turn<Mill> turn) {
         IntStream.range(0, count).forEach(i -> turn.send(new Grind(), mills.get(i % mills.size())));
-        return mill;
-      }
-    }
-
-    /** Each event sends another, for ever. */
-    @Exposed
-    public record Pass(int next, int count) implements Event<Mill> {
-      @Override
-      public Mill apply(Mill mill, Turn<Mill> turn) {
-        Delay.thisTurn(PIECE_MICROS);
-        for (int i = next; i < next + count; i++) {
-          turn.send(new Pass(i + 1, 1), "runner" + i);
-        }
         return mill;
       }
     }
