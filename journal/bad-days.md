@@ -109,3 +109,31 @@ time. The three nodes shared one disk, so its catching up slowed the survivors' 
 
 A backlog drains on its own shards' spare 0.38 of normal, which is 13 minutes at 3,000 checkouts a second. We raised the load to 15,000 to make that
 200 s, and it did. But on that day's machine it was more than two nodes could carry, so 14% of new checkouts were refused meanwhile.
+
+## 300,000 in flight, at 25,000 a second
+
+Simulated, by `bin/simulate --host-death 3 --loops 16`, and the same with `--limit 37500`. Each run is one seed, and took nine minutes of CPU in a heap of 24 GB.
+
+The provider takes 12 s over every request, a repeat included, and never recovers. Its time-out is 15 s, and the checkouts' deadline is 30 s. There are 48 shards on three hosts, so the one that dies
+takes 100,000 charges with it, and the permit server. No host of three can have all 300,000: that needs a provider that takes 36 s. Work takes no time, so this shows the rules and not the CPU that they need.
+It counts the checkouts from 13 s before the death until 15 s after. A refused client does not come back.
+
+| declared limit | in flight at the death | accepted | refused | missed their deadlines | most calls in a second |
+| --- | --- | --- | --- | --- | --- |
+| none | 300,068 | 649,564 | 50,436 | 0 | 35,023 |
+| 37,500 | 299,977 | 637,976 | 62,024 | 0 | 36,011 |
+
+It failed badly at first. These runs have one shard on each host, at the same load for a shard (`--checkouts 1560`, and `--limit 2340`). Each row adds to the one before.
+
+| change | missed, with no limit | missed, with the limit |
+| --- | --- | --- |
+| None | 18.5% | 19.9% |
+| A new leader's windows start as wide as the calls that it inherits | 0.3% | 2.7% |
+| Held-back steps get a window of a quarter of the new calls in flight | not run | 7.2% |
+| Sagas are refused for retries' sake under a limit too, and a retry must begin a call's length before its deadline | 0 | 0 |
+
+- **Windows double in a round trip, which is too slow when that is 12 s.** A new leader began with 64 retries and 512 new calls, where the last had had 6,200.
+- **The survivors had the same trouble.** Steps that waited out the change of permit server were held back, behind a window of 64. Mending that alone made it worse, since they then took permits from the retries.
+- **A retry counted as in time if it could begin by the deadline.** They waited 18 s, and then took 12. A new leader has seen no call end, so it takes their length from Little's law: the calls that it inherits, over the normal rate.
+
+The simulated store scanned all its rows for expired ones each second, which was over half of a run's time. It now remembers its earliest expiry.

@@ -48,8 +48,14 @@ Only the last was built. A slow lane looked to its sender like a dead leader, so
 
 The pacer of rounds slept while schedules were due. It now sleeps only if no turn is left. Signals took 26 s before that and 14 s after, though the machine's speed differed too.
 
+## A floor under the windows
+
+An independent tester kept 9,000 events passing between objects, and other objects' schedules and time-outs were up to 35 s late. Events ignore the events' window, or two shards could wait for each other.
+So they kept it full, and the floor of a twentieth was only for work that had room. Each kind of work that waits for room now has one slice in each tick regardless.
+A window for each kind would let timers run at full speed, but needs a count for each kind in every channel, and was not built.
+
 ## What is left
 
 - A live event waits behind bulk that is on its way to the same shard.
-- One slow receiver pauses all of a shard's schedules and time-outs, even those that send nothing. One that is down does so for 4 s.
+- One slow receiver slows all of a shard's schedules and time-outs, even those that send nothing. One that is down does so for 4 s.
 - Calls that bulk work makes are not held back at the source. They queue at their service like any others.

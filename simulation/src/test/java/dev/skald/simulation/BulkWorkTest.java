@@ -14,8 +14,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.simulation.Shop.Period;
-import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Costs;
+import dev.skald.testkit.cluster.Delay;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -123,9 +123,15 @@ public class BulkWorkTest {
   @Test
   void schedulesFireWhileEventsKeepAWindowFull() {
     long dueAt = shop.time.trueMillis() + 1000 * DUE_SECONDS;
-    shop.ask(call(mills.getFirst(), "prepare", new Mill.Prepare(Kind.SCHEDULES, mills.subList(0, 1), 0, dueAt)));
+    shop.ask(
+        call(
+            mills.getFirst(),
+            "prepare",
+            new Mill.Prepare(Kind.SCHEDULES, mills.subList(0, 1), 0, dueAt)));
     shop.run(DUE_SECONDS - 1);
-    shop.cluster.node(shop.cluster.topology().shards().get(1).nodes().getFirst()).setCosts(Costs.TYPICAL.times(100));
+    shop.cluster
+        .node(shop.cluster.topology().shards().get(1).nodes().getFirst())
+        .setCosts(Costs.TYPICAL.times(100));
     shop.ask(call(mills.getFirst(), "send", new Mill.Send(mills.subList(1, 2), 9000)));
     shop.run(4);
 

@@ -4,12 +4,12 @@ import static dev.skald.node.outbound.ResponseReader.MAX_RESPONSE;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
-import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that one loop holds of answers that have partly arrived. Once that is full, the
- * rest of a large answer goes to a {@link SpillFile}, so that no answer waits for another to end. Those take turns at the file, since a round that read all their sockets could last for seconds.
+ * rest of a large answer goes to a {@link SpillFile}, so that no answer waits for another to end.
+ * Those take turns at the file, since a round that read all their sockets could last for seconds.
  */
 final class AnswerBudget {
   private static final int SMALL_BYTES = 16 << 10;
@@ -149,7 +150,8 @@ final class AnswerBudget {
       tail = null;
       inMemory = 0;
       // It ends its round, so that its action can read it before the next is loaded.
-      enqueue(BYTES_A_ROUND,
+      enqueue(
+          BYTES_A_ROUND,
           () -> {
             held -= charged;
             try (rest) {
