@@ -20,4 +20,4 @@ since a paused answer's pace is unknown. The third is still kept for one that is
 A loop has one file, in blocks, since one for each answer would double the descriptors that calls take. Answers that end together are loaded one to a round.
 The first build never paused a socket, and passed its tests. On three real nodes of 768 MiB, with 300 answers of 3.9 MB that stalled near their ends, leaders were deposed again and again,
 515 calls were repeated, and one node's process ended with nothing in its log. Answers that spill now take turns, at about 1 MiB a round. The same run then repeated none, and 60 quick answers passed the stalled ones in 0.9 s.
-The writes are on the loop and never synced. Their cost on a slow disk was not measured. The tests of paces went too, and `quickAnswersDoNotWaitForThoseThatStall` took their place.
+The writes are on the loop and never synced. In one more run, on a crowded machine and with two nodes paused, no node ended, but leaders also changed outside the pause. We did not find whether the disk or the CPU did that. The tests of paces went too, and `quickAnswersDoNotWaitForThoseThatStall` took their place.
