@@ -335,11 +335,12 @@ final class Planner {
    * signal. {@code unknown} gives a guess, or null, for a step that needs an earlier one's result.
    * Nothing that goes wrong here counts: it will go wrong again when its step's time comes.
    */
-  List<Branch> forecast(SagaRow saga, SagaModel model, Object input, Guess unknown) {
-    List<Branch> needs = new ArrayList<>();
-    UserCode.Code<List<Branch>> lookAhead =
+  List<Need> forecast(SagaRow saga, SagaModel model, Object input, Guess unknown) {
+    List<Need> needs = new ArrayList<>();
+    long deadline = model.terms().deadlineMillis();
+    UserCode.Code<List<Need>> lookAhead =
         () -> {
-          addNeeds(model, input, saga.address.key(), unknown, needs);
+          addNeeds(model, input, saga.address.key(), deadline, unknown, needs);
           return needs;
         };
     try {
@@ -349,8 +350,12 @@ final class Planner {
     }
   }
 
+  /** A piece of work to come, and the least of the time limits that it will be under. */
+  record Need(Branch work, long limitMillis) {}
+
   /** A step's first child stands for the rest. */
-  private void addNeeds(SagaModel model, Object input, String id, Guess unknown, List<Branch> needs)
+  private void addNeeds(
+      SagaModel model, Object input, String id, long outerLimit, Guess unknown, List<Need> needs)
       throws Refusal {
     Progress nothingYet = new NothingDone(id);
     for (int step = 0; step < model.saga().steps().size(); step++) {
@@ -358,19 +363,21 @@ final class Planner {
       if (entry.kind().waits()) {
         break;
       }
+      long own = entry.options().limit().toMillis();
+      long limit = own == 0 ? outerLimit : Math.min(own, outerLimit);
       try {
         for (Object work : entry.work().apply(model.input().copy(input), nothingYet)) {
           if (work instanceof Children.Item first) {
             String childId = model.saga().childId(id, entry.name(), first.name());
-            addNeeds(catalog.childOf(model, step), first.input(), childId, unknown, needs);
+            addNeeds(catalog.childOf(model, step), first.input(), childId, limit, unknown, needs);
             break;
           }
-          needs.add(branchFor(step, entry.stage(), work));
+          needs.add(new Need(branchFor(step, entry.stage(), work), limit));
         }
       } catch (RuntimeException notYetKnown) {
         Optional.ofNullable(unknown.of(model, step))
             .filter(usual -> usual.kind != Branch.Kind.CHILDREN)
-            .ifPresent(needs::add);
+            .ifPresent(usual -> needs.add(new Need(usual, limit)));
       }
     }
   }

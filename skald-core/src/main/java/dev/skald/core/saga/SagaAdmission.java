@@ -46,17 +46,18 @@ final class SagaAdmission {
     if (outbox.full()) {
       throw new Failure(ResultCode.BUSY, "the shard has too many messages still to deliver");
     }
-    long deadline = model.tightestMillis();
+
     if (bottlenecks.isEmpty()
         && !outbox.anyBehind()
-        && calls.allAdmit(saga.address.hash(), deadline)) {
+        && calls.allAdmit(saga.address.hash(), model.tightestMillis())) {
       return;
     }
     Share share = Share.of(List.of(start), context.catalog);
     long now = context.loop.millis();
     Set<Object> spared = new HashSet<>();
     Set<Object> withRoom = new HashSet<>();
-    for (Branch need : planner.forecast(saga, model, input, this::usual)) {
+    for (Planner.Need next : planner.forecast(saga, model, input, this::usual)) {
+      Branch need = next.work();
       Address to = need.target;
       boolean call = need.kind == Branch.Kind.CALL;
       if (need.isWait()) {
@@ -66,7 +67,7 @@ final class SagaAdmission {
       }
       Object name = call ? to.type() : outbox.shardOf(to);
       if (call
-          ? calls.admits(to.type(), saga.address.hash(), deadline)
+          ? calls.admits(to.type(), saga.address.hash(), next.limitMillis())
           : !outbox.congested(to, Lane.STEPS, false)) {
         withRoom.add(name);
       } else if (spared.add(name) && !bottlenecks.spares(name, share, now)) {
