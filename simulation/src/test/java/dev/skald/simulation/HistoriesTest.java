@@ -343,6 +343,7 @@ class HistoriesTest {
           operator.add();
 
           stage.await(() -> !stage.cluster.topology().shardsOn(6).isEmpty());
+          stage.time.runFor(1100); // It learns the map from the answer to its next heartbeat.
           assertThat(bystander.host().clusterMap().nodes()).hasSize(7);
           assertThat(bystander.host().clusterMap().agreement())
               .isEqualTo(stage.leader(0).host().clusterMap().agreement())

@@ -423,7 +423,6 @@ class PacingTest {
   @Test
   void oneOfManyShardsMayUseTheWholeLimit() {
     Market market = new Market(seed, 3, 48, DEADLINE, 20, 0);
-    market.run(2); // A new server of permits gives none for this long.
     market.flood(5, 100, 0.1);
     long began = market.now();
     market.drain();

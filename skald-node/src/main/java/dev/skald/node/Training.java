@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -53,18 +54,18 @@ public final class Training {
 
   /** Runs one node in a new folder, and stops it. */
   static void runAlone(Path dir, BooleanSupplier cancelled) throws IOException {
-    runAlone(dir, REQUESTS, TIMEOUT, cancelled);
+    runAlone(dir, TIMEOUT, visitors -> visitors.answered() >= REQUESTS || cancelled.getAsBoolean());
   }
 
   /** Returns a count of the answers. */
   static Map<String, Long> runAlone(
-      Path dir, int requests, Duration timeout, BooleanSupplier cancelled) throws IOException {
+      Path dir, Duration timeout, Predicate<Visitors> done) throws IOException {
     write(dir, 1);
     NodeConfig config = NodeConfig.load(ClusterSetup.configFile(dir, 0)).withHttpPort(0);
     try (CourierServer courier = new CourierServer();
         Skald node = start(config, courier);
         Visitors visitors = new Visitors(List.of(node.uri()), node.token())) {
-      Node.await(timeout, () -> visitors.answered() >= requests || cancelled.getAsBoolean());
+      Node.await(timeout, () -> done.test(visitors));
       return visitors.answers();
     }
   }

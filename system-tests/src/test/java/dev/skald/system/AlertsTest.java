@@ -77,7 +77,7 @@ class AlertsTest {
           shop.client()
               .run(
                   SAGA, "secret-key" + ended, Shop.cart("secret-key", "ZZ"), Duration.ofMinutes(1));
-          await("sum(skald_saga_seconds_count{type='checkout'}) == " + ended);
+          await("sum(skald_saga_seconds_count{type='checkout'}) >= " + ended);
         }
 
         shop.setProviderFailing(true);

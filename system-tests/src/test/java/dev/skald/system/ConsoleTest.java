@@ -310,7 +310,7 @@ class ConsoleTest {
       page.getByLabel("input.customer").press("Enter");
       page.waitForTimeout(500);
     } while (page.locator("tbody a").count() == 0);
-    assertThat(page.locator("tbody a").allInnerTexts()).containsExactly("checkout/indexed");
+    assertThat(page.locator("tbody a")).hasText(new String[] {"checkout/indexed"});
   }
 
   @Test

@@ -89,8 +89,11 @@ class OperationsTest {
       assertThat(temp.resolve("n1 at 127.0.0.1")).exists();
       assertThat(temp.resolve("n2 at 127.0.0.1")).doesNotExist();
 
+      assertThat(Cli.run("restart", "--dir", temp, "--resume", "--", "false").err())
+          .contains("The command for n1 failed");
+
       ProcessHandle last = cluster.process("n3");
-      Cli.succeed("restart", "--dir", temp, "--resume");
+      Cli.succeed("restart", "--dir", temp);
       assertThat(Cli.run("restart", "--dir", temp, "--resume").err()).contains("no unfinished");
       assertThat(cluster.process("n3")).isNotEqualTo(last);
       assertThat(cluster.runSaga("checkout/one", CART)).isEqualTo("completed");

@@ -49,6 +49,24 @@ class PacerTest {
   }
 
   @Test
+  void aRushDoesNotLengthenTheWaitForClientsThatStayAway() {
+    pacer = afterAGapOf(5000);
+    backlog = false;
+    for (int i = 0; i < 100_000; i++) {
+      pacer.arrived(0, now);
+    }
+
+    assertThat(recoverAt(0, () -> {})).isBetween(1L, 35_000L);
+  }
+
+  @Test
+  void aServiceThatStaysSlowDoesNotKeepNewCallsPaced() {
+    pacer = afterAGapOf(20_000);
+
+    assertThat(recoverAt(0, () -> pacer.overdue(2 * RATE))).isBetween(30_000L, 90_000L);
+  }
+
+  @Test
   void aBacklogThatPacingMadeDoesNotProlongIt() {
     pacer = afterAGapOf(3000);
     long backlogBegan = now + 100;

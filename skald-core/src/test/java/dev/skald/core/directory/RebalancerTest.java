@@ -30,6 +30,21 @@ class RebalancerTest {
   }
 
   @Test
+  void aRiseInEveryShardsLoadMovesNothingThoughTheyReportItOneByOne() {
+    PaperCluster cluster = new PaperCluster(3, Site::unlabelled);
+    List<ShardSpec> shards = cluster.topology.shards();
+    Loads loads = new Loads(Weights.EVEN, 0);
+    long now = 0;
+    for (int second = 0; second < 60; second++) {
+      for (ShardSpec shard : shards) {
+        loads.report(shard, second < 5 ? 0 : 20_000, false);
+        now += 1000 / shards.size();
+        assertThat(loads.review(cluster.state(), now)).isFalse();
+      }
+    }
+  }
+
+  @Test
   void foundersListedRackByRackShareNoRackAndFewShards() {
     for (int zoneSize : List.of(200, 600)) {
       PaperCluster cluster =
