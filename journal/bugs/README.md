@@ -503,3 +503,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The test kit sent headers that a node refuses](test-kit-sends-forbidden-headers.md)
 - [`PoisonTest` needed a stall to end before an election](poison-test-races.md)
 - [The simulated disk flipped one bit twice, and so mended it](bit-flipped-back.md)
+- [A late handler's retry was lost with its leader](late-retry-lost-with-leader.md)

@@ -1,5 +1,7 @@
 package dev.skald.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.api.Http;
 import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
@@ -28,6 +30,7 @@ final class NodeLoop implements Loop {
   private final Reactor reactor;
   private final LoopTransport port;
   private final HttpCaller caller;
+  private @Nullable Worker worker;
 
   NodeLoop(Reactor reactor, LoopTransport port, HttpCaller caller) {
     this.reactor = reactor;
@@ -36,6 +39,7 @@ final class NodeLoop implements Loop {
   }
 
   void start(Worker worker) {
+    this.worker = worker;
     reactor.start(
         new Reactor.Job() {
           @Override
@@ -127,7 +131,7 @@ final class NodeLoop implements Loop {
 
   @Override
   public void runAside(SideJob job) {
-    reactor.runAside(job);
+    reactor.runAside(job, requireNonNull(worker)::liftQuarantine);
   }
 
   @Override

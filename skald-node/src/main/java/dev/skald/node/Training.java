@@ -58,8 +58,8 @@ public final class Training {
   }
 
   /** Returns a count of the answers. */
-  static Map<String, Long> runAlone(
-      Path dir, Duration timeout, Predicate<Visitors> done) throws IOException {
+  static Map<String, Long> runAlone(Path dir, Duration timeout, Predicate<Visitors> done)
+      throws IOException {
     write(dir, 1);
     NodeConfig config = NodeConfig.load(ClusterSetup.configFile(dir, 0)).withHttpPort(0);
     try (CourierServer courier = new CourierServer();

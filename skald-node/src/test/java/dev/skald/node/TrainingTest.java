@@ -12,7 +12,11 @@ import org.junit.jupiter.api.io.TempDir;
 class TrainingTest {
   @Test
   void aNodeThatWarmsUpServesSagasToItself(@TempDir Path dir) throws Exception {
-    assertThat(Training.runAlone(dir.resolve("new"), Duration.ofMinutes(1), visitors -> visitors.answers().containsKey("saga 200")))
+    assertThat(
+            Training.runAlone(
+                dir.resolve("new"),
+                Duration.ofMinutes(1),
+                visitors -> visitors.answers().containsKey("saga 200")))
         .containsKey("saga 200");
   }
 

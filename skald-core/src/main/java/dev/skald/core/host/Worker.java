@@ -230,7 +230,7 @@ public final class Worker {
    * Retries code that was slow rather than hung. If it is slow again soon, it stays quarantined,
    * since each try costs a thread.
    */
-  private void liftQuarantine(Address owner) {
+  public void liftQuarantine(Address owner) {
     if (env.slowCode().takeLateRetry(owner, loop.millis())) {
       LOG.warn("The code for an instance of {} returned late, and is tried again.", owner.type());
       shards.forgetHang(owner);
@@ -238,7 +238,7 @@ public final class Worker {
     }
   }
 
-  /** The request is turned away for as long as a node of an older release could receive it. */
+  /** It is a request, since another node may lead the shard by now. */
   private void askToLift(Address owner) {
     submit(
         List.of(new Request.Lift(owner)),

@@ -135,7 +135,12 @@ final class Dispatcher {
               answer,
               (from, paused, done) ->
                   retries.resume(retry.address(), from, this::retryForOperator, paused, done));
-      case Request.Lift lift -> retries.begin(lift.address(), this::retryOwnCode, answer);
+      case Request.Lift lift -> {
+        if (objects.awaitsQuarantine(lift.address())) {
+          throw new Failure(ResultCode.BUSY, "its quarantine has not begun yet");
+        }
+        retries.begin(lift.address(), this::retryOwnCode, answer);
+      }
       case Request.CancelAt cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Dismiss dismiss ->
           commands.dismiss(dismiss, answer, done -> done.accept(dismiss(dismiss)));

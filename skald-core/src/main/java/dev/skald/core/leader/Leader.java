@@ -96,10 +96,7 @@ public final class Leader {
             task(WorkClass.RUNNING, sagas::anyDeadlineDue, sagas::runDeadlines),
             messages(WorkClass.RUNNING, Lane.STEPS),
             task(WorkClass.RUNNING, this::hasLiveEvents, this::deliverLiveEvents),
-            task(
-                WorkClass.NEW,
-                objects::anySlowTurnReady,
-                () -> objects.runSlowTurns(dispatcher::retry)),
+            task(WorkClass.NEW, objects::anySlowTurnReady, objects::runSlowTurns),
             requests(WorkClass.NEW, admission.calls),
             requests(WorkClass.NEW, admission.heavyCalls),
             requests(WorkClass.NEW, admission.statuses),

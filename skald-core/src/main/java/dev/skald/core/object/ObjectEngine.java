@@ -88,9 +88,12 @@ public final class ObjectEngine {
     return slow.hasWork();
   }
 
-  /** {@code retry} does as an operator's retry of an object would. */
-  public void runSlowTurns(Consumer<Address> retry) {
-    slow.run(retry);
+  public void runSlowTurns() {
+    slow.run();
+  }
+
+  public boolean awaitsQuarantine(Address object) {
+    return slow.awaitsQuarantine(object);
   }
 
   public int slowTurns() {

@@ -26,8 +26,6 @@ final class SideTurn implements SideJob {
   /** Hears, on the loop, what becomes of it. */
   interface Listener {
     void over(SideTurn turn);
-
-    void returnedLate(Address object);
   }
 
   final Address object;
@@ -92,10 +90,10 @@ final class SideTurn implements SideJob {
   }
 
   @Override
-  public Runnable abandoned() {
+  public Address abandoned() {
     hung = true;
     listener.over(this);
-    return () -> listener.returnedLate(object);
+    return object;
   }
 
   boolean readTooMuch() {

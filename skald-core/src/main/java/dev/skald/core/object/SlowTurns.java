@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,6 @@ final class SlowTurns implements SideTurn.Listener {
   private final Map<Address, Line> lines = new LinkedHashMap<>();
   private final Map<CodeName, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Line> ready = new ArrayDeque<>();
-  private final ArrayDeque<Address> returnedLate = new ArrayDeque<>();
 
   /** The line whose first waiter is being attempted. */
   private @Nullable Line attempting;
@@ -161,11 +159,10 @@ final class SlowTurns implements SideTurn.Listener {
     ready.add(Objects.requireNonNull(lines.get(side.object)));
   }
 
-  @Override
-  public void returnedLate(Address object) {
-    if (context.slowCode.takeLateRetry(object, context.loop.millis())) {
-      returnedLate.add(object);
-    }
+  /** Whether the object's side turn has been abandoned, and its quarantine is yet to be written. */
+  boolean awaitsQuarantine(Address object) {
+    Line line = lines.get(object);
+    return line != null && line.side != null && line.side.hung;
   }
 
   /** A turn has changed the object. */
@@ -177,17 +174,14 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   boolean hasWork() {
-    return !ready.isEmpty() || !returnedLate.isEmpty();
+    return !ready.isEmpty();
   }
 
-  /** Attempts the turns that can go on. {@code retry} ends an object's quarantine. */
-  void run(Consumer<Address> retry) {
+  /** Attempts the turns that can go on. */
+  void run() {
     while (!ready.isEmpty() && context.hasRoom()) {
       attempt(ready.remove());
       usages.forEach(this::offerThread);
-    }
-    while (ready.isEmpty() && !returnedLate.isEmpty()) {
-      retry.accept(returnedLate.remove());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.core.port;
 
+import dev.skald.core.model.Address;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ public interface SideJob {
   void ended(long nanos);
 
   /**
-   * On the loop, in place of {@link #ended}: the watchdog has given up on it. Returns what to run
-   * on the loop if it turns out to have been merely slow.
+   * On the loop, in place of {@link #ended}: the watchdog has given up on it. Returns the object
+   * whose quarantine the loop's worker is to lift if the code turns out to have been merely slow.
    */
-  Runnable abandoned();
+  Address abandoned();
 }

@@ -1,5 +1,6 @@
 package dev.skald.node.loop;
 
+import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -196,8 +197,8 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   }
 
   /** Starts a job on a thread of its own. Call it on this loop. */
-  public void runAside(SideJob job) {
-    SideThread side = new SideThread(this, job);
+  public void runAside(SideJob job, Consumer<Address> returnedLate) {
+    SideThread side = new SideThread(this, job, returnedLate);
     side.thread.start();
     unwatched.add(side);
   }

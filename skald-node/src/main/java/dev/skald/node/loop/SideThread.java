@@ -2,8 +2,10 @@ package dev.skald.node.loop;
 
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -16,12 +18,14 @@ final class SideThread implements SideJob.LoopAccess {
   final LoopThread thread;
   private final Reactor loop;
   private final SideJob job;
+  private final Consumer<Address> returnedLate;
   private final CoreWaits coreWaits = new CoreWaits();
   private long waitedNanos;
 
-  SideThread(Reactor loop, SideJob job) {
+  SideThread(Reactor loop, SideJob job, Consumer<Address> returnedLate) {
     this.loop = loop;
     this.job = job;
+    this.returnedLate = returnedLate;
     thread = new LoopThread(loop, this::run, "skald-slow-" + loop.index());
   }
 
@@ -86,7 +90,11 @@ final class SideThread implements SideJob.LoopAccess {
       return false;
     }
     loop.countAbandoned(thread);
-    loop.executeFromOutside(() -> thread.onLateReturn = job.abandoned());
+    loop.executeFromOutside(
+        () -> {
+          Address object = job.abandoned();
+          thread.onLateReturn = () -> returnedLate.accept(object);
+        });
     return true;
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.node.loop;
 import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
 import dev.skald.node.TestLoops;
 import java.time.Duration;
@@ -91,11 +92,11 @@ class SideThreadTest {
           }
 
           @Override
-          public Runnable abandoned() {
+          public Address abandoned() {
             note("abandoned");
-            return () -> {};
+            return new Address("report", "r");
           }
         };
-    loop.execute(() -> loop.runAside(job));
+    loop.execute(() -> loop.runAside(job, object -> {}));
   }
 }

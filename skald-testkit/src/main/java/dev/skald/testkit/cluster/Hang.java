@@ -21,7 +21,7 @@ public final class Hang extends Error {
     WANTED.get()[0] = new Hang(false);
   }
 
-  /** As {@link #thisTurn}, but a handler on the loop then turns out to have been merely slow. */
+  /** As {@link #thisTurn}, but the handler then turns out to have been merely slow. */
   public static void returnLate() {
     WANTED.get()[0] = new Hang(true);
   }

@@ -3,6 +3,7 @@ package dev.skald.testkit.cluster;
 import dev.skald.api.Http;
 import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
+import dev.skald.core.model.Address;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.port.SideJob;
@@ -253,7 +254,15 @@ final class SimLoop implements Loop {
       time.afterMicros(micros, () -> take(() -> job.ended(micros * 1000)));
     } catch (Hang e) {
       cluster.trace().note(() -> node + " hangs in a handler, beside its loop");
-      time.afterMillis(WATCHDOG_MILLIS, () -> take(job::abandoned));
+      time.afterMillis(WATCHDOG_MILLIS, () -> take(() -> abandon(job, e)));
+    }
+  }
+
+  private void abandon(SideJob job, Hang hang) {
+    Address object = job.abandoned();
+    Worker current = worker;
+    if (hang.returnsLate && current != null) {
+      schedule(WATCHDOG_MILLIS, () -> current.liftQuarantine(object));
     }
   }
 
