@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is refused when there is too much work, and what is not. */
 class AdmissionTest {
@@ -287,11 +288,23 @@ class AdmissionTest {
 
   @Test
   void aSagaIsNotStartedWhileAShardThatItsSecondStepNeedsIsOutOfReach() {
+    cutOffAShardAfter(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its charges are paced on its return, by a rate that never included them",
+      withExceptions = AssertionError.class)
+  void loadThatWasCutOffFromTheStartIsServedPromptlyOnItsReturn() {
+    cutOffAShardAfter(0);
+  }
+
+  private static void cutOffAShardAfter(int calmSeconds) {
     Shop shop = new Shop(3, 1, 500, 1);
     shop.cluster.network().allowOvertaking();
     Shop.Stream needy = checkoutsOff(shop, 0, true).rate(50);
     Shop.Stream others = checkoutsOff(shop, 0, false).rate(50);
-    shop.run(4); // Charges are paced afterwards by the rate of these seconds.
+    shop.run(calmSeconds); // Charges are paced afterwards by the rate of these seconds.
     Network.Trap trap =
         shop.cluster
             .network()
