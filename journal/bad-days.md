@@ -137,3 +137,41 @@ It failed badly at first. These runs have one shard on each host, at the same lo
 - **A retry counted as in time if it could begin by the deadline.** They waited 18 s, and then took 12. A new leader has seen no call end, so it takes their length from Little's law: the calls that it inherits, over the normal rate.
 
 The simulated store scanned all its rows for expired ones each second, which was over half of a run's time. It now remembers its earliest expiry.
+
+## Figures of earlier releases
+
+Each row is one run at 1d5acfc3, shortly before 0.2.0, on a quiet machine. A *gap* is the longest time that a write to any of 64 probe objects took.
+
+| scenario | result | target |
+| --- | --- | --- |
+| A flash sale, with 5,000 checkouts a second on one item | p99 23 ms, and it sold out exactly | met |
+| 10,000 checkouts and 80,000 events a second, and 800,000 reminders at once | p99 93 ms | met |
+| Two nodes die in turn, under 3,000 checkouts a second and a slow provider | gap 0.3 s; p99 1.6 s over the run | met |
+| One node stays dead, and another restarts | gap 5.7 s; p99 13 s over the run, and 18 ms from 12 s after the second fault | gap of 6 s: met |
+| Nodes pause for up to 8 s, and the provider is late and loses replies | gap 0.8 s; p99 4.0 s over the run | met |
+| One host of five runs 30% of the time, under 10,000 checkouts a second | p99 27 ms before, 29 ms from 5 s in, and 77 ms after its return | met |
+| An empty disk, then an old disk, then all nodes die for 1 s | gaps of 0.2, 0.2 and 5.8 s | met |
+| 10,000 checkouts a second triple for 10 s | p99 155 ms | 150 ms: **missed** |
+| The same load rises sixfold for 4 s | all finished, some after 7 s; p99 49 ms from 6 s later | met |
+| 2 million reminders at once, while a node dies | each fired once, the last after 11.9 s; checkouts' p99 320 ms | 10 s: **missed** |
+
+### A host's death
+
+This was measured on 0.3.0, whose pacing has since been [replaced](pacing-by-faults.md).
+
+When a host dies with a backlog of charges, 0.3.0 misses far fewer deadlines, and pays for that with more refusals and longer waits. It misses the target of 1.5 for the provider's peak more often.
+d5b40d9 and 29882244 took turns on the same kind of machine, and every run passed its audit:
+
+| `host-death`, each of three runs | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| The provider's peak, over its normal rate | 1.52, 1.33, 1.14 | 1.55, 1.16, 1.66 |
+| Sagas of the backlog that missed their deadlines | 987, 918, 1,034 | 2, 734, 0 |
+| Other sagas that missed theirs | 867, 953, 818 | 0, 53, 32 |
+| New checkouts that finished during the drain, % | 96, 96, 97 | 80, 91, 82 |
+| p99 of a fourfold burst after the drain, ms | 14, 17, 17 | 8,028, 20, 6,783 |
+
+The two slow bursts came about 50 s after the kill, and all the others about 100 s after it.
+
+```sh
+taskset -c 12-19 bin/skald bench host-death --scale 0.1 --backlog charges --cpus 0-3:4-7:8-11 --seed 175594776
+```

@@ -63,7 +63,7 @@ The tail at 5,000 a second is nearly back. The highest rate is still 15,000, aga
 
 ## A host's death, on idle cores
 
-d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the command in [Performance](../docs/performance.md#a-hosts-death). Every audit held, and every run missed some target, which is given in brackets.
+d5b40d9 and 29882244 ran `host-death` in turn, three times each, with the command in [Bad days](bad-days.md#figures-of-earlier-releases). Every audit held, and every run missed some target, which is given in brackets.
 
 | | 0.2.0 | 29882244 |
 | --- | --- | --- |
