@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The transition log](transition-log.md) reached 39,800 checkouts a second, against a target of 67,000. We looked for what binds it, and for anything that would multiply through a flat profile. **The highest rate did not rise.**
+[The transition log](transition-log.md) reached 39,800 checkouts a second, against a target of 67,000. We looked for what binds it, and for anything that would multiply through a flat profile. **The highest rate rose by no more than the noise.**
 
 Figures are single runs on three nodes of 4 cores, on a machine that ran nothing else. Its neighbours took CPU from about half of the runs, and those that overloaded say nothing about the setting that was tried.
 
@@ -57,6 +57,17 @@ A loop spends what it saves on smaller batches, so CPU at a fixed rate hides gai
 | Loops that never preempt (`SCHED_BATCH`), with the same stores | 223 µs. |
 | A young generation of 200 MB in place of 750 | 218 µs, with three times the pauses. |
 | Rounds up to 3.5 ms apart | It overloaded, because the loop slept while turns waited. It no longer does. |
+
+## The highest rate
+
+These took turns on one machine. The later build also has the new pacing, admission, lanes, child sagas and indexes. In brackets are the CPU-seconds that the machine lost to its neighbours.
+
+| | checkouts a second | CPU-µs | longest gap, ms |
+| --- | --- | --- | --- |
+| 92356264 | 33,500 (149); 41,602 (1); 38,149 (473) | 250; 214; 227 | 2,272; 1,035; 455 |
+| e70f4970 | 41,602 (18); 43,444 (1); 12,368 (232) | 215; 207; 510 | 155; 172; 49 |
+
+The undisturbed pair differs by one step of the search. We did not trace the 12,368: its step of 16,750 must have failed. The optimising compiler's lower priority may make a starved node warm up more slowly, which is worth testing.
 
 ## What is left
 
