@@ -147,6 +147,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [The simulation](simulation.md) | An append-only list makes linearizability cheap to check. |
 | [Checking from outside](checking-from-outside.md) | A benchmark that does not audit its answers can't tell a fast system from a wrong one. |
 | [Separate machines](separate-machines.md) | One machine can't show a missing sync, a wrong clock or the cost of a real network. |
+| [The new engine on separate machines](scale-on-separate-machines.md) | Three questions that only 12, 100 and 600 real hosts can answer. |
 | [Operating hundreds of hosts](waves-and-summaries.md) | 600 hosts restart in 15 waves, and the directory's reports replace asking every node. |
 | [Growing, measured](growing-measured.md) | An idle node's traffic stays level from 10 to 1,000 simulated nodes. |
 | [The measurements of 0.1.0](measurements-0.1.0.md) | The same machine can differ by a third within the hour, so one run proves little. |
