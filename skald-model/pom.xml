@@ -38,9 +38,9 @@
             </goals>
             <configuration>
               <includes>
-                <include>dev/skald/core/json/*Test.java</include>
-                <include>dev/skald/core/legacyjson/*Test.java</include>
-                <include>dev/skald/core/value/*CodecTest.java</include>
+                <include>dev/skald/model/json/*Test.java</include>
+                <include>dev/skald/model/legacyjson/*Test.java</include>
+                <include>dev/skald/model/value/*CodecTest.java</include>
               </includes>
               <reportNameSuffix>jackson-3.1</reportNameSuffix>
               <classpathDependencyExcludes>

@@ -1,11 +1,11 @@
 package dev.skald.simulation;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.json.Json;
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;

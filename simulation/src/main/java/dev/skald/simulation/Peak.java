@@ -2,10 +2,10 @@ package dev.skald.simulation;
 
 import dev.skald.api.App;
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.FakeResponse;

@@ -2,7 +2,7 @@ package dev.skald.simulation;
 
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
 import java.time.Duration;

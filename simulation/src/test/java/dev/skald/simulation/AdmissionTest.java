@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.Saga;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.cluster.Delay;

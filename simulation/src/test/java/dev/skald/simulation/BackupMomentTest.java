@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.deploy.Announcement;
-import dev.skald.core.deploy.Manifest;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Announcement;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;

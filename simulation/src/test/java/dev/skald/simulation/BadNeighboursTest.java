@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.Service;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Request.Pause.Verb;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.cluster.Node;

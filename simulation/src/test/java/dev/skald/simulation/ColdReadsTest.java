@@ -2,8 +2,8 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.testkit.cluster.Node;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package dev.skald.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Node;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.skald.simulation;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
-import dev.skald.core.wire.Output;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Output;
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.json.Json;
 import dev.skald.core.lease.Lease;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.PrintShop.Job;
 import dev.skald.simulation.PrintShop.Kind;
 import dev.skald.simulation.PrintShop.Printer;

@@ -3,11 +3,11 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.tidewell.Stock;

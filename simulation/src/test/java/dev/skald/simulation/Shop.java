@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.App;
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
 import dev.skald.core.log.LogLimits;
-import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;

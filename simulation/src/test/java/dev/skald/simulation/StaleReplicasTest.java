@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Layout;

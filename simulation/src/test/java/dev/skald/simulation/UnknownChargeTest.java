@@ -2,8 +2,8 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.load.Provider;
 import dev.skald.simulation.load.Provider.Mood;
 import dev.skald.testkit.cluster.Node;

@@ -8,7 +8,7 @@ import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;

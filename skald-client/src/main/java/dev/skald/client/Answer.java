@@ -1,6 +1,6 @@
 package dev.skald.client;
 
-import dev.skald.core.json.ProblemDocument;
+import dev.skald.model.json.ProblemDocument;
 import java.time.Duration;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;

@@ -1,6 +1,6 @@
 package dev.skald.client;
 
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

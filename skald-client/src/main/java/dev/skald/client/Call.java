@@ -3,7 +3,7 @@ package dev.skald.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Refusal;
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.io.JsonStringEncoder;

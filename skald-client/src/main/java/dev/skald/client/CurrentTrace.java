@@ -1,6 +1,6 @@
 package dev.skald.client;
 
-import dev.skald.core.model.TraceContext;
+import dev.skald.model.catalog.TraceContext;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;

@@ -2,8 +2,8 @@ package dev.skald.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.TraceContext;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.TraceContext;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.skald.client;
 
-import dev.skald.core.json.AnswerTypes;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.TraceContext;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.TraceContext;
+import dev.skald.model.json.AnswerTypes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.skald.client;
 
 import dev.skald.api.App;
-import dev.skald.core.json.AnswerTypes;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.json.AnswerTypes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

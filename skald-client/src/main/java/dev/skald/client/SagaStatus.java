@@ -1,6 +1,6 @@
 package dev.skald.client;
 
-import dev.skald.core.json.AnswerTypes;
+import dev.skald.model.json.AnswerTypes;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;

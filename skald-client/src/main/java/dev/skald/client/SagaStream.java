@@ -2,7 +2,7 @@ package dev.skald.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.model.TraceContext;
+import dev.skald.model.catalog.TraceContext;
 import java.io.EOFException;
 import java.net.ConnectException;
 import java.net.http.WebSocket;

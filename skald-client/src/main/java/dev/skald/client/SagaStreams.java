@@ -2,7 +2,7 @@ package dev.skald.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.model.TraceContext;
+import dev.skald.model.catalog.TraceContext;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

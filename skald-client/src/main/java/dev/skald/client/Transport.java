@@ -2,7 +2,7 @@ package dev.skald.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.json.AnswerJson;
+import dev.skald.model.json.AnswerJson;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;

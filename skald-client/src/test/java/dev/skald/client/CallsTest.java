@@ -8,7 +8,7 @@ import dev.skald.api.Refusal;
 import dev.skald.client.MockCluster.Reply;
 import dev.skald.client.MockCluster.Seen;
 import dev.skald.client.Notebook.Append;
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.skald.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.ProblemDocument;
+import dev.skald.model.json.ProblemDocument;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.skald.core.json.Json;
-import dev.skald.core.json.ProblemDocument;
+import dev.skald.model.json.Json;
+import dev.skald.model.json.ProblemDocument;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

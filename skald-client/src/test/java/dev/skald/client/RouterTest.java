@@ -3,7 +3,7 @@ package dev.skald.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;

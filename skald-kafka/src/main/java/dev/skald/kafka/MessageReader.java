@@ -2,8 +2,8 @@ package dev.skald.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;

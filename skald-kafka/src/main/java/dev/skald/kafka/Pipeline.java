@@ -3,7 +3,7 @@ package dev.skald.kafka;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.SagaStarter;
 import dev.skald.client.Transport;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;

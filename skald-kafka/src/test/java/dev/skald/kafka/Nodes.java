@@ -5,7 +5,7 @@ import static dev.skald.kafka.Programs.eventually;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
 import java.net.URI;

@@ -3,8 +3,8 @@ package dev.skald.kafka;
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.deploy.BuildsView;
-import dev.skald.core.json.Json;
+import dev.skald.model.deploy.BuildsView;
+import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;

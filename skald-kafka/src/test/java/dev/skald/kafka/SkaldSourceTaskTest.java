@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

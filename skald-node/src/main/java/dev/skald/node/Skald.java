@@ -1,8 +1,8 @@
 package dev.skald.node;
 
 import dev.skald.api.App;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.port.BeyondRepairException;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;

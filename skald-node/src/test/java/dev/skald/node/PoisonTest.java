@@ -8,7 +8,7 @@ import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;

@@ -18,7 +18,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;

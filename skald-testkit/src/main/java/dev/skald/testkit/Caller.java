@@ -3,13 +3,13 @@ package dev.skald.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.index.Lookup;
-import dev.skald.core.json.AnswerJson;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Input;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Trace;

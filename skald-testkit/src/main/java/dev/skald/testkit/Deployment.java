@@ -1,15 +1,15 @@
 package dev.skald.testkit;
 
 import dev.skald.api.App;
-import dev.skald.core.deploy.Announcement;
-import dev.skald.core.deploy.BuildsView;
-import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.UpgradeCheck;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.deploy.Announcement;
+import dev.skald.model.deploy.BuildsView;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.UpgradeCheck;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Node;
 import java.util.ArrayDeque;

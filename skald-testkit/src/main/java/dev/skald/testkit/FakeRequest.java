@@ -1,7 +1,7 @@
 package dev.skald.testkit;
 
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.util.Map;
 import java.util.Optional;
 

@@ -1,6 +1,6 @@
 package dev.skald.testkit;
 
-import dev.skald.core.json.AnswerJson;
+import dev.skald.model.json.AnswerJson;
 import dev.skald.testkit.cluster.FeedReader;
 import java.util.List;
 import java.util.Locale;

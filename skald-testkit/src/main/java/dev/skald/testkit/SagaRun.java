@@ -1,10 +1,10 @@
 package dev.skald.testkit;
 
-import dev.skald.core.json.AnswerJson;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -12,7 +12,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Catalog;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

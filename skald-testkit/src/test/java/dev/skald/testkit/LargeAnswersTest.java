@@ -14,7 +14,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.testkit.SchedulesTest.Meter;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;

@@ -21,7 +21,7 @@ import dev.skald.api.Service;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.api.View;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
 import dev.skald.tidewell.Stock;
 import java.io.File;
 import java.io.IOException;

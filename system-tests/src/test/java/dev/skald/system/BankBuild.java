@@ -2,7 +2,7 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ import javax.tools.ToolProvider;
 record BankBuild(Map<String, String> sources) {
   private static final Path SOURCES = Path.of("../examples/bank/src/main/java/dev/skald/bank");
   private static final Path FORMAT =
-      Path.of("../skald-model/src/main/java/dev/skald/core/wire/Format.java");
+      Path.of("../skald-model/src/main/java/dev/skald/model/wire/Format.java");
 
   static BankBuild original() throws IOException {
     Map<String, String> sources = new HashMap<>();

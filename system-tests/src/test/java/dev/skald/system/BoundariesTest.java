@@ -25,7 +25,7 @@ class BoundariesTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("dev.skald");
-  private static final String CORE = "dev.skald.core..";
+  private static final String[] CORE = {"dev.skald.model..", "dev.skald.core.."};
 
   /** Without one, an async method runs on the common pool's threads. */
   private static final DescribedPredicate<JavaAccess<?>> TAKES_AN_EXECUTOR =
@@ -49,8 +49,8 @@ class BoundariesTest {
             "io.opentelemetry.context..",
             "dev.skald.api",
             "dev.skald.client",
-            "dev.skald.core.json",
-            "dev.skald.core.model")
+            "dev.skald.model.json",
+            "dev.skald.model.catalog")
         .check(SKALD);
   }
 
@@ -62,12 +62,13 @@ class BoundariesTest {
   @ParameterizedTest
   @CsvSource({
     "api, api",
-    "core, api core",
-    "node, api core node",
+    "model, api model",
+    "core, api model core",
+    "node, api model core node",
     "s3, node s3",
-    "client, api core client",
-    "testkit, api core testkit",
-    "cli, api core node client cli"
+    "client, api model client",
+    "testkit, api model core testkit",
+    "cli, api model core node client cli"
   })
   void aModuleOfTheRuntimeUsesOnlyThoseBelowIt(String module, String allowed) {
     String[] packages =
@@ -106,7 +107,7 @@ class BoundariesTest {
   void theCoreHasNoSocketsOrFiles() {
     noClasses()
         .that()
-        .resideInAPackage(CORE)
+        .resideInAnyPackage(CORE)
         .should()
         .dependOnClassesThat(
             resideInAnyPackage(
@@ -128,7 +129,7 @@ class BoundariesTest {
   void theCoreStartsNoThreadsAndNeverSleeps() {
     noClasses()
         .that()
-        .resideInAPackage(CORE)
+        .resideInAnyPackage(CORE)
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -149,7 +150,7 @@ class BoundariesTest {
   void theCoreReadsNoClockAndNoUnseededRandomness() {
     noClasses()
         .that()
-        .resideInAPackage(CORE)
+        .resideInAnyPackage(CORE)
         .should()
         .accessTargetWhere(named("java\\.lang\\.System\\.(currentTimeMillis|nanoTime)"))
         .orShould()

@@ -15,7 +15,7 @@ import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import dev.skald.api.Refusal;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Stock;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.storage.FoundingFile;
 import java.io.File;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.system.RealCluster.Answer;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,8 +2,8 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
-import dev.skald.core.wire.Format;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.node.storage.Folders;
 import java.io.IOException;
 import java.net.URI;

@@ -2,7 +2,7 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.skald.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;

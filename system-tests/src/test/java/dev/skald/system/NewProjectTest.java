@@ -4,7 +4,7 @@ import static dev.skald.system.RealCluster.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Constructor;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.client.SagaStatus.Phase;
-import dev.skald.core.json.Json;
 import dev.skald.dist.Launcher;
+import dev.skald.model.json.Json;
 import dev.skald.tidewell.Order;
 import java.io.IOException;
 import java.io.PrintWriter;

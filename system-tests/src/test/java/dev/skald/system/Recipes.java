@@ -3,7 +3,7 @@ package dev.skald.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
 import java.io.IOException;
 import java.net.URI;

@@ -3,7 +3,7 @@ package dev.skald.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;

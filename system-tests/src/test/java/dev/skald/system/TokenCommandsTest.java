@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Overview;
-import dev.skald.core.json.Json;
 import dev.skald.dist.Launcher;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.setup.NodeSetup;

@@ -17,7 +17,7 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldClient;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Refusal;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;
 import dev.skald.testkit.SagaRun;

@@ -3,7 +3,7 @@ package dev.skald.simulation.lab;
 import dev.skald.api.App;
 import dev.skald.api.Index;
 import dev.skald.api.Saga;
-import dev.skald.core.model.IndexModel;
+import dev.skald.model.catalog.IndexModel;
 import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Order;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.skald.simulation.load;
 
-import dev.skald.core.deploy.PlanRoutes;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.deploy.PlanRoutes;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Account;
 import dev.skald.simulation.lab.Bill;

@@ -2,9 +2,9 @@ package dev.skald.simulation.load;
 
 import dev.skald.api.Event;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Account;
 import dev.skald.simulation.lab.Challenge;

@@ -1,7 +1,7 @@
 package dev.skald.simulation.load;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Checkout;

@@ -3,9 +3,9 @@ package dev.skald.simulation.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Message;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;

@@ -1,10 +1,10 @@
 package dev.skald.simulation.load;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Search;
-import dev.skald.core.wire.Input;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Tour;
 import dev.skald.simulation.lab.Trip;

@@ -3,14 +3,14 @@ package dev.skald.simulation.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.index.Lookup;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Indexes;

@@ -1,8 +1,8 @@
 package dev.skald.simulation.load;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import tools.jackson.databind.JsonNode;
 

@@ -2,9 +2,9 @@ package dev.skald.simulation.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.testkit.cluster.Timeline;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.skald.simulation.load;
 
 import dev.skald.api.Message;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Shelf;
 import java.util.List;

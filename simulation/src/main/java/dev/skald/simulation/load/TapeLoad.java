@@ -1,9 +1,9 @@
 package dev.skald.simulation.load;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Lab;

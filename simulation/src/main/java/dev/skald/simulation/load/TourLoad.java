@@ -1,7 +1,7 @@
 package dev.skald.simulation.load;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Account;
 import dev.skald.simulation.lab.Post;

@@ -3,7 +3,7 @@ package dev.skald.cli.local;
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import dev.skald.node.backup.Attempts;
 import dev.skald.node.backup.BackupOrder;
 import dev.skald.node.backup.BackupStore;

@@ -3,9 +3,9 @@ package dev.skald.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.ClientJson;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.ClientJson;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;

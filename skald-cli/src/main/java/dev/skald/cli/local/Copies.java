@@ -1,7 +1,7 @@
 package dev.skald.cli.local;
 
 import dev.skald.core.host.StoppedCopy;
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;

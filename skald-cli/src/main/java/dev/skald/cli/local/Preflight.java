@@ -1,12 +1,12 @@
 package dev.skald.cli.local;
 
 import dev.skald.client.SkaldException;
-import dev.skald.core.deploy.Announcement;
-import dev.skald.core.deploy.BuildsView;
-import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.UpgradeCheck;
-import dev.skald.core.json.Json;
-import dev.skald.core.wire.Format;
+import dev.skald.model.deploy.Announcement;
+import dev.skald.model.deploy.BuildsView;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.UpgradeCheck;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.node.Skald;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package dev.skald.cli.local;
 
 import dev.skald.cli.local.ClusterFile.Program;
 import dev.skald.core.directory.Overview;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.NodeStorage;

@@ -3,8 +3,8 @@ package dev.skald.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.backup.Restores;
-import dev.skald.core.deploy.Manifest;
 import dev.skald.core.port.DamagedException;
+import dev.skald.model.deploy.Manifest;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.BucketAccess;

@@ -2,8 +2,8 @@ package dev.skald.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.BucketAddress;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.TextFiles;

@@ -2,10 +2,10 @@ package dev.skald.cli.local;
 
 import dev.skald.core.backup.Restores;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.deploy.Manifest;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.RestoreCheck;
-import dev.skald.core.json.Json;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.RestoredFolder;

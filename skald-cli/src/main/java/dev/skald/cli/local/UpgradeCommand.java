@@ -1,7 +1,7 @@
 package dev.skald.cli.local;
 
-import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.UpgradeCheck;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.UpgradeCheck;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.NodeSetup;

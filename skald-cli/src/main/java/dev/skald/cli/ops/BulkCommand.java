@@ -6,7 +6,7 @@ import dev.skald.cli.ops.Screen.Column;
 import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
-import dev.skald.core.json.BadJsonException;
+import dev.skald.model.json.BadJsonException;
 import dev.skald.node.config.TextFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
-import dev.skald.core.json.BadJsonException;
+import dev.skald.model.json.BadJsonException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;

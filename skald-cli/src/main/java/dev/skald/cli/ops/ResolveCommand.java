@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
-import dev.skald.core.json.AnswerJson;
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

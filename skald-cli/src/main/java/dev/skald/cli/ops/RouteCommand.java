@@ -2,8 +2,8 @@ package dev.skald.cli.ops;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
-import dev.skald.core.deploy.PlanRoutes;
-import dev.skald.core.json.Json;
+import dev.skald.model.deploy.PlanRoutes;
+import dev.skald.model.json.Json;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;

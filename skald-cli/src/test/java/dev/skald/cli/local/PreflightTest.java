@@ -3,7 +3,7 @@ package dev.skald.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.node.Skald;
 import java.io.IOException;
 import java.net.URI;

@@ -4,7 +4,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 
 /**
  * The retentions under which a shard's clients' keys and ended sagas were written. Each of those

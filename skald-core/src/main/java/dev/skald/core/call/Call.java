@@ -5,13 +5,13 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
-import dev.skald.core.value.Stored;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.value.Stored;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /**

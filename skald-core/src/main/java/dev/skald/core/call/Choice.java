@@ -1,13 +1,13 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Failure;
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.ActionModel;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.openapi.OpenApi;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.ActionModel;
+import dev.skald.model.catalog.ServiceModel;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.skald.core.call;
 
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.Measures;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Measures;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

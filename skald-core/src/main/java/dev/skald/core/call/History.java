@@ -1,7 +1,7 @@
 package dev.skald.core.call;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * What has been tried of the action that a {@link Call} has reached.

@@ -3,9 +3,9 @@ package dev.skald.core.call;
 import dev.skald.api.Retry;
 import dev.skald.core.call.AskedWaits.Queued;
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Counters;
-import dev.skald.core.context.StalledWork;
+import dev.skald.core.metrics.Counters;
 import dev.skald.core.state.Key;
+import dev.skald.core.usercode.StalledWork;
 
 /**
  * Decides what follows an attempt: the call is settled, queued again, or parked for an operator. It

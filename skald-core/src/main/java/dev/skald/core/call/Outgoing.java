@@ -3,9 +3,9 @@ package dev.skald.core.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.TraceContext;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.TraceContext;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -4,8 +4,8 @@ import dev.skald.core.lease.Lease;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * What the next {@link PermitServer} must know of one run of a node. The counts are running totals.

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.state.LinkedTable;
 import dev.skald.core.state.Resident;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Environment;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -5,12 +5,12 @@ import static dev.skald.core.call.Outgoing.JSON;
 
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
-import dev.skald.core.value.Stored;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
-import dev.skald.core.wire.Sha256;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
+import dev.skald.model.value.Stored;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package dev.skald.core.call;
 
-import dev.skald.core.context.Failure;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
-import dev.skald.core.wire.Sha256;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.skald.core.call;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.model.ServiceModel;
 import dev.skald.core.state.Key;
+import dev.skald.model.catalog.ServiceModel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

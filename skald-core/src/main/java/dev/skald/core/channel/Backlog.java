@@ -2,7 +2,7 @@ package dev.skald.core.channel;
 
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 
 /**
  * What outlasts a channel's leader: its numbers, and its unconfirmed parcels. The latest parcels

@@ -1,9 +1,9 @@
 package dev.skald.core.channel;
 
 import dev.skald.core.state.Resident;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 

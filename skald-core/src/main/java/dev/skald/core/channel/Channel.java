@@ -6,8 +6,8 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Row;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
 
 /** The sending end of one channel. All but its {@link Backlog} starts afresh with each leader. */

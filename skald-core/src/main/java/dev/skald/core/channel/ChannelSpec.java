@@ -2,8 +2,8 @@ package dev.skald.core.channel;
 
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * All about a channel that only a split or a loss of commits can change. It leads from the shard

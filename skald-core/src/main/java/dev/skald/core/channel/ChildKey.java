@@ -1,8 +1,8 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /** A child saga's place in its parent: the key of the step, and its number among the step's. */
 public record ChildKey(Address parent, StepKey step, int number) {

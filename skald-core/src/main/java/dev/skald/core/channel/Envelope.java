@@ -1,12 +1,12 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.SagaModel;
-import dev.skald.core.model.Term;
 import dev.skald.core.state.Row;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.catalog.Term;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 
 /** Stored by position: add only at the end. */
 public enum Lane {

@@ -1,7 +1,7 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * What must reach a receiver before a channel's first parcel: the first {@code parcels} of another

@@ -1,8 +1,8 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 
 /**
  * A receiver's word to the sender of a channel.

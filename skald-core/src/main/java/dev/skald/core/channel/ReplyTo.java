@@ -2,10 +2,10 @@ package dev.skald.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /**

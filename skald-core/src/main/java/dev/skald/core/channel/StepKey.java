@@ -1,7 +1,7 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * The idempotency key of one piece of work: its saga's random nonce, and its place in that saga.

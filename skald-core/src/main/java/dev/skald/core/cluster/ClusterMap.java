@@ -1,7 +1,7 @@
 package dev.skald.core.cluster;
 
-import dev.skald.core.deploy.Agreement;
-import dev.skald.core.deploy.Placements;
+import dev.skald.model.deploy.Agreement;
+import dev.skald.model.deploy.Placements;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

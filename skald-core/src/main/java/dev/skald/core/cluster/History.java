@@ -1,8 +1,8 @@
 package dev.skald.core.cluster;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package dev.skald.core.cluster;
 
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,11 @@
 package dev.skald.core.context;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.environment.Environment;
+import dev.skald.core.metrics.Counters;
 import dev.skald.core.port.Loop;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.time.ShardClock;
 
 /**
  * A {@link TurnContext} with the node's view of the cluster added. It is for the code that

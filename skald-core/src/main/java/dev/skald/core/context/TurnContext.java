@@ -1,9 +1,13 @@
 package dev.skald.core.context;
 
-import dev.skald.core.deploy.Agreement;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
+import dev.skald.core.metrics.Counters;
 import dev.skald.core.port.Observer;
+import dev.skald.core.usercode.Pauses;
+import dev.skald.core.usercode.SlowCode;
+import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Agreement;
 import java.util.function.Supplier;
 
 /**

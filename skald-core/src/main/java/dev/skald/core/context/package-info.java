@@ -1,4 +1,2 @@
-/**
- * What all parts of a shard's leader share: rows, time, the output gate and the way into user code.
- */
+/** What all parts of a shard's leader share: its rows, its time and its open batch. */
 package dev.skald.core.context;

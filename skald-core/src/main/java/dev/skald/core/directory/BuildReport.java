@@ -1,8 +1,8 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.deploy.Agreement;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.deploy.Agreement;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package dev.skald.core.directory;
 
 import dev.skald.core.replication.Standing;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * A leader's {@link Standing}, as a {@link Heartbeat} carries it.

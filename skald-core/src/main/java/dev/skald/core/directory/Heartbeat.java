@@ -2,9 +2,9 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

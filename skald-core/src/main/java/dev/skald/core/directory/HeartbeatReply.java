@@ -2,8 +2,8 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

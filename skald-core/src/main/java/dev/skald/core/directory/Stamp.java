@@ -1,7 +1,7 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * A reading of the directory's clock. A node sends it back, to date what it reports: a report's

@@ -1,8 +1,8 @@
 package dev.skald.core.frame;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * The header of everything that nodes send each other: a byte for the kind, and four for the shard

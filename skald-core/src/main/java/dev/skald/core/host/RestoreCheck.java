@@ -1,9 +1,6 @@
 package dev.skald.core.host;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.deploy.Manifest;
-import dev.skald.core.deploy.Placements;
-import dev.skald.core.deploy.Schema;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.leader.Needs;
 import dev.skald.core.legacy.Migration;
@@ -11,6 +8,9 @@ import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.Placements;
+import dev.skald.model.deploy.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -14,7 +14,7 @@ import dev.skald.core.replication.Exclusion;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,8 +2,8 @@ package dev.skald.core.identity;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * What a call's idempotency key starts with. It is chosen once, as the call is asked for, and its

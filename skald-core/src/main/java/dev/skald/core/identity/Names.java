@@ -1,14 +1,14 @@
 package dev.skald.core.identity;
 
-import dev.skald.core.model.Address;
 import dev.skald.core.port.Loop;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Output;
-import dev.skald.core.wire.Sha256;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.function.Consumer;
 

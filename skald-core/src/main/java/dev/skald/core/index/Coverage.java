@@ -3,13 +3,13 @@ package dev.skald.core.index;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.channel.Envelope;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

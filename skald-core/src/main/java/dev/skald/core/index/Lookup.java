@@ -2,20 +2,20 @@ package dev.skald.core.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Catalog;
-import dev.skald.core.model.IndexModel;
-import dev.skald.core.model.Term;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.Term;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

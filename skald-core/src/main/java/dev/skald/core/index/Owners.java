@@ -1,9 +1,9 @@
 package dev.skald.core.index;
 
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Term;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,13 +3,13 @@ package dev.skald.core.journal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.legacy.journal.OldEntry;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

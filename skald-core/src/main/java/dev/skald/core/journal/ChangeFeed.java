@@ -1,17 +1,17 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.context.Failure;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.skald.core.journal;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

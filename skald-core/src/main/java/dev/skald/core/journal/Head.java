@@ -1,7 +1,7 @@
 package dev.skald.core.journal;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /** The number of a journal's newest entry, and where that is. */
 public record Head(long number, int retentionSeconds, long batch, int offset) {

@@ -1,14 +1,14 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

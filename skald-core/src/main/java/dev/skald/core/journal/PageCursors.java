@@ -1,13 +1,13 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
-import dev.skald.core.wire.Sha256;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.Arrays;
 

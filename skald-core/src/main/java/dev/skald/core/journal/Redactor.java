@@ -1,12 +1,12 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 import org.jspecify.annotations.Nullable;
 
 /**

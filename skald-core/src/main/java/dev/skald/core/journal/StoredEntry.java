@@ -3,11 +3,11 @@ package dev.skald.core.journal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.legacy.journal.OldEntry;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.JsonObject;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

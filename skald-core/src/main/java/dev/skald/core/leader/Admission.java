@@ -1,12 +1,12 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.Request;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.routing.RequestKind;
 import dev.skald.core.scheduler.Congestion;
+import dev.skald.model.catalog.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

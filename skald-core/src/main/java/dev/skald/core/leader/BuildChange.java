@@ -1,13 +1,13 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.StalledWork;
-import dev.skald.core.model.Address;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.function.Consumer;
 

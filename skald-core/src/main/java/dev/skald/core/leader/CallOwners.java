@@ -2,9 +2,9 @@ package dev.skald.core.leader;
 
 import dev.skald.core.call.Call;
 import dev.skald.core.call.Calls;
-import dev.skald.core.model.Address;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.saga.SagaEngine;
+import dev.skald.model.catalog.Address;
 import java.util.List;
 
 /** Tells the saga or the object that asked for an outside call what has become of it. */

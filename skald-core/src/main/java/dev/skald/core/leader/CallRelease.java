@@ -2,14 +2,14 @@ package dev.skald.core.leader;
 
 import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Failure;
-import dev.skald.core.context.StalledWork;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.StalledWork;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,10 +2,10 @@ package dev.skald.core.leader;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.context.Context;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.routing.RequestFrames;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an object that takes most of a queue's time, by Boyer and Moore's majority vote. */

@@ -1,18 +1,18 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Failure;
-import dev.skald.core.context.StalledWork;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;

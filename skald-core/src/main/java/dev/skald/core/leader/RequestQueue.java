@@ -1,9 +1,7 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.Counters;
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.Address;
+import dev.skald.core.metrics.Counters;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -16,6 +14,8 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -3,11 +3,11 @@ package dev.skald.core.leader;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.context.Context;
-import dev.skald.core.context.StalledWork;
-import dev.skald.core.context.Workload;
+import dev.skald.core.metrics.Workload;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.StalledWork;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

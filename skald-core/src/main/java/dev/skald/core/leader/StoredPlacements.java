@@ -1,13 +1,13 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.deploy.Placements;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Placements;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 
 /**

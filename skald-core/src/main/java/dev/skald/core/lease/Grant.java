@@ -1,7 +1,7 @@
 package dev.skald.core.lease;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * A permit server's answer to a {@link PermitReport}, which it repeats as it grants more.

@@ -1,9 +1,9 @@
 package dev.skald.core.lease;
 
 import dev.skald.api.Service;
-import dev.skald.core.model.Address;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
+import dev.skald.model.catalog.Address;
 import java.util.ArrayList;
 import java.util.List;
 

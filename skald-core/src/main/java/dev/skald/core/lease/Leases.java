@@ -4,7 +4,7 @@ import dev.skald.api.Service;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -5,7 +5,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 
 /** Takes a lease's reports to whichever node has its service's permit server. */
 final class ServerLink {

@@ -1,9 +1,9 @@
 package dev.skald.core.legacy;
 
 import dev.skald.core.identity.Names;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.model.catalog.Address;
 
 /** Marks the id of every saga that is still stored as used, for ever. */
 final class KeepSagaIds implements Migration.Step {

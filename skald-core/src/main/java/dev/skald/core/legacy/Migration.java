@@ -11,9 +11,9 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -9,10 +9,10 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.legacy.keys.OldKeys;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 import java.util.List;
 
 /** Rewrites the calls of formats 1 to 3, each in its own row. A call keeps its key. */

@@ -12,7 +12,7 @@ import dev.skald.core.state.Resident;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.List;
 
 /** Makes resident the channels' numbers and marks, which formats 1 to 3 kept in rows. */

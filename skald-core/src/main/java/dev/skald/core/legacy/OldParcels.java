@@ -5,7 +5,7 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.List;
 
 /**

@@ -3,14 +3,14 @@ package dev.skald.core.legacy;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.Retention;
 import dev.skald.core.legacy.keys.OldKeys;
-import dev.skald.core.model.Address;
 import dev.skald.core.port.Settings;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 
 /** Takes over the record of a restore that formats 2 and 3 kept, and the doubt of its sagas. */
 public final class OldRestoration implements Migration.Step {

@@ -1,10 +1,10 @@
 package dev.skald.core.legacy;
 
-import dev.skald.core.deploy.Schema;
-import dev.skald.core.deploy.Schema.Use;
-import dev.skald.core.deploy.Shape;
-import dev.skald.core.deploy.Shape.Kind;
-import dev.skald.core.json.Json;
+import dev.skald.model.deploy.Schema;
+import dev.skald.model.deploy.Schema.Use;
+import dev.skald.model.deploy.Shape;
+import dev.skald.model.deploy.Shape.Kind;
+import dev.skald.model.json.Json;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

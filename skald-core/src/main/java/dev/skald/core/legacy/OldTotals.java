@@ -3,8 +3,8 @@ package dev.skald.core.legacy;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

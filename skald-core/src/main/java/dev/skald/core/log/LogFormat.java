@@ -1,6 +1,6 @@
 package dev.skald.core.log;
 
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

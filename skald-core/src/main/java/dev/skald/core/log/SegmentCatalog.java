@@ -1,7 +1,7 @@
 package dev.skald.core.log;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /** What is durable of one replica's log, and where. Guarded by the {@link SegmentCatalog}. */

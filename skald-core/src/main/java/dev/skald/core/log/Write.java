@@ -1,7 +1,7 @@
 package dev.skald.core.log;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 
 /**
  * One record of the log.

@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
-import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Counters;
-import dev.skald.core.context.Failure;
-import dev.skald.core.context.Outage;
-import dev.skald.core.context.StalledWork;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.model.Address;
+import dev.skald.core.metrics.Counters;
 import dev.skald.core.state.Rows;
-import dev.skald.core.wire.Bytes;
+import dev.skald.core.time.Outage;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
+import dev.skald.model.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

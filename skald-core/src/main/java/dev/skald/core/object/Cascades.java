@@ -1,7 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
-import dev.skald.core.context.CodeName;
+import dev.skald.model.catalog.CodeName;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;

@@ -3,11 +3,8 @@ package dev.skald.core.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Keyed;
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.json.Codec;
-import dev.skald.core.model.ObjectModel;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -16,9 +13,12 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.ObjectModel;
+import dev.skald.model.json.Codec;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a handler asked for, already encoded, so that carrying it out can't fail. */

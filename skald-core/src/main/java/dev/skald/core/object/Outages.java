@@ -1,12 +1,12 @@
 package dev.skald.core.object;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.context.Outage;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.core.time.Outage;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

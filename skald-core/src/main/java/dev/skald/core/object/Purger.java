@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,14 +1,14 @@
 package dev.skald.core.object;
 
 import dev.skald.api.Recurrence;
-import dev.skald.core.context.Failure;
-import dev.skald.core.context.Outage;
 import dev.skald.core.legacy.cron.OldCron;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.core.time.Outage;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;

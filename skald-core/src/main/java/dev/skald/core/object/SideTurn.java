@@ -1,14 +1,14 @@
 package dev.skald.core.object;
 
 import dev.skald.api.Refusal;
-import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Failure;
-import dev.skald.core.context.SpareStack;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.context.UserCode;
-import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.SpareStack;
+import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

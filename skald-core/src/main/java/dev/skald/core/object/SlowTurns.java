@@ -1,12 +1,12 @@
 package dev.skald.core.object;
 
 import dev.skald.api.Refusal;
-import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.context.UserCode;
-import dev.skald.core.model.Address;
 import dev.skald.core.scheduler.Congestion;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;

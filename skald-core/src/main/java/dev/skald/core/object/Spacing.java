@@ -1,6 +1,6 @@
 package dev.skald.core.object;
 
-import dev.skald.core.context.CodeName;
+import dev.skald.model.catalog.CodeName;
 import java.util.HashMap;
 import java.util.Map;
 

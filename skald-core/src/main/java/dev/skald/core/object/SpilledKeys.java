@@ -1,7 +1,5 @@
 package dev.skald.core.object;
 
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.Address;
 import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -9,7 +7,9 @@ import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;

@@ -1,13 +1,13 @@
 package dev.skald.core.object;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.context.Failure;
-import dev.skald.core.model.Address;
 import dev.skald.core.object.ResidentKeys.Kept;
 import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Resident;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Output;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 

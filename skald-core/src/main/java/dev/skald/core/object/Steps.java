@@ -8,19 +8,19 @@ import dev.skald.api.StepWithResult;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
-import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.context.UserCode;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Handler;
 import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
+import dev.skald.model.catalog.Handler;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
 
 /**
  * Runs sagas' steps and undos on objects. Each step's key is recorded with what it did, so that an

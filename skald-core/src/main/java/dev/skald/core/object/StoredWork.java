@@ -1,13 +1,13 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
-import dev.skald.core.deploy.Parts;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.deploy.Parts;
+import dev.skald.model.wire.Input;
 import java.util.function.Consumer;
 
 /** Tells which handler a row of objects' pending work will run. */

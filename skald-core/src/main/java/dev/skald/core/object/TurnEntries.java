@@ -1,11 +1,11 @@
 package dev.skald.core.object;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.context.NotReadyException;
 import dev.skald.core.state.EmptyRanges;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
+import dev.skald.core.usercode.NotReadyException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.skald.core.openapi;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.skald.core.json.Json;
-import dev.skald.core.json.RecordField;
+import dev.skald.model.json.Json;
+import dev.skald.model.json.RecordField;
 import java.lang.reflect.AnnotatedElement;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -3,7 +3,7 @@ package dev.skald.core.openapi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Webhook;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Describes webhooks' routes. Their bodies and signatures are for each provider to define. */

@@ -1,6 +1,6 @@
 package dev.skald.core.port;
 
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

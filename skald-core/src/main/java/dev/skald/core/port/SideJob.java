@@ -1,6 +1,6 @@
 package dev.skald.core.port;
 
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

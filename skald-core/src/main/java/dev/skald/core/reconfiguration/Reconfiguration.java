@@ -1,16 +1,16 @@
 package dev.skald.core.reconfiguration;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.context.Environment;
 import dev.skald.core.directory.Directory;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

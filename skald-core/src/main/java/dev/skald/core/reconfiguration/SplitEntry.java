@@ -1,8 +1,8 @@
 package dev.skald.core.reconfiguration;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * The log entry that halves a shard. The upper half starts from the state just before it.

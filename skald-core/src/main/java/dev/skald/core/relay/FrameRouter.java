@@ -5,7 +5,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.relay.WriteBatcher.Priority;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.skald.core.relay;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 
 /** What nodes ask each other about the ways between them. Each carries one number. */
 enum Probe {

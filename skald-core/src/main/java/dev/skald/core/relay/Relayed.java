@@ -1,8 +1,8 @@
 package dev.skald.core.relay;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 
 /**
  * A frame on its way from {@code origin} to {@code destination}, which may visit more relays.

@@ -1,7 +1,7 @@
 package dev.skald.core.replication;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * The log entry that leaves a member out of its group's quorums, or takes it back. It names its

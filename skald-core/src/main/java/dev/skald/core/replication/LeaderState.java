@@ -5,7 +5,7 @@ import static dev.skald.core.replication.Replica.NOBODY;
 import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

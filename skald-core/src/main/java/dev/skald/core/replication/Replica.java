@@ -2,8 +2,8 @@ package dev.skald.core.replication;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.function.Consumer;
 

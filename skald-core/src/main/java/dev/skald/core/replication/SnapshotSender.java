@@ -5,7 +5,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.replication.RaftMessage.Chunk;
 import dev.skald.core.replication.RaftMessage.Offer;
 import dev.skald.core.replication.RaftMessage.Pull;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.MalformedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

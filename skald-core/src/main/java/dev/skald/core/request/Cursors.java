@@ -1,9 +1,9 @@
 package dev.skald.core.request;
 
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.json.Json;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

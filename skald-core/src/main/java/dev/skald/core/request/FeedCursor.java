@@ -2,9 +2,9 @@ package dev.skald.core.request;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 
 /**
  * How far a reader has followed the changes to the hashes from {@code from} up to {@code to}. Both

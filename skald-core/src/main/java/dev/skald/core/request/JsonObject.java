@@ -2,9 +2,9 @@ package dev.skald.core.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.Json;
-import dev.skald.core.value.Stored;
-import dev.skald.core.wire.Output;
+import dev.skald.model.json.Json;
+import dev.skald.model.value.Stored;
+import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.skald.core.request;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
 import java.util.List;
 
 /**

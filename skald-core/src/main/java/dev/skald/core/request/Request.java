@@ -1,11 +1,11 @@
 package dev.skald.core.request;
 
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
 
 /**
  * What a client asks of one object, saga or shard. To add an operation, add a record here: the

@@ -1,8 +1,8 @@
 package dev.skald.core.request;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /** Writes requests into the frames that a gateway sends to a leader, and reads them back. */
 public final class RequestCodec {

@@ -1,8 +1,8 @@
 package dev.skald.core.request;
 
-import dev.skald.core.json.ProblemDocument;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.json.ProblemDocument;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * The answer to a request. Its body is JSON: a problem document unless it succeeded.

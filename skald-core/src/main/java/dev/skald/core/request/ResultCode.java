@@ -1,6 +1,6 @@
 package dev.skald.core.request;
 
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.MalformedException;
 
 /** How a request ended. The core decides by these, and HTTP shows each as one status. */
 public enum ResultCode {

@@ -1,11 +1,11 @@
 package dev.skald.core.request;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.IndexModel;
-import dev.skald.core.model.Term;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.Term;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.List;
 
 /** What a {@link Request.Find} looks for in one shard. */

@@ -1,13 +1,13 @@
 package dev.skald.core.routing;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
-import dev.skald.core.model.Handler;
-import dev.skald.core.model.ObjectModel;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.Handler;
+import dev.skald.model.catalog.ObjectModel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package dev.skald.core.routing;
 
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.port.Loop;
 import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Catalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -7,8 +7,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.RequestCodec;
 import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.Congestion;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.function.LongConsumer;
 

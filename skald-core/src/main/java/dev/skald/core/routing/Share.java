@@ -2,11 +2,11 @@ package dev.skald.core.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
-import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.Request;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Bytes;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.deploy.Parts;
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.deploy.Parts;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import org.jspecify.annotations.Nullable;
 
 /** One piece of a saga's work: a step on one object, one call, one wait, or a step's children. */

@@ -1,12 +1,12 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.SagaModel;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.stream.IntStream;
 
 /**

@@ -7,8 +7,8 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * Keeps a handler's signal with its saga until a build that can judge it leads the shard. Later

@@ -10,12 +10,12 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.saga.ChildRows.Child;
 import dev.skald.core.saga.ChildRows.State;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
 
 /**
  * Sends a saga's starts and orders to its children, and its reports to its parent. {@link

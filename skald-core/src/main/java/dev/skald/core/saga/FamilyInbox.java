@@ -9,11 +9,11 @@ import dev.skald.core.channel.Envelope.ChildOrder;
 import dev.skald.core.channel.Envelope.ChildReport;
 import dev.skald.core.channel.Envelope.ChildStart;
 import dev.skald.core.channel.Lane;
-import dev.skald.core.context.RequestBody;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.digest.RequestBody;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.saga.ChildRows.State;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 
 /** Takes in what {@link Family} sends between parents and their children. */
 record FamilyInbox(

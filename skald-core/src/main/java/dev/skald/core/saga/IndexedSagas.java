@@ -1,14 +1,14 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.IndexModel;
-import dev.skald.core.model.SagaModel;
-import dev.skald.core.model.Term;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.catalog.Term;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

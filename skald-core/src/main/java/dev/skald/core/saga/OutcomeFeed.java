@@ -1,11 +1,8 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Journal;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -13,8 +10,11 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package dev.skald.core.saga;
 
 import dev.skald.core.channel.ChildKey;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * What a child knows of its parent.

@@ -2,14 +2,14 @@ package dev.skald.core.saga;
 
 import dev.skald.api.Plan;
 import dev.skald.api.Result;
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.context.UserCode;
-import dev.skald.core.json.AnswerTypes;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.JsonObject;
-import dev.skald.core.wire.Bytes;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.json.AnswerTypes;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

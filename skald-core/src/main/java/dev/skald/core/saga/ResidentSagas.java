@@ -3,11 +3,11 @@ package dev.skald.core.saga;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.journal.Head;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Resident;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,12 +2,12 @@ package dev.skald.core.saga;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Measures;
-import dev.skald.core.model.SagaModel;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Measures;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Bytes;
 
 /** Records what {@link SagaMachine} does: in the saga's journal, its trace and the metrics. */
 final class SagaJournal {

@@ -3,10 +3,10 @@ package dev.skald.core.saga;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.channel.ReplyTo;
-import dev.skald.core.deploy.Parts;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.deploy.Parts;
 import java.util.function.Consumer;
 
 /** Tells from what is stored of a saga which code it will run. */

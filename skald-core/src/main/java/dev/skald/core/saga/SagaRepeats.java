@@ -1,10 +1,10 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.context.Failure;
-import dev.skald.core.context.RequestBody;
+import dev.skald.core.digest.RequestBody;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
-import dev.skald.core.model.SagaModel;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.SagaModel;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.skald.core.saga;
 
-import dev.skald.core.value.Immutability;
+import dev.skald.model.value.Immutability;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;

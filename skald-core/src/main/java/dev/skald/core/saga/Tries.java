@@ -3,11 +3,11 @@ package dev.skald.core.saga;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.StepOptions;
-import dev.skald.core.context.Failure;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.model.SagaModel;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.SagaModel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package dev.skald.core.saga;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

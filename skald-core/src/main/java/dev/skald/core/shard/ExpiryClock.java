@@ -2,14 +2,14 @@ package dev.skald.core.shard;
 
 import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.context.Environment;
-import dev.skald.core.context.ShardClock;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
+import dev.skald.core.time.ShardClock;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a replica's store what time has passed, so that its rows expire without any commit. */

@@ -1,12 +1,12 @@
 package dev.skald.core.shard;
 
-import dev.skald.core.context.CodeName;
-import dev.skald.core.context.Pauses;
-import dev.skald.core.context.SlowCode;
-import dev.skald.core.model.Address;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.Pauses;
+import dev.skald.core.usercode.SlowCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package dev.skald.core.shard;
 
-import dev.skald.core.context.Environment;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.shard.Proposer.Speculation;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.context.Environment;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;

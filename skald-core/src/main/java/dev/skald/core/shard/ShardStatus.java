@@ -1,6 +1,6 @@
 package dev.skald.core.shard;
 
-import dev.skald.core.context.Workload;
+import dev.skald.core.metrics.Workload;
 import java.util.List;
 import java.util.Map;
 

@@ -2,11 +2,11 @@ package dev.skald.core.shard;
 
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.context.Counters;
-import dev.skald.core.context.Environment;
-import dev.skald.core.context.Workload;
 import dev.skald.core.directory.Leadership;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.health.ReplicaHealth;
+import dev.skald.core.metrics.Counters;
+import dev.skald.core.metrics.Workload;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;

@@ -1,10 +1,10 @@
 package dev.skald.core.state;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;

@@ -1,7 +1,7 @@
 package dev.skald.core.state;
 
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.skald.core.state;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

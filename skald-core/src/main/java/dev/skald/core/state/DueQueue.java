@@ -2,9 +2,9 @@ package dev.skald.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

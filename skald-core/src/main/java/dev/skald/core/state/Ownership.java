@@ -2,9 +2,9 @@ package dev.skald.core.state;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 

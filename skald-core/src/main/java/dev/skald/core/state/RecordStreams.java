@@ -1,8 +1,8 @@
 package dev.skald.core.state;
 
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 

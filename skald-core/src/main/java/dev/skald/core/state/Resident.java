@@ -1,8 +1,8 @@
 package dev.skald.core.state;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /**
  * One kind of running work, held as plain objects in a leader's memory.

@@ -1,8 +1,8 @@
 package dev.skald.core.state;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 
 /** A row's value. It is encoded once a batch, as the batch is sealed, however often it changed. */
 public interface Row {

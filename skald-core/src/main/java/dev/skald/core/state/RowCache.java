@@ -1,7 +1,7 @@
 package dev.skald.core.state;
 
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Slots.Slot;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

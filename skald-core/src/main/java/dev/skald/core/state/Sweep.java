@@ -3,7 +3,7 @@ package dev.skald.core.state;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.model.Address;
+import dev.skald.model.catalog.Address;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.skald.core.state;
 
-import dev.skald.core.model.Address;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Output;
 
 /** Every kind of row, by the first byte of its key. These numbers are part of the stored format. */
 public enum Table {

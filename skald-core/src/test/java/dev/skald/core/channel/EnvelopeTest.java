@@ -3,11 +3,11 @@ package dev.skald.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.SagaModel;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import dev.skald.testsupport.Cases;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.api.Index;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Catalog;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -11,7 +11,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

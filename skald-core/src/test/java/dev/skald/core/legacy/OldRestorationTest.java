@@ -11,7 +11,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -7,7 +7,7 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.util.Map;
 
 /** Gives a shard an earlier release's rows, and migrates them. */

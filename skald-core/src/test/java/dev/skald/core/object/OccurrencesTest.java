@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Recurrence;
-import dev.skald.core.context.Failure;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -2,9 +2,9 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 
 /** For {@code bin/fuzz}: bytes are malformed, or give a message that survives being sent on. */
 public final class CodecFuzz {

@@ -8,7 +8,7 @@ import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.Probe;
 import dev.skald.core.replication.RaftMessage.RequestVote;
 import dev.skald.core.replication.RaftMessage.Vote;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.skald.core.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Log;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;

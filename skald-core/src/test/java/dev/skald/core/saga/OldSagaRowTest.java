@@ -3,11 +3,11 @@ package dev.skald.core.saga;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
-import dev.skald.core.context.RequestDigest;
+import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.legacy.keys.OldKeys;
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -2,7 +2,6 @@ package dev.skald.core.saga;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.model.Address;
 import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
 import dev.skald.core.state.CommittedState;
@@ -10,6 +9,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.model.catalog.Address;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;

@@ -2,9 +2,9 @@ package dev.skald.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

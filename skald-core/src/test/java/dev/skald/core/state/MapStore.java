@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

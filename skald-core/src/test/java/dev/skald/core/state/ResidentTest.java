@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Position;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.testsupport.Cases;
 import java.util.Map;
 import java.util.Random;

@@ -2,7 +2,7 @@ package dev.skald.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Input;
+import dev.skald.model.wire.Input;
 import dev.skald.testsupport.Cases;
 import java.util.HashMap;
 import java.util.Map;

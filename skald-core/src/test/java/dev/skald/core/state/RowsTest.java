@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.skald.core.port.Position;
-import dev.skald.core.wire.Format;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Format;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import dev.skald.testsupport.Cases;
 import java.lang.management.ManagementFactory;
 import java.util.List;

@@ -20,10 +20,10 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Request.Pause.Verb;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;

@@ -2,11 +2,11 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.TraceContext;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.TraceContext;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.security.Caller;

@@ -1,14 +1,14 @@
 package dev.skald.node.api;
 
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router.Action;

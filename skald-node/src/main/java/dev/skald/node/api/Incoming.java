@@ -3,8 +3,8 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.TraceContext;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.TraceContext;
 import dev.skald.node.http.Headers;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.RequestHead;

@@ -1,7 +1,7 @@
 package dev.skald.node.api;
 
 import dev.skald.core.index.Lookup;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router.Action;

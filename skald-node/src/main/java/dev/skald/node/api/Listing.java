@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.security.Caller;

@@ -2,10 +2,10 @@ package dev.skald.node.api;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.json.Json;
 import dev.skald.node.http.Answer;
 import java.util.List;
 import java.util.Map;

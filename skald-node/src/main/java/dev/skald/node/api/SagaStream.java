@@ -2,10 +2,10 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.model.TraceContext;
 import dev.skald.core.request.Request;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.TraceContext;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.RequestHead;

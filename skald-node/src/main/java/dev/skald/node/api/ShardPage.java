@@ -2,7 +2,7 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

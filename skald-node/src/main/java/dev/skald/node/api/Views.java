@@ -1,8 +1,8 @@
 package dev.skald.node.api;
 
 import dev.skald.core.host.CutReader;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.node.http.Answer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

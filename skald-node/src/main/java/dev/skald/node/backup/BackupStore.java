@@ -3,9 +3,9 @@ package dev.skald.node.backup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.Json;
-import dev.skald.core.wire.Format;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;

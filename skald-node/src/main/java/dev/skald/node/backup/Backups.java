@@ -3,9 +3,9 @@ package dev.skald.node.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.skald.core.host.Host;
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.ClientJson;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.ClientJson;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.Answer;

@@ -3,7 +3,7 @@ package dev.skald.node.backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
-import dev.skald.core.deploy.BuildsView;
+import dev.skald.model.deploy.BuildsView;
 import dev.skald.node.backup.BackupBucket.Shareable;
 import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.backup.BackupStore.Origin;

@@ -4,7 +4,7 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.port.Store;
 import dev.skald.core.shard.RetainedCut;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;

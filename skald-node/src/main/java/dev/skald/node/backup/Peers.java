@@ -2,12 +2,12 @@ package dev.skald.node.backup;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.deploy.BuildsView;
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.deploy.BuildsView;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.api.Core;
 import dev.skald.node.peer.PeerQueries;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.skald.node.backup;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package dev.skald.node.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.util.Optional;
 import java.util.stream.Stream;
 

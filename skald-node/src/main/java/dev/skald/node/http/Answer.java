@@ -1,9 +1,9 @@
 package dev.skald.node.http;
 
-import dev.skald.core.json.AnswerTypes;
-import dev.skald.core.json.Json;
-import dev.skald.core.json.ProblemDocument;
 import dev.skald.core.request.Response;
+import dev.skald.model.json.AnswerTypes;
+import dev.skald.model.json.Json;
+import dev.skald.model.json.ProblemDocument;
 import java.util.HashMap;
 import java.util.Map;
 

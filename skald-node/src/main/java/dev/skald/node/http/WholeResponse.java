@@ -1,7 +1,7 @@
 package dev.skald.node.http;
 
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpUtil;

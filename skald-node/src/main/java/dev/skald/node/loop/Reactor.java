@@ -1,7 +1,7 @@
 package dev.skald.node.loop;
 
-import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
+import dev.skald.model.catalog.Address;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;

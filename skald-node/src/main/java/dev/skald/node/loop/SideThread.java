@@ -2,8 +2,8 @@ package dev.skald.node.loop;
 
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
-import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
+import dev.skald.model.catalog.Address;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.context.Workload.Stalled;
+import dev.skald.core.metrics.Workload.Stalled;
 import dev.skald.core.shard.ShardStatus;
 import java.util.Comparator;
 import java.util.HashMap;

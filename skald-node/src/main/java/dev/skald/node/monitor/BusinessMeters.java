@@ -1,8 +1,8 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.model.Measures.Kind;
-import dev.skald.core.model.Measures.Measure;
 import dev.skald.core.port.Observer;
+import dev.skald.model.catalog.Measures.Kind;
+import dev.skald.model.catalog.Measures.Measure;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;

@@ -1,8 +1,8 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.model.Measures;
 import dev.skald.core.port.Observer;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.model.catalog.Measures;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;

@@ -1,7 +1,7 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.model.TraceContext;
 import dev.skald.core.port.Observer;
+import dev.skald.model.catalog.TraceContext;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;

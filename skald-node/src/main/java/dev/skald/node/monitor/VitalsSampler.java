@@ -1,7 +1,7 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.model.json.Json;
 import dev.skald.node.monitor.Vitals.Traffic;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

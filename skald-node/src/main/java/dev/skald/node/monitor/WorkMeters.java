@@ -1,6 +1,6 @@
 package dev.skald.node.monitor;
 
-import dev.skald.core.context.Workload;
+import dev.skald.core.metrics.Workload;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;

@@ -1,8 +1,8 @@
 package dev.skald.node.outbound;
 
 import dev.skald.api.Http;
-import dev.skald.core.context.Failure;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.usercode.Failure;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Http;
-import dev.skald.core.json.Json;
 import dev.skald.core.port.OutgoingHeaders;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;

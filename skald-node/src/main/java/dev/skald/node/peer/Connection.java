@@ -1,7 +1,7 @@
 package dev.skald.node.peer;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

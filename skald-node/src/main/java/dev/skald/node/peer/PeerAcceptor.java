@@ -1,6 +1,6 @@
 package dev.skald.node.peer;
 
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -1,8 +1,8 @@
 package dev.skald.node.peer;
 
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.MalformedException;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

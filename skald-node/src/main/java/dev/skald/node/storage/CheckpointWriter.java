@@ -2,8 +2,8 @@ package dev.skald.node.storage;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -2,7 +2,7 @@ package dev.skald.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.StringReader;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,8 +1,8 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

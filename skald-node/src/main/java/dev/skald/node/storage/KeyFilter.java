@@ -3,7 +3,7 @@ package dev.skald.node.storage;
 import static dev.skald.node.storage.FilterMemory.PAGE_BYTES;
 import static dev.skald.node.storage.FilterMemory.PAGE_WORDS;
 
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

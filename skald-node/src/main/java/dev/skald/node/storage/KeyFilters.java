@@ -1,7 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.skald.node.webhook;
 
 import dev.skald.api.App;
 import dev.skald.api.Webhook;
-import dev.skald.core.deploy.KeptKeys;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.KeptKeys;
 import dev.skald.node.http.Rejection;
 import java.time.Duration;
 import java.util.HashMap;

@@ -3,8 +3,8 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.node.http.HttpServer;
 import java.io.IOException;
 import java.util.ArrayList;

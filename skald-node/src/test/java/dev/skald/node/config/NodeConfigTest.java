@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.cluster.ClusterMap;
-import dev.skald.core.context.MemoryShares;
+import dev.skald.core.environment.MemoryShares;
 import dev.skald.core.port.Settings;
 import java.io.IOException;
 import java.nio.file.Files;

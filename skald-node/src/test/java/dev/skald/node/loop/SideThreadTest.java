@@ -3,8 +3,8 @@ package dev.skald.node.loop;
 import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.model.Address;
 import dev.skald.core.port.SideJob;
+import dev.skald.model.catalog.Address;
 import dev.skald.node.TestLoops;
 import java.time.Duration;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.skald.api.ExternalStep;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
-import dev.skald.core.model.Catalog;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.node.Skald;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.context.Workload;
-import dev.skald.core.json.Json;
+import dev.skald.core.metrics.Workload;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.model.json.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -10,7 +10,7 @@ import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.Tls;

@@ -2,7 +2,7 @@ package dev.skald.node.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.FileSystem;

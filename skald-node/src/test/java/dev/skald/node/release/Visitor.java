@@ -2,7 +2,7 @@ package dev.skald.node.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;

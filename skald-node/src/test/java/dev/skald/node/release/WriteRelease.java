@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Format;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;

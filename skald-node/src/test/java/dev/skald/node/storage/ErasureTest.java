@@ -9,7 +9,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Sweep;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

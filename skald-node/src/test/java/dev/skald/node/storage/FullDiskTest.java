@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

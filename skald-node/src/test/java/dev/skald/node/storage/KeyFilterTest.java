@@ -2,7 +2,7 @@ package dev.skald.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.skald.testkit.cluster;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

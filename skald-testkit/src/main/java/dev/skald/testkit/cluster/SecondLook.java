@@ -1,8 +1,8 @@
 package dev.skald.testkit.cluster;
 
-import dev.skald.core.json.Json;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
 import java.util.function.Function;
 import tools.jackson.databind.node.ObjectNode;
 

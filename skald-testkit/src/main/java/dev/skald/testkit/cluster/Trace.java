@@ -1,7 +1,7 @@
 package dev.skald.testkit.cluster;
 
 import dev.skald.core.request.Request;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.skald.testkit.storage;
 
 import dev.skald.core.log.Disk;
-import dev.skald.core.wire.Bytes;
+import dev.skald.model.wire.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

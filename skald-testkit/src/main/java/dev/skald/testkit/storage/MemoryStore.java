@@ -3,7 +3,7 @@ package dev.skald.testkit.storage;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package dev.skald.testkit.storage;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;

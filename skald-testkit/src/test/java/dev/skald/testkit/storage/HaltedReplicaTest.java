@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.json.Json;
-import dev.skald.core.model.Address;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;

@@ -1,6 +1,6 @@
 package dev.skald.tidewell.provider;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 
 /** A status and its JSON body. */
 record Answer(int status, byte[] body) {

@@ -1,8 +1,8 @@
 package dev.skald.tidewell.provider;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.ClientJson;
-import dev.skald.core.json.Json;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.ClientJson;
+import dev.skald.model.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

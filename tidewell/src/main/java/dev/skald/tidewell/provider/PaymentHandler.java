@@ -1,7 +1,7 @@
 package dev.skald.tidewell.provider;
 
-import dev.skald.core.json.BadJsonException;
-import dev.skald.core.json.ClientJson;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.ClientJson;
 import java.math.BigInteger;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;

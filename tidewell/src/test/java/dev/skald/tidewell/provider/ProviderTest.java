@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skald.core.json.Json;
+import dev.skald.model.json.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -1,7 +1,7 @@
 package dev.skald.core.legacy.journal;
 
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.skald.core.legacy.keys;
 
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.model.Address;
-import dev.skald.core.wire.Input;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 
 /**
  * Reads what formats 1 to 3 stored about calls' keys. A stored call keeps its key. What those

@@ -1,15 +1,15 @@
 package dev.skald.core.legacy.sagas;
 
-import dev.skald.core.context.RequestDigest;
+import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.journal.Head;
 import dev.skald.core.legacy.keys.OldKeys;
-import dev.skald.core.legacyjson.OldHeader;
-import dev.skald.core.model.Address;
-import dev.skald.core.model.SagaModel;
-import dev.skald.core.value.Stored;
-import dev.skald.core.wire.Bytes;
-import dev.skald.core.wire.Input;
-import dev.skald.core.wire.Output;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.legacyjson.OldHeader;
+import dev.skald.model.value.Stored;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 
 /**

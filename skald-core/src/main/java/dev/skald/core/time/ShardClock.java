@@ -1,0 +1,302 @@
+package dev.skald.core.time;
+
+import static dev.skald.core.time.PeerClock.KEEP_MILLIS;
+import static dev.skald.core.time.PeerClock.NO_STAMP;
+import static dev.skald.core.time.PeerClock.UNKNOWN;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.port.Loop;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import java.util.List;
+
+/**
+ * The time by a shard's replicas, such that neither one wrong clock nor any delay can make anything
+ * happen early. A peer's reading is a floor under its clock. The round trip that brought it gives a
+ * ceiling. Waits start at a ceiling and end at a floor: see journal/clocks.md.
+ */
+public final class ShardClock {
+  /** The room that {@link #writeTo} needs. */
+  public static final int BYTES = 18;
+
+  /** A peer's reading counts for this long. It is longer than a leader lasts without its peers. */
+  private static final long FRESH_MILLIS = 1500;
+
+  /** Clocks that are certainly further apart than this are in dispute. */
+  static final long DISPUTE_MILLIS = 1000;
+
+  /** How long after it was asked for a ceiling counts. */
+  private static final long CEILING_MILLIS = KEEP_MILLIS + FRESH_MILLIS;
+
+  /** A stamp is not echoed for longer than this, since monotonic clocks drift apart. */
+  private static final long ECHO_MILLIS = 10_000;
+
+  /** A clock that is no further than this from the ceiling counts as right. */
+  private static final long TOLERANCE_MILLIS = 10;
+
+  /** What counting in whole milliseconds can take off a round trip. */
+  private static final int ROUNDING_MILLIS = 2;
+
+  /**
+   * Bounds on the true time.
+   *
+   * @param certain false if {@code now} may be the time of a fast clock
+   */
+  record Estimate(long earliest, long now, boolean certain) {}
+
+  final int shard;
+  private final Loop loop;
+  private final List<Integer> others;
+  private final PeerClock[] peers = {new PeerClock(), new PeerClock()};
+
+  /** This node's place in each peer's list of others. */
+  private final int[] places = new int[peers.length];
+
+  private final long startedAt;
+
+  /** Random, so that the echo of an earlier run's stamp means nothing. */
+  private final int firstStamp;
+
+  private final Stopwatch stopwatch;
+
+  // The last that now() gave while the clocks agreed, and the monotonic time then.
+  private long agreed;
+  private long agreedAt = UNKNOWN;
+
+  // How far ahead of the monotonic clock the wall clock was last seen, and the true time at least.
+  private long ownAhead;
+  private long leastAhead = UNKNOWN;
+
+  /** When the monotonic clock was last found to have stood still, or may have. */
+  private long wokeAt = UNKNOWN;
+
+  /** When a peer's clock was last newly found ahead of this one, as it is after a suspension. */
+  private long overtakenAt = UNKNOWN;
+
+  public ShardClock(Loop loop, ShardSpec spec, int node) {
+    this.loop = loop;
+    shard = spec.id();
+    // A learner never leads. Members may differ on the order of the nodes, so they are sorted.
+    others =
+        spec.nodes().contains(node)
+            ? spec.nodes().stream().filter(other -> other != node).sorted().toList()
+            : List.of();
+    for (int i = 0; i < others.size(); i++) {
+      places[i] = node < others.get(others.size() - 1 - i) ? 0 : 1;
+    }
+    startedAt = loop.millis();
+    ownAhead = loop.wallMillis() - startedAt;
+    firstStamp = loop.random().nextInt();
+    stopwatch = new Stopwatch(loop, CEILING_MILLIS);
+  }
+
+  /** Writes this clock's reading, a stamp, and each peer's last stamp plus the time it was held. */
+  public Output writeTo(Output frame) {
+    long at = loop.millis();
+    frame.varint(own(at)).i32(stamp(at));
+    for (PeerClock peer : peers) {
+      long held = at - peer.heardAt;
+      boolean known = peer.stamp != NO_STAMP && held <= ECHO_MILLIS;
+      frame.i32(known ? peer.stamp + (int) held - ROUNDING_MILLIS : NO_STAMP);
+    }
+    return frame;
+  }
+
+  /** Takes what a peer's {@link #writeTo} wrote. */
+  public void read(int node, Input frame) {
+    long reading = frame.varlong();
+    int stamp = frame.i32();
+    int firstEcho = frame.i32();
+    int secondEcho = frame.i32();
+    int index = others.indexOf(node);
+    if (index < 0) {
+      return;
+    }
+    PeerClock peer = peers[index];
+    long at = loop.millis();
+    long own = own(at);
+    // Half the margin, so that a peer whose error is right at it does not overtake over and over.
+    boolean wasAhead =
+        freshReading(peer, at) != UNKNOWN && peer.floor(at) > own + DISPUTE_MILLIS / 2;
+    if (!wasAhead && reading > own + DISPUTE_MILLIS) {
+      overtakenAt = at;
+    }
+    peer.reading = reading;
+    peer.heardAt = at;
+    peer.stamp = stamp;
+    long lost = peer.commonLeap(DISPUTE_MILLIS);
+    if (lost > DISPUTE_MILLIS) {
+      woke(at);
+      leastAhead = leastAhead == UNKNOWN ? UNKNOWN : leastAhead + lost;
+    }
+    int echo = places[index] == 0 ? firstEcho : secondEcho;
+    int roundTrip = stamp(at) - echo;
+    boolean echoed =
+        echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS;
+    stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
+    if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
+      peer.bound(at - roundTrip);
+      if (roundTrip <= FRESH_MILLIS && agreedAt < at - KEEP_MILLIS) {
+        noteAgreement(at);
+      }
+    }
+  }
+
+  /** It waits out a doubt, since a ceiling from before a sleep would still seem fresh. */
+  private void noteAgreement(long at) {
+    Estimate time = estimate(0);
+    if (at - Math.max(stopwatch.doubtedAt(), overtakenAt) > CEILING_MILLIS
+        && time.certain()
+        && agree(passed(), time.now())) {
+      agreed = time.now();
+      agreedAt = at;
+      for (PeerClock peer : peers) {
+        peer.mark(at - CEILING_MILLIS);
+      }
+    }
+  }
+
+  /** Reads the wall clock. It leaps ahead of the monotonic one when the machine has slept. */
+  private long own(long at) {
+    long own = loop.wallMillis();
+    if (own - at - ownAhead > DISPUTE_MILLIS) {
+      woke(at);
+    }
+    ownAhead = own - at;
+    return own;
+  }
+
+  private void woke(long at) {
+    wokeAt = at;
+    for (PeerClock peer : peers) {
+      peer.outdated = true;
+    }
+  }
+
+  /** Whether a peer that is being heard has a clock in dispute with this one. */
+  public boolean disputed() {
+    long at = loop.millis();
+    long own = own(at);
+    for (PeerClock peer : peers) {
+      if (freshReading(peer, at) != UNKNOWN
+          && (peer.floor(at) > own + DISPUTE_MILLIS
+              || (peer.bounded() && peer.ceiling(at) < own - DISPUTE_MILLIS))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a floor and a ceiling are so close that a stopwatch could do no better. */
+  static boolean agree(long passed, long now) {
+    return now - passed <= Stopwatch.SLACK_MILLIS;
+  }
+
+  private int stamp(long at) {
+    return firstStamp + (int) (at - startedAt);
+  }
+
+  /** The latest time that a majority of the replicas have reported as passed, or 0. */
+  public long passed() {
+    if (others.isEmpty()) {
+      return loop.wallMillis();
+    }
+    long at = loop.millis();
+    return Math.max(
+        0, median(loop.wallMillis(), freshReading(peers[0], at), freshReading(peers[1], at)));
+  }
+
+  /** A time that no majority's clocks have passed: the median of three, or one of two. */
+  public long now() {
+    return estimate(0).now();
+  }
+
+  /** {@code passed} is a time that is known to have passed, such as that of the last commit. */
+  Estimate estimate(long passed) {
+    long at = loop.millis();
+    long own = own(at);
+    Estimate time = others.isEmpty() ? new Estimate(own, own, true) : withPeers(own, at, passed);
+    if (time.certain()) {
+      leastAhead = time.earliest() - at;
+    }
+    return Math.abs(time.now() - own) <= TOLERANCE_MILLIS
+        ? new Estimate(Math.min(own, time.earliest()), own, time.certain())
+        : time;
+  }
+
+  private Estimate withPeers(long own, long at, long passed) {
+    boolean firstIsNewer =
+        peers[0].bounded() && (!peers[1].bounded() || peers[0].askedAt > peers[1].askedAt);
+    PeerClock newer = peers[firstIsNewer ? 0 : 1];
+    PeerClock older = peers[firstIsNewer ? 1 : 0];
+    if (!newer.bounded()) {
+      long latest = own;
+      for (PeerClock peer : peers) {
+        latest = Math.max(latest, Math.max(peer.floor(at), peer.ceiling(at)));
+      }
+      return new Estimate(passed, latest, false);
+    }
+    if (older.bounded() && older.askedAt >= at - CEILING_MILLIS) {
+      long now = median(own, newer.ceiling(at), older.ceiling(at));
+      // A reading from before a peer overtook us may have stood still with us, and can't outvote
+      // it.
+      PeerClock behind = newer.floor(at) < older.floor(at) ? newer : older;
+      boolean outvotes = Math.max(newer.floor(at), older.floor(at)) > now + DISPUTE_MILLIS;
+      return new Estimate(
+          median(own, newer.floor(at), older.floor(at)),
+          now,
+          !outvotes || behind.lastAskedAt >= overtakenAt);
+    }
+    Estimate ours = new Estimate(own, own, true);
+    Estimate theirs = new Estimate(newer.floor(at), newer.ceiling(at), true);
+    long floor = leastAhead == UNKNOWN ? passed : Math.max(passed, at + leastAhead);
+    return own > theirs.now()
+        ? ofTwo(theirs, ours, floor, mostPossible(newer, at))
+        : ofTwo(ours, theirs, floor, mostPossible(newer, at));
+  }
+
+  /**
+   * Of two clocks in dispute, the wrong one is that which is outside what the time can be. If
+   * neither is, a fast clock looks just like a slow one, and only the later makes nothing early.
+   */
+  private static Estimate ofTwo(Estimate earlier, Estimate later, long floor, long ceiling) {
+    if (later.earliest() - earlier.now() <= DISPUTE_MILLIS) {
+      return new Estimate(Math.min(earlier.earliest(), later.earliest()), later.now(), true);
+    } else if (earlier.now() < floor - DISPUTE_MILLIS / 2) {
+      return later;
+    } else if (later.earliest() > ceiling + DISPUTE_MILLIS / 2
+        && earlier.now() <= ceiling + DISPUTE_MILLIS / 2) {
+      return earlier;
+    }
+    return new Estimate(earlier.earliest(), later.now(), false);
+  }
+
+  /** The time that the clocks last agreed on, plus the most that can have passed since. */
+  private long mostPossible(PeerClock witness, long at) {
+    long longest = longestSince(agreedAt);
+    return longest != Stopwatch.UNBOUNDED && witness.keptPace(DISPUTE_MILLIS / 4)
+        ? agreed + at - agreedAt
+        : agreed + longest;
+  }
+
+  /**
+   * As {@link #now}, but a fast clock that is one of only two does not count if the clocks have
+   * agreed before. It may be a minute late, so delays don't start from it.
+   */
+  long latest() {
+    return Math.min(now(), agreed + longestSince(agreedAt));
+  }
+
+  /** As {@link Stopwatch#longestSince}. */
+  long longestSince(long start) {
+    return stopwatch.longestSince(start);
+  }
+
+  private static long freshReading(PeerClock peer, long at) {
+    return at - peer.heardAt <= FRESH_MILLIS ? peer.reading : UNKNOWN;
+  }
+
+  private static long median(long a, long b, long c) {
+    return Math.max(Math.min(a, b), Math.min(Math.max(a, b), c));
+  }
+}

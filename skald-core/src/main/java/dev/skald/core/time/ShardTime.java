@@ -1,0 +1,200 @@
+package dev.skald.core.time;
+
+import dev.skald.api.Retry;
+import dev.skald.core.port.Loop;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The time as one leader's turns see it. It stands still during a round of work. */
+public final class ShardTime {
+  /** Why work that needs the time must wait, while {@link #now} is not {@link #certain}. */
+  public static final String DOUBT =
+      "the shard's two live replicas disagree about the time; set their clocks, or bring back the third";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTime.class);
+  private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
+
+  /** Long enough to hear from every live replica. */
+  private static final long ASKING_MILLIS = 300;
+
+  private static final long WARNING_MILLIS = 2000;
+
+  /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
+  private static final long HELD_BACK_MILLIS = 2000;
+
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final ShardClock clock;
+  private final Loop loop;
+  private final long idleMillis;
+  private long now;
+  private long passed;
+  private @Nullable Outage lastOutage;
+
+  // The true time at the last round, as well as it is known, and the monotonic time then.
+  private long ranUntil;
+  private long ranAt;
+
+  /** How far {@link #now} was ahead of the monotonic clock when it was read. */
+  private long offset;
+
+  /** The least such offset of a time that a handler has read in the open batch, or NONE. */
+  private long leastOffsetRead = NONE;
+
+  private long earliest;
+  private boolean certain = true;
+  private long doubtedAt;
+  private boolean warned;
+
+  /** {@code committed} is the time of the shard's last batch, and see {@link LastSeen}. */
+  public ShardTime(ShardClock clock, Loop loop, long committed, long lastSeen) {
+    this.clock = clock;
+    this.loop = loop;
+    passed = committed;
+    estimate();
+    ranUntil = now;
+    ranAt = loop.millis();
+    Outage gap = new Outage(Math.max(committed, lastSeen), passed);
+    lastOutage = committed != 0 && gap.counts() ? gap : null;
+    idleMillis = now - committed;
+  }
+
+  /** Called at the start of each round of work. */
+  public void readClocks() {
+    estimate();
+    // A leap of passed shows no outage, since a slow clock can hold it back while the shard runs.
+    long at = loop.millis();
+    ranUntil += at - ranAt <= Outage.LEAST_MILLIS ? at - ranAt : 0;
+    ranAt = at;
+    if (earliest - ranUntil > Outage.LEAST_MILLIS) {
+      lastOutage = new Outage(ranUntil, earliest);
+    }
+    ranUntil = certain ? now : Math.max(ranUntil, earliest);
+  }
+
+  private void estimate() {
+    passed = Math.max(passed, clock.passed());
+    ShardClock.Estimate time = clock.estimate(passed);
+    now = Math.max(passed, time.now());
+    offset = now - loop.millis();
+    earliest = Math.max(passed, time.earliest());
+    if (certain && !time.certain()) {
+      doubtedAt = loop.millis();
+      warned = false;
+    }
+    certain = time.certain();
+    if (!certain && !warned && loop.millis() - doubtedAt > WARNING_MILLIS) {
+      warned = true;
+      LOG.warn("Handlers on shard {} can't read the time, because {}.", clock.shard, DOUBT);
+    }
+  }
+
+  /** False if {@link #now} may be a fast clock's. A wait may start from it, and is then long. */
+  public boolean certain() {
+    return certain;
+  }
+
+  /** Stands for the present {@link #now} in {@link #handlerRead}. */
+  public long offset() {
+    return offset;
+  }
+
+  /** A handler has read the time that had this {@link #offset}. */
+  public void handlerRead(long itsOffset) {
+    leastOffsetRead = Math.min(leastOffsetRead, itsOffset);
+  }
+
+  /**
+   * Gives a test of whether the times that handlers have read in the open batch were right, or null
+   * if none read any. A machine that was suspended with both its clocks can't tell, so ask it only
+   * once a peer has answered a frame that was sent after this call.
+   */
+  public @Nullable BooleanSupplier takeCheck() {
+    long read = leastOffsetRead;
+    leastOffsetRead = NONE;
+    return read == NONE ? null : () -> stillFits(read);
+  }
+
+  private boolean stillFits(long offsetRead) {
+    ShardClock.Estimate time = clock.estimate(passed);
+    return time.certain()
+        && time.earliest() - loop.millis() <= offsetRead + ShardClock.DISPUTE_MILLIS;
+  }
+
+  /** Whether the time has only just come into doubt, which a peer's next frame is likely to end. */
+  public boolean awaitsPeers() {
+    return !certain && loop.millis() - doubtedAt < ASKING_MILLIS;
+  }
+
+  /** The date for a record. It is never over a second ahead of the true time. */
+  public long date() {
+    return now - earliest <= MAX_CLOCK_LEAD_MILLIS ? now : earliest;
+  }
+
+  /** A time that is not behind the true one, from which deadlines and lifetimes are counted. */
+  public long now() {
+    return now;
+  }
+
+  /** A time that two clocks have passed, by which work falls due. It never goes back. */
+  public long passed() {
+    return passed;
+  }
+
+  /**
+   * The time by which outside calls are repeated. It goes on while a clock that is known to be slow
+   * holds {@link #passed} back.
+   */
+  public long passedForCalls() {
+    return earliest - passed > HELD_BACK_MILLIS ? earliest : passed;
+  }
+
+  /** The last gap that this leader has seen: a pause of its own, or since the batch before it. */
+  public @Nullable Outage lastOutage() {
+    return lastOutage;
+  }
+
+  /** Whether {@link #now} and {@link #passed} are close. */
+  public boolean clocksAgree() {
+    return ShardClock.agree(passed, now);
+  }
+
+  /** As {@link #now}, but what the clocks last agreed on may overrule a fast one. */
+  public long latest() {
+    return Math.max(passed, clock.latest());
+  }
+
+  /** The most that can have passed since {@link Loop#millis} gave {@code start}. It may be ages. */
+  public long longestSince(long start) {
+    return clock.longestSince(start);
+  }
+
+  /** How long the shard had gone without a batch when this leader took it. */
+  public long idleMillis() {
+    return idleMillis;
+  }
+
+  /** When a call's retry falls due, by {@link #passedForCalls}. */
+  public long after(long delayMillis) {
+    return startOfWait(passedForCalls()) + delayMillis;
+  }
+
+  /** One fast clock can't put a retry off, but a slow one can hasten it. */
+  private long startOfWait(long reached) {
+    return Math.min(now, reached + MAX_CLOCK_LEAD_MILLIS);
+  }
+
+  /** A wait that doubles with each failure, less up to half at random. */
+  public long backOff(int failures, Retry retry) {
+    double doubled = retry.firstDelay().toMillis() * Math.pow(2, failures - 1);
+    long delay = (long) Math.min(doubled, (double) retry.longestDelay().toMillis());
+    return delay - loop.random().nextLong(delay / 2 + 1);
+  }
+
+  /** When to try failed application code again. */
+  public long retryTime(int failures) {
+    return startOfWait(passed) + backOff(failures, Retry.DEFAULT);
+  }
+}

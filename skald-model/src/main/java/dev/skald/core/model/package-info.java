@@ -1,2 +1,0 @@
-/** An application, checked and indexed by the names under which its parts are stored. */
-package dev.skald.core.model;

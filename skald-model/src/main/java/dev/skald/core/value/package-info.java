@@ -1,2 +1,0 @@
-/** Stores applications' values: a closed set of types, as JSON behind a header. */
-package dev.skald.core.value;

@@ -1,2 +1,0 @@
-/** The binary encoding under every stored row, log entry and frame. */
-package dev.skald.core.wire;

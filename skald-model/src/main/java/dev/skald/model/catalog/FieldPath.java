@@ -1,0 +1,144 @@
+package dev.skald.model.catalog;
+
+import dev.skald.model.json.Json;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+
+/** Leads from a record to one of its fields, through nested records and {@code Optional}s. */
+final class FieldPath {
+  private static final Set<Class<?>> WHOLE =
+      Set.of(Long.class, Integer.class, Short.class, Byte.class);
+  private static final Set<Class<?>> OTHERS =
+      Set.of(String.class, Boolean.class, UUID.class, LocalDate.class);
+
+  private static final ClassValue<Map<String, Method>> ACCESSORS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Method> computeValue(Class<?> type) {
+          Map<String, Method> accessors = new HashMap<>();
+          if (type.isRecord()) {
+            for (RecordComponent component : type.getRecordComponents()) {
+              Method accessor = component.getAccessor();
+              accessor.setAccessible(true);
+              accessors.put(component.getName(), accessor);
+            }
+          }
+          return accessors;
+        }
+      };
+
+  final String name;
+  private final List<String> steps;
+  private final Class<?> type;
+
+  /** Throws IllegalArgumentException if {@code root} has no such field. */
+  FieldPath(JavaType root, String name) {
+    this.name = name;
+    steps = List.of(name.split("\\.", -1));
+    JavaType at = root;
+    for (String step : steps) {
+      Method accessor = ACCESSORS.get(at.getRawClass()).get(step);
+      if (accessor == null) {
+        throw new IllegalArgumentException(
+            "there is no field \"%s\", since %s has only %s"
+                .formatted(
+                    name,
+                    at.getRawClass().getSimpleName(),
+                    new TreeSet<>(ACCESSORS.get(at.getRawClass()).keySet())));
+      }
+      at =
+          Json.mapper()
+              .getTypeFactory()
+              .resolveMemberType(accessor.getGenericReturnType(), at.getBindings());
+      at = at.hasRawClass(Optional.class) ? at.containedTypeOrUnknown(0) : at;
+    }
+    type = MethodType.methodType(at.getRawClass()).wrap().returnType();
+  }
+
+  boolean isWholeNumber() {
+    return WHOLE.contains(type);
+  }
+
+  /**
+   * Throws IllegalArgumentException unless equal values of the field have one and the same text.
+   */
+  FieldPath requireComparable() {
+    if (!isWholeNumber() && !type.isEnum() && !OTHERS.contains(type)) {
+      throw new IllegalArgumentException(
+          "%s is a %s, but must be text, a whole number, a boolean, an enum, a UUID or a LocalDate"
+              .formatted(name, type.getSimpleName()));
+    }
+    return this;
+  }
+
+  /** Null if it is absent, as it also is from another version's input that has no such field. */
+  @Nullable Object valueIn(Object record) {
+    Object at = record;
+    for (String step : steps) {
+      Method accessor = at == null ? null : ACCESSORS.get(at.getClass()).get(step);
+      if (accessor == null) {
+        return null;
+      }
+      try {
+        at = accessor.invoke(at);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("The indexed field " + name + " can't be read", e);
+      }
+      at = at instanceof Optional<?> optional ? optional.orElse(null) : at;
+    }
+    return "".equals(at) ? null : at;
+  }
+
+  /** The text that the field has when it equals {@code given}. Throws if it never can. */
+  String canonical(String given) {
+    String text;
+    try {
+      text = parse(given);
+    } catch (IllegalArgumentException | DateTimeException malformed) {
+      text = "";
+    }
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException("the value of " + name + " must be " + expected());
+    }
+    return text;
+  }
+
+  private String parse(String given) {
+    if (isWholeNumber()) {
+      return Long.toString(Long.parseLong(given));
+    } else if (type == UUID.class) {
+      return UUID.fromString(given).toString();
+    } else if (type == LocalDate.class) {
+      return LocalDate.parse(given).toString();
+    }
+    return type == String.class || choices().contains(given) ? given : "";
+  }
+
+  private List<String> choices() {
+    return type.isEnum()
+        ? Stream.of(type.getEnumConstants()).map(IndexModel::textOf).toList()
+        : List.of("true", "false");
+  }
+
+  private String expected() {
+    if (type.isEnum() || type == Boolean.class) {
+      return "one of " + choices();
+    }
+    return isWholeNumber()
+        ? "a whole number"
+        : type == String.class ? "some text" : "a " + type.getSimpleName();
+  }
+}

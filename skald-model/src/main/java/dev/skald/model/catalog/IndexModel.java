@@ -1,0 +1,226 @@
+package dev.skald.model.catalog;
+
+import dev.skald.api.Index;
+import dev.skald.api.Plan;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
+import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+
+/** One index: which {@link Term} an object or a saga has in it, if any. */
+public final class IndexModel {
+  /** A saga's statuses, as clients see them. */
+  public static final List<String> STATUSES =
+      List.of("running", "compensating", "completed", "compensated");
+
+  /**
+   * What an index sees of a saga.
+   *
+   * @param awaiting a signal that it waits for, or empty
+   */
+  public record SagaFields<I>(I input, String status, String awaiting) {}
+
+  private record Filter(FieldPath field, Index.Comparison comparison, List<String> operands) {
+    boolean passes(Object record) {
+      Object value = field.valueIn(record);
+      return switch (comparison) {
+        case ONE_OF -> value != null && operands.contains(textOf(value));
+        case NONE_OF -> value == null || !operands.contains(textOf(value));
+        case BELOW -> value instanceof Number number && number.longValue() < bound();
+        case ABOVE -> value instanceof Number number && number.longValue() > bound();
+        case PRESENT -> value != null;
+        case ABSENT -> value == null;
+      };
+    }
+
+    private long bound() {
+      return Long.parseLong(operands.getFirst());
+    }
+  }
+
+  private final String type;
+  private final Index<?> declared;
+
+  /** For the fields of a saga that are text but have few values, those values. */
+  private final Map<String, List<String>> choices;
+
+  private final List<FieldPath> fields;
+  private final List<Filter> filters;
+  private final long id;
+
+  static IndexModel ofObjects(Index<?> index, ObjectModel object) {
+    Object initial = object.read(object.version(), Bytes.EMPTY);
+    return new IndexModel(
+        index, object.name(), Json.type(object.stateType()), Map.of(), object.version(), initial);
+  }
+
+  /** {@code plans} are in order of version. */
+  static IndexModel ofSagas(Index<?> index, List<SagaModel> plans) {
+    SagaModel latest = plans.getLast();
+    JavaType root =
+        Json.mapper()
+            .getTypeFactory()
+            .constructParametricType(
+                SagaFields.class,
+                MethodType.methodType(latest.saga().inputType()).wrap().returnType());
+    List<String> signals =
+        plans.stream()
+            .flatMap(plan -> plan.saga().steps().stream())
+            .filter(step -> step.kind().waits())
+            .map(Plan.Entry::name)
+            .distinct()
+            .toList();
+    Map<String, List<String>> choices = Map.of("status", STATUSES, "awaiting", signals);
+    Map<Class<?>, Integer> versions = new HashMap<>();
+    plans.forEach(plan -> versions.put(plan.saga().inputType(), plan.input().version()));
+    int migrations = versions.values().stream().mapToInt(Integer::intValue).sum();
+    return new IndexModel(index, index.saga(), root, choices, migrations, null);
+  }
+
+  private IndexModel(
+      Index<?> declared,
+      String type,
+      JavaType root,
+      Map<String, List<String>> choices,
+      int migrations,
+      @Nullable Object initial) {
+    this.declared = declared;
+    this.type = type;
+    this.choices = choices;
+    try {
+      fields =
+          declared.fields().stream()
+              .map(name -> new FieldPath(root, name).requireComparable())
+              .toList();
+      filters = declared.conditions().stream().map(condition -> filterOf(root, condition)).toList();
+    } catch (IllegalArgumentException mistake) {
+      throw new IllegalArgumentException("In " + this + ", " + mistake.getMessage(), mistake);
+    }
+    id = fingerprint(migrations, initial);
+  }
+
+  private Filter filterOf(JavaType root, Index.Condition condition) {
+    FieldPath field = new FieldPath(root, condition.field());
+    Index.Comparison comparison = condition.comparison();
+    if ((comparison == Index.Comparison.BELOW || comparison == Index.Comparison.ABOVE)
+        && !field.isWholeNumber()) {
+      throw new IllegalArgumentException(field.name + " must be a whole number");
+    }
+    return new Filter(
+        field,
+        comparison,
+        condition.operands().stream()
+            .map(value -> canonical(field.requireComparable(), textOf(value)))
+            .sorted()
+            .toList());
+  }
+
+  /** A state that was stored without a field takes it from {@code initial}, so that counts too. */
+  private long fingerprint(int migrations, @Nullable Object initial) {
+    Output out =
+        new Output(128).string(type).string(name()).varint(migrations).varint(fields.size());
+    for (FieldPath field : fields) {
+      Object value = initial == null ? null : field.valueIn(initial);
+      out.string(field.name).string(value == null ? "" : textOf(value));
+    }
+    for (Filter filter : filters) {
+      out.string(filter.field.name).string(filter.comparison.name());
+      out.bool(initial != null && filter.passes(initial)).varint(filter.operands.size());
+      filter.operands.forEach(out::string);
+    }
+    return Bytes.getLong(Sha256.of(out.toBytes()), 0);
+  }
+
+  /** A value as a look-up gives it. */
+  public static String textOf(Object value) {
+    return value instanceof Enum<?> constant ? constant.name() : value.toString();
+  }
+
+  /** A hash of its definition, so that a changed index is another one. It is stored. */
+  public long id() {
+    return id;
+  }
+
+  public String type() {
+    return type;
+  }
+
+  public String name() {
+    return declared.name();
+  }
+
+  public boolean findsSagas() {
+    return !declared.saga().isEmpty();
+  }
+
+  public List<String> fields() {
+    return declared.fields();
+  }
+
+  /** The terms of a state, or of {@link SagaFields}. It runs the application's accessors. */
+  public static List<Term> termsOf(List<IndexModel> indexes, Object record) {
+    List<Term> terms = new ArrayList<>(indexes.size());
+    for (IndexModel index : indexes) {
+      Term term = index.termOf(record);
+      if (term != null) {
+        terms.add(term);
+      }
+    }
+    return terms;
+  }
+
+  private @Nullable Term termOf(Object record) {
+    for (Filter filter : filters) {
+      if (!filter.passes(record)) {
+        return null;
+      }
+    }
+    List<String> values = new ArrayList<>(fields.size());
+    for (FieldPath field : fields) {
+      Object value = field.valueIn(record);
+      if (value == null) {
+        return null;
+      }
+      values.add(textOf(value));
+    }
+    return Term.of(id, values);
+  }
+
+  /** The term that a look-up asks for. Throws IllegalArgumentException if there can be none. */
+  public Term termFor(List<String> values) {
+    if (values.size() != fields.size()) {
+      throw new IllegalArgumentException(
+          this
+              + (fields.isEmpty()
+                  ? " takes no value"
+                  : " takes one value for each of " + fields()));
+    }
+    return Term.of(
+        id,
+        IntStream.range(0, values.size())
+            .mapToObj(i -> canonical(fields.get(i), values.get(i)))
+            .toList());
+  }
+
+  private String canonical(FieldPath field, String value) {
+    List<String> allowed = choices.get(field.name);
+    if (allowed != null && !allowed.contains(value)) {
+      throw new IllegalArgumentException(
+          "the value of " + field.name + " must be one of " + allowed);
+    }
+    return field.canonical(value);
+  }
+
+  @Override
+  public String toString() {
+    return "the index " + name() + " of " + type;
+  }
+}

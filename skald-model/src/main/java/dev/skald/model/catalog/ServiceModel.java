@@ -1,0 +1,76 @@
+package dev.skald.model.catalog;
+
+import dev.skald.api.Action;
+import dev.skald.api.HttpAction;
+import dev.skald.api.Service;
+import dev.skald.model.json.Json;
+import dev.skald.model.value.ValueCodec.Role;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One service, and the actions declared in its type. */
+public final class ServiceModel {
+  private final Service<?> service;
+  private final Map<String, ActionModel> actions = new LinkedHashMap<>();
+
+  private final int attemptMeasures;
+
+  ServiceModel(Service<?> service, Codecs codecs, Measures measures) {
+    attemptMeasures = measures.add(Measures.Kind.ATTEMPT, service.name(), "");
+    this.service = service;
+    for (Class<?> type : Declarations.nested(service.type(), Action.class)) {
+      if (!Json.typeArgument(type, Action.class, 0).getRawClass().isInstance(service.instance())) {
+        throw new IllegalArgumentException(
+            type.getName() + " must be an action of the service that it is declared in");
+      }
+      if (overridesRun(type)) {
+        throw new IllegalArgumentException(
+            type.getName() + " is an HttpAction, so it must not have a run method");
+      }
+      ActionModel action =
+          new ActionModel(
+              service.name(),
+              Declarations.storedName(type),
+              type,
+              codecs.codec(type),
+              codecs.codec(Json.typeArgument(type, Action.class, 1), Role.MESSAGE));
+      Declarations.putOnce(actions, action.name(), action, service.name() + " action");
+    }
+  }
+
+  private static boolean overridesRun(Class<?> type) {
+    return HttpAction.class.isAssignableFrom(type)
+        && Arrays.stream(type.getMethods())
+            .anyMatch(
+                method ->
+                    method.getName().equals("run")
+                        && method.getParameterCount() == 2
+                        && method.getDeclaringClass() != HttpAction.class
+                        && method.getDeclaringClass() != Action.class);
+  }
+
+  public Service<?> service() {
+    return service;
+  }
+
+  /** A position among the {@link Measures}. */
+  public int measureOfAttempt(Measures.Outcome outcome) {
+    return attemptMeasures + outcome.ordinal();
+  }
+
+  public Collection<ActionModel> actions() {
+    return actions.values();
+  }
+
+  public @Nullable ActionModel action(String name) {
+    return actions.get(name);
+  }
+
+  /** The age from which a call is no longer repeated, since the service may soon forget its key. */
+  public long oldestKeyMillis() {
+    return service().keyLifetime().toMillis() / 10 * 9;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.skald.model.catalog;
+
+import dev.skald.model.deploy.Parts;
+import dev.skald.model.deploy.Schema;
+import dev.skald.model.deploy.Schema.Use;
+import dev.skald.model.json.Codec;
+import java.util.function.Function;
+
+/** Lists a build's stored values in its schema, by names that outlast their classes. */
+record StoredTypes(Schema schema) {
+  void add(ObjectModel object, Function<Class<?>, Codec<?>> entryCodecs) {
+    add(Schema.stateOf(object.name()), Use.STATE, object.codec());
+    for (Handler handler : object.handlers()) {
+      if (handler.kind() != Handler.Kind.QUERY) {
+        add("the message of " + handler.part(), Use.MESSAGE, handler.codec());
+        add(
+            Schema.resultOf(handler.part()),
+            handler.kind() == Handler.Kind.COMMAND ? Use.COMMAND_RESULT : Use.MESSAGE,
+            handler.resultCodec());
+      }
+    }
+    object
+        .collections()
+        .forEach(
+            (name, collection) ->
+                add(
+                    "the values of collection " + object.name() + "." + name,
+                    Use.ENTRY,
+                    entryCodecs.apply(collection.valueType())));
+  }
+
+  void add(ActionModel action) {
+    String part = Parts.action(action.service(), action.name());
+    add("the fields of " + part, Use.MESSAGE, action.codec());
+    add(Schema.resultOf(part), Use.MESSAGE, action.resultCodec());
+  }
+
+  void add(SagaModel plan) {
+    add("the input of " + plan.part(), Use.MESSAGE, plan.input());
+    for (int step = 0; step < plan.saga().steps().size(); step++) {
+      String what = plan.step(step).kind().waits() ? "the signal " : "the results of step ";
+      String signal = what + plan.step(step).name() + " of " + plan.part();
+      add(signal, Use.MESSAGE, plan.signalCodec(step));
+    }
+  }
+
+  private void add(String what, Use use, Codec<?> codec) {
+    if (!codec.type().hasRawClass(Void.class)) {
+      schema.add(what, use, codec);
+    }
+  }
+}

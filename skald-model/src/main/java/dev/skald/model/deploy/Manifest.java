@@ -1,0 +1,32 @@
+package dev.skald.model.deploy;
+
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
+import java.util.SortedSet;
+
+/**
+ * What one build of an application has. It is stored and sent as JSON.
+ *
+ * @param format the newest format version of the build's release of Skald
+ * @param parts its handlers, actions and plans, as {@link Parts} names them
+ */
+public record Manifest(int format, SortedSet<String> parts, Schema schema) {
+  public byte[] toJson() {
+    return Json.write(this);
+  }
+
+  /**
+   * Whether this build reads all that {@code next} may have stored. If that has run {@code
+   * everywhere}, the cluster may have moved to its format.
+   */
+  public boolean readsAllOf(Manifest next, boolean everywhere) {
+    return (!everywhere || next.format <= format)
+        && Schema.empty().union(schema).union(next.schema).unreadableBy(schema).isEmpty();
+  }
+
+  /** Equal for builds that differ in nothing that a manifest lists. */
+  public long digest() {
+    byte[] json = toJson();
+    return Bytes.hash(json, 0, json.length);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.skald.model.deploy;
+
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Names the pieces of an application that stored work can refer to. Operators see these names. */
+public final class Parts {
+
+  private static final String ACTION = "action ";
+  private static final String PLAN = "plan ";
+
+  private static final Pattern OF_TYPE =
+      Pattern.compile("(?:handler|plan \\d+ of|prefix of) ([\\w-]+)");
+
+  private Parts() {}
+
+  public static String handler(String objectType, String name) {
+    return "handler " + objectType + "." + name;
+  }
+
+  /** A step is a handler too, but a handler of that name need not be a step. */
+  public static String undo(String objectType, String step) {
+    return "undo of " + objectType + "." + step;
+  }
+
+  public static String action(String service, String name) {
+    return ACTION + service + "." + name;
+  }
+
+  /** {@code shape} is the hash of the steps, so a plan changed in place is another part. */
+  public static String plan(String sagaType, int version, int shape) {
+    return startOfPlan(sagaType, version) + HexFormat.of().toHexDigits(shape) + ")";
+  }
+
+  private static String startOfPlan(String sagaType, int version) {
+    return PLAN + version + " of " + sagaType + " (";
+  }
+
+  /** Whether that version is among the parts, whatever its steps. */
+  public static boolean hasPlan(Collection<String> parts, String sagaType, int version) {
+    return parts.stream().anyMatch(part -> part.startsWith(startOfPlan(sagaType, version)));
+  }
+
+  static boolean isPlan(String part) {
+    return part.startsWith(PLAN);
+  }
+
+  /** A build has this if it places that object type or saga by prefix. */
+  public static String prefix(String type) {
+    return "prefix of " + type;
+  }
+
+  /** The object type or the saga that a build with this part must have. */
+  static Optional<String> typeOf(String part) {
+    Matcher matcher = OF_TYPE.matcher(part);
+    return matcher.lookingAt() ? Optional.of(matcher.group(1)) : Optional.empty();
+  }
+
+  static boolean isAction(String part) {
+    return part.startsWith(ACTION);
+  }
+}

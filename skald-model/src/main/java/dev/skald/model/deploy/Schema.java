@@ -1,0 +1,244 @@
+package dev.skald.model.deploy;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import dev.skald.model.json.Codec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The forms of data that a build reads and writes, or that any of a cluster's builds has written.
+ *
+ * @param shapes by id
+ * @param values by names that outlast their classes, such as {@code the state of wallet}
+ * @param migrated the records, other than states, that have migrations, by their names in Java
+ */
+public record Schema(
+    SortedMap<String, Shape> shapes,
+    SortedMap<String, Value> values,
+    SortedMap<String, Migrated> migrated) {
+  private static final String RESULT = "the result of ";
+
+  /** The most paths that one sentence names. */
+  private static final int MAX_PATHS = 10;
+
+  /** What a stored value is for. The names are stored. */
+  public enum Use {
+    STATE,
+    /** A collection's value. */
+    ENTRY,
+    /** Anything else that is stored, which is only ever read. */
+    MESSAGE,
+    /** It is stored only while a saga holds it, and most commands only answer clients. */
+    COMMAND_RESULT
+  }
+
+  /**
+   * One kind of stored value.
+   *
+   * @param versions the ids of its shapes after each number of migrations. A build has one for
+   *     each, and a cluster's history has all that were written.
+   * @param initial for each version in a build, the paths at which its initial state has a record
+   */
+  public record Value(Use use, List<SortedSet<String>> versions, List<SortedSet<String>> initial) {}
+
+  /** {@code storedNames} are those that stay the same when its class is renamed. */
+  public record Migrated(int migrations, SortedSet<String> storedNames) {
+    private Migrated union(Migrated other) {
+      SortedSet<String> names = new TreeSet<>(storedNames);
+      names.addAll(other.storedNames);
+      return new Migrated(Math.max(migrations, other.migrations), names);
+    }
+  }
+
+  /** The manifest of a release up to 0.3.0 has none of these. */
+  public Schema {
+    shapes = requireNonNullElseGet(shapes, TreeMap::new);
+    values = requireNonNullElseGet(values, TreeMap::new);
+    migrated = requireNonNullElseGet(migrated, TreeMap::new);
+  }
+
+  public static Schema empty() {
+    return new Schema(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+  }
+
+  public static String stateOf(String objectType) {
+    return "the state of " + objectType;
+  }
+
+  /** The object types that have a state here, as placed before there were prefixes. */
+  public Placements byWholeKey() {
+    SortedMap<String, Boolean> byPrefix = new TreeMap<>();
+    values.forEach(
+        (what, value) -> {
+          if (value.use == Use.STATE) {
+            byPrefix.put(what.substring(stateOf("").length()), false);
+          }
+        });
+    return new Placements(byPrefix);
+  }
+
+  /** {@code part} is a handler or an action. */
+  public static String resultOf(String part) {
+    return RESULT + part;
+  }
+
+  /** Adds a value of this build's, with the old type of each of its migrations. */
+  public void add(String what, Use use, Codec<?> codec) {
+    List<SortedSet<String>> versions = new ArrayList<>();
+    List<SortedSet<String>> initial = new ArrayList<>();
+    for (int version = 0; version <= codec.version(); version++) {
+      Codec<?> then = codec.earlier(version);
+      versions.add(new TreeSet<>(Set.of(ShapeGraph.add(then.model(), shapes))));
+      initial.add(new TreeSet<>());
+      if (use == Use.STATE) {
+        ShapeGraph.addRecordPaths(
+            then.stored().model(), then.stored().initial(), "", initial.getLast());
+      }
+    }
+    values.put(what, new Value(use, versions, initial));
+  }
+
+  public void addRecord(String javaName, String storedName, int migrations) {
+    migrated.merge(
+        javaName, new Migrated(migrations, new TreeSet<>(Set.of(storedName))), Migrated::union);
+  }
+
+  /** Notes that a value has been written in that shape, after that many migrations. */
+  public void addWritten(String what, Use use, int version, Set<String> ids) {
+    List<SortedSet<String>> versions = new ArrayList<>();
+    if (values.containsKey(what)) {
+      values.get(what).versions.forEach(earlier -> versions.add(new TreeSet<>(earlier)));
+    }
+    while (versions.size() <= version) {
+      versions.add(new TreeSet<>());
+    }
+    versions.get(version).addAll(ids);
+    values.put(what, new Value(use, versions, List.of()));
+  }
+
+  /** All that this cluster may have written, once it has also run {@code build}. */
+  public Schema union(Schema build) {
+    Schema all = new Schema(new TreeMap<>(shapes), new TreeMap<>(values), new TreeMap<>(migrated));
+    all.shapes.putAll(build.shapes);
+    // A migration's old type only reads, so only the last shape is written.
+    build.values.forEach(
+        (what, value) ->
+            all.addWritten(what, value.use, value.versions.size() - 1, value.versions.getLast()));
+    build.migrated.forEach((name, record) -> all.migrated.merge(name, record, Migrated::union));
+    return all;
+  }
+
+  /** This history, once sagas hold no command's result that {@code build} can't read. */
+  public Schema withResultsOf(Schema build) {
+    Schema rest = union(empty());
+    commandsUnreadableBy(build).forEach(command -> rest.values.remove(resultOf(command)));
+    return rest.union(build);
+  }
+
+  /** The commands whose results, in some form that they have had, {@code build} could not read. */
+  public List<String> commandsUnreadableBy(Schema build) {
+    List<String> commands = new ArrayList<>();
+    build.values.forEach(
+        (what, next) -> {
+          if (next.use == Use.COMMAND_RESULT
+              && (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty())) {
+            commands.add(what.substring(RESULT.length()));
+          }
+        });
+    return commands;
+  }
+
+  /**
+   * Why {@code build} could not read and change all that has been written in these forms, a
+   * sentence each. Commands' results are left to {@link #commandsUnreadableBy}.
+   */
+  public List<String> unreadableBy(Schema build) {
+    List<String> reasons = new ArrayList<>();
+    migrated.forEach(
+        (name, record) -> {
+          if (build.migrationsOf(name, record.storedNames) < record.migrations) {
+            reasons.add(lacksMigration(name, record.migrations));
+          }
+        });
+    boolean namedRecords = !reasons.isEmpty();
+    build.values.forEach(
+        (what, next) -> {
+          if (next.use == Use.COMMAND_RESULT) {
+            return;
+          } else if (!lacksMigrations(what, next)) {
+            reasons.addAll(obstacles(what, next, build));
+          } else if (next.use == Use.STATE || !namedRecords) {
+            reasons.addFirst(lacksMigration(what, written(what).size() - 1));
+          }
+        });
+    return reasons;
+  }
+
+  private List<SortedSet<String>> written(String what) {
+    Value stored = values.get(what);
+    return stored == null ? List.of() : stored.versions;
+  }
+
+  private boolean lacksMigrations(String what, Value next) {
+    return next.versions.size() < written(what).size();
+  }
+
+  /** A value is migrated only when it is next used, so every version may still be stored. */
+  private List<String> obstacles(String what, Value next, Schema build) {
+    List<String> reasons = new ArrayList<>();
+    List<SortedSet<String>> written = written(what);
+    for (int version = 0; version < written.size(); version++) {
+      ShapeChange change = new ShapeChange(this, written.get(version), build, next, version);
+      if (version < next.versions.size() - 1) {
+        change.unreadable.addAll(change.unknown);
+        String old = "migration " + (version + 1) + " of " + what;
+        add(reasons, "The old type of %s can't read what is stored at %s.", old, change.unreadable);
+      } else {
+        add(reasons, "It changes %s at %s without a migration.", what, change.unreadable);
+        add(
+            reasons,
+            "It lacks a stored field of %s at %s, so turns that change such a value would wait. Keep the field, or add a migration.",
+            what,
+            change.erased);
+      }
+      add(
+          reasons,
+          "It adds a field to %s at %s that stored values lack. Give it a value with @Added.",
+          what,
+          change.unfilled);
+    }
+    return reasons;
+  }
+
+  private static void add(
+      List<String> reasons, String sentence, String what, Collection<String> paths) {
+    if (!paths.isEmpty()) {
+      String first = String.join(", ", paths.stream().limit(MAX_PATHS).toList());
+      reasons.add(sentence.formatted(what, paths.size() > MAX_PATHS ? first + " and more" : first));
+    }
+  }
+
+  /** Those of the record with that name in Java or, if there is none, with one of those stored. */
+  private int migrationsOf(String javaName, Set<String> storedNames) {
+    return migrated.containsKey(javaName)
+        ? requireNonNull(migrated.get(javaName)).migrations
+        : migrated.values().stream()
+            .filter(other -> !Collections.disjoint(other.storedNames, storedNames))
+            .mapToInt(Migrated::migrations)
+            .max()
+            .orElse(0);
+  }
+
+  private static String lacksMigration(String of, int number) {
+    return "It lacks migration " + number + " of " + of + ", which this cluster has run.";
+  }
+}

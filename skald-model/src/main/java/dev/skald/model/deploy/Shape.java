@@ -1,0 +1,48 @@
+package dev.skald.model.deploy;
+
+import java.util.SortedMap;
+import java.util.SortedSet;
+
+/**
+ * One stored type, without its code, so that two builds can be compared. A {@link Schema} files it
+ * under an id.
+ *
+ * @param type the simple name of a single value's class, or {@code List} for a list. It is empty if
+ *     an earlier release recorded the shape, since those told only the kind.
+ * @param parts the ids of what it holds: a record's fields by name, a choice's members by tag, and
+ *     otherwise under {@link #ITEM} and {@link #KEY}
+ * @param names an enum's constants, or those fields of a record that are {@code @Added}
+ */
+public record Shape(
+    Kind kind, String type, SortedMap<String, String> parts, SortedSet<String> names) {
+  public static final String ITEM = "*";
+  public static final String KEY = "(key)";
+
+  /** The names are stored. */
+  public enum Kind {
+    BOOLEAN,
+    WHOLE,
+    NUMBER,
+    TEXT,
+    ENUM,
+    /** An {@code Optional}, or a field that is {@code @Nullable}. */
+    MAYBE,
+    LIST,
+    SET,
+    MAP,
+    RECORD,
+    /** A record that keeps the fields which it does not know. */
+    OPEN_RECORD,
+    CHOICE,
+    /** JSON that is kept as it is. */
+    RAW,
+    /** A result that can only be shown to clients. */
+    UNSTORABLE,
+    /** An earlier release did not record what is here. */
+    UNRECORDED
+  }
+
+  boolean isRecord() {
+    return kind == Kind.RECORD || kind == Kind.OPEN_RECORD;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.skald.model.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.model.deploy.Schema.Use;
+import dev.skald.model.deploy.Shape.Kind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares shapes that builds have written with the one that must now read them, by the codec's
+ * rules. It gathers the paths of what would go wrong, such as {@code /address/zip}.
+ */
+final class ShapeChange {
+  /** The classes that hold every value of each number's. Any other must stay as it is. */
+  private static final List<List<String>> WIDENINGS =
+      List.of(
+          List.of("Byte", "Short", "Integer", "Long", "BigInteger", "BigDecimal"),
+          List.of("Byte", "Short", "Integer", "Double"),
+          List.of("Float", "Double"));
+
+  private static final Map<String, String> BOXES =
+      Map.of(
+          "boolean", "Boolean",
+          "byte", "Byte",
+          "short", "Short",
+          "int", "Integer",
+          "long", "Long",
+          "float", "Float",
+          "double", "Double",
+          "char", "Character");
+
+  private static final Set<Kind> MAY_BE_EMPTY = Set.of(Kind.MAYBE, Kind.LIST, Kind.SET, Kind.MAP);
+
+  private static final Set<Kind> SINGLE =
+      Set.of(Kind.BOOLEAN, Kind.WHOLE, Kind.NUMBER, Kind.TEXT, Kind.ENUM);
+
+  /** Two shapes are compared once, and again wherever the initial state has such a value. */
+  private record Visit(String written, String read, @Nullable String initialPath) {}
+
+  /**
+   * What the reader can't read at all: another type, a constant or a tag that it lacks, a rename.
+   */
+  final SortedSet<String> unreadable = new TreeSet<>();
+
+  /** The stored fields that the reader lacks, and those of them that a write would erase. */
+  final SortedSet<String> unknown = new TreeSet<>();
+
+  final SortedSet<String> erased = new TreeSet<>();
+
+  /** The reader's added fields that nothing gives a value. */
+  final SortedSet<String> unfilled = new TreeSet<>();
+
+  private final Map<String, Shape> writtenShapes;
+  private final Map<String, Shape> readShapes;
+  private final Use use;
+  private final Set<String> initial;
+  private final Set<Visit> visited = new HashSet<>();
+
+  /** Compares what has been {@code written} with that version of {@code build}'s {@code value}. */
+  ShapeChange(Schema history, Set<String> written, Schema build, Schema.Value value, int version) {
+    writtenShapes = history.shapes();
+    readShapes = build.shapes();
+    use = value.use();
+    initial = value.initial().get(version);
+    written.forEach(id -> compare(id, value.versions().get(version).first(), ""));
+  }
+
+  private void compare(String writtenId, String readId, String path) {
+    if (writtenId.equals(readId)) {
+      return;
+    }
+    Shape written = requireNonNull(writtenShapes.get(writtenId));
+    Shape read = requireNonNull(readShapes.get(readId));
+    if (written.kind() == Kind.UNRECORDED || written.kind() == Kind.UNSTORABLE || readsAny(read)) {
+      return;
+    } else if (read.kind() == Kind.MAYBE) {
+      compare(contentOf(writtenId, written), contentOf(readId, read), path);
+    } else if (written.kind() == Kind.MAYBE && !BOXES.containsKey(read.type())) {
+      compare(contentOf(writtenId, written), readId, path);
+    } else if (!fits(written, read) || mayBeNull(written, read) || keysChangeForm(written, read)) {
+      unreadable.add(path.isEmpty() ? "/" : path);
+    } else if (written.kind() == Kind.ENUM && read.kind() == Kind.ENUM) {
+      lacked(written.names(), read.names()).forEach(name -> unreadable.add(path + "/" + name));
+    } else if (!written.parts().isEmpty() || read.isRecord()) {
+      boolean inInitial =
+          initial.stream().anyMatch(record -> (record + "/").startsWith(path + "/"));
+      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null))) {
+        compareParts(written, read, path);
+      }
+    }
+  }
+
+  private void compareParts(Shape written, Shape read, String path) {
+    List<String> lacked = lacked(written.parts().keySet(), read.parts().keySet());
+    if (read.isRecord()) {
+      compareFields(lacked, lacked(read.parts().keySet(), written.parts().keySet()), read, path);
+    } else {
+      lacked.forEach(tag -> unreadable.add(path + "/" + tag));
+    }
+    written
+        .parts()
+        .forEach(
+            (name, part) -> {
+              String reader = read.parts().get(name);
+              if (reader != null) {
+                compare(part, reader, path + "/" + name);
+              }
+            });
+  }
+
+  private void compareFields(List<String> lacked, List<String> added, Shape read, String path) {
+    boolean rewritten = use == Use.STATE || use == Use.ENTRY;
+    boolean kept = (use == Use.STATE && path.isEmpty()) || read.kind() == Kind.OPEN_RECORD;
+    for (String field : lacked) {
+      unknown.add(path + "/" + field);
+      if (!added.isEmpty()) {
+        unreadable.add(path + "/" + field); // That is what a rename looks like.
+      } else if (!kept && rewritten) {
+        erased.add(path + "/" + field);
+      }
+    }
+    for (String field : added) {
+      Shape value = requireNonNull(readShapes.get(read.parts().get(field)));
+      boolean filled =
+          initial.contains(path)
+              || read.names().contains(field)
+              || MAY_BE_EMPTY.contains(value.kind())
+              || value.type().equals("byte[]");
+      if (!filled && rewritten && lacked.isEmpty()) {
+        unfilled.add(path + "/" + field);
+      }
+    }
+  }
+
+  /** Nothing keeps a null out of a {@code Long}, even one that is not {@code @Nullable}. */
+  private static boolean mayBeNull(Shape written, Shape read) {
+    return BOXES.containsKey(read.type())
+        && !written.type().isEmpty()
+        && !BOXES.containsKey(written.type());
+  }
+
+  /** A map is stored as an object if each key is a single value, and otherwise as pairs. */
+  private boolean keysChangeForm(Shape written, Shape read) {
+    return written.kind() == Kind.MAP
+        && written.parts().containsKey(Shape.KEY)
+        && hasSingleKeys(written, writtenShapes) != hasSingleKeys(read, readShapes);
+  }
+
+  private static boolean hasSingleKeys(Shape map, Map<String, Shape> shapes) {
+    return SINGLE.contains(requireNonNull(shapes.get(map.parts().get(Shape.KEY))).kind());
+  }
+
+  private static boolean readsAny(Shape read) {
+    return read.kind() == Kind.RAW && Set.of("Object", "JsonNode").contains(read.type());
+  }
+
+  /** Whether every value of one is a value of the other, as far as their own level goes. */
+  private static boolean fits(Shape written, Shape read) {
+    boolean vague = written.type().isEmpty();
+    String from = BOXES.getOrDefault(written.type(), written.type());
+    String to = BOXES.getOrDefault(read.type(), read.type());
+    Kind kind = read.kind();
+    return switch (written.kind()) {
+      case WHOLE, NUMBER ->
+          vague
+              ? kind == written.kind() || kind == Kind.NUMBER
+              : from.equals(to) || widens(from, to);
+      case TEXT ->
+          vague ? kind == Kind.TEXT || kind == Kind.ENUM : from.equals(to) || to.equals("String");
+      case ENUM -> kind == Kind.ENUM || to.equals("String");
+      case LIST -> kind == Kind.LIST || (vague && kind == Kind.SET);
+      case SET -> kind == Kind.LIST || kind == Kind.SET;
+      case RECORD, OPEN_RECORD -> read.isRecord();
+      case RAW -> from.equals(to);
+      case BOOLEAN, MAP, CHOICE -> kind == written.kind();
+      case MAYBE, UNSTORABLE, UNRECORDED -> false;
+    };
+  }
+
+  private static boolean widens(String from, String to) {
+    return WIDENINGS.stream()
+        .anyMatch(chain -> chain.contains(from) && chain.indexOf(from) < chain.indexOf(to));
+  }
+
+  private static String contentOf(String id, Shape shape) {
+    return shape.kind() == Kind.MAYBE ? requireNonNull(shape.parts().get(Shape.ITEM)) : id;
+  }
+
+  private static List<String> lacked(Set<String> names, Set<String> by) {
+    return names.stream().filter(name -> !by.contains(name)).toList();
+  }
+}

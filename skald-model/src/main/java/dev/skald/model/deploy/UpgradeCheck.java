@@ -1,0 +1,127 @@
+package dev.skald.model.deploy;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Readies a cluster for another build, or refuses one that would strand work. {@code skald upgrade}
+ * and the test kit both run it before they restart any node.
+ */
+public final class UpgradeCheck {
+  private static final long POLL_MILLIS = 250;
+
+  /** The way to a cluster, and to the passing of time. */
+  public interface Cluster {
+    /** Throws {@link Refused} if the directory does. */
+    BuildsView announce(Announcement next);
+
+    void withdraw();
+
+    /** One page of {@code {"needs": [{"part", "count"}], "next"}}. */
+    JsonNode needs(String cursor);
+
+    long millis();
+
+    void sleep(long millis);
+  }
+
+  /** The build must not be deployed, for the reason in the message. */
+  public static final class Refused extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public Refused(String reason) {
+      super(reason);
+    }
+  }
+
+  private final Cluster cluster;
+  private final Manifest build;
+
+  public UpgradeCheck(Cluster cluster, Manifest build) {
+    this.cluster = cluster;
+    this.build = build;
+  }
+
+  /**
+   * Stops new work that the build could not do, and waits for what is left of it to end. On success
+   * the build stays announced until every node runs it.
+   *
+   * @param firmTimeoutMillis bounds the last wait, during which some handlers' turns are put off
+   */
+  public void run(long timeoutMillis, long firmTimeoutMillis) {
+    try {
+      // Running sagas may need any part in order to end, so at first only clients are held back.
+      drain(false, timeoutMillis, part -> lacks(part) && !Parts.isAction(part));
+      drain(true, firmTimeoutMillis, part -> true);
+    } catch (Refused refused) {
+      cluster.withdraw();
+      throw refused;
+    }
+  }
+
+  /** Announces the build whatever it would strand. */
+  public void force() {
+    cluster.announce(new Announcement(build, true, true));
+  }
+
+  private void drain(boolean firm, long timeoutMillis, Predicate<String> counts) {
+    long deadline = cluster.millis() + timeoutMillis;
+    while (true) {
+      BuildsView view = cluster.announce(new Announcement(build, firm, false));
+      if (view.leaving().isEmpty()) {
+        return;
+      }
+      Predicate<String> leaving = counts.and(part -> lacks(part) || view.leaving().contains(part));
+      Map<String, Long> stranded = stranded(leaving);
+      if (firm && view.heard() && stranded.isEmpty()) {
+        // A message may have gone from a shard that was read late to one that was read early.
+        stranded = stranded(leaving);
+      }
+      if (view.heard() && stranded.isEmpty()) {
+        return;
+      }
+      if (cluster.millis() >= deadline) {
+        throw new Refused(
+            stranded.isEmpty() ? "Some nodes have not heard of the new build." : explain(stranded));
+      }
+      cluster.sleep(POLL_MILLIS);
+    }
+  }
+
+  private Map<String, Long> stranded(Predicate<String> counts) {
+    Map<String, Long> stranded = new TreeMap<>();
+    String cursor = "";
+    do {
+      JsonNode page = cluster.needs(cursor);
+      for (JsonNode need : page.path("needs")) {
+        String part = need.path("part").asString();
+        if (counts.test(part)) {
+          stranded.merge(part, need.path("count").asLong(), Long::sum);
+        }
+      }
+      cursor = page.hasNonNull("next") ? page.get("next").asString() : "";
+    } while (!cursor.isEmpty());
+    return stranded;
+  }
+
+  private boolean lacks(String part) {
+    return !build.parts().contains(part);
+  }
+
+  private String describe(String part) {
+    return lacks(part) ? part : "a migration of the result of " + part;
+  }
+
+  private String explain(Map<String, Long> stranded) {
+    String end =
+        stranded.keySet().stream().anyMatch(Parts::isPlan)
+            ? ". To give new sagas an earlier plan while those finish, use skald route."
+            : ".";
+    return stranded.entrySet().stream()
+        .map(need -> describe(need.getKey()) + ", needed by " + need.getValue())
+        .collect(Collectors.joining("; ", "It lacks code that stored work needs: ", end));
+  }
+}

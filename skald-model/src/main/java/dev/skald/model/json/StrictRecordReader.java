@@ -1,0 +1,132 @@
+package dev.skald.model.json;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.core.util.Named;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.std.StdDeserializer;
+
+/**
+ * Reads a client's record through its canonical constructor. Every field must be known, and only an
+ * optional one may be missing or null.
+ */
+final class StrictRecordReader extends StdDeserializer<Object> {
+  private record Field(String name, boolean optional, ValueDeserializer<Object> reader) {}
+
+  private final JavaType type;
+  private final Constructor<?> constructor;
+  private Field[] fields = {};
+
+  @SuppressWarnings("NullAway.Init") // Jackson calls resolve() before any read.
+  private PropertyNameMatcher names;
+
+  StrictRecordReader(JavaType type) {
+    super(type);
+    this.type = type;
+    constructor = canonicalConstructor(type.getRawClass());
+    constructor.setAccessible(true);
+  }
+
+  static Constructor<?> canonicalConstructor(Class<?> record) {
+    Class<?>[] parameters =
+        Arrays.stream(record.getRecordComponents())
+            .map(RecordComponent::getType)
+            .toArray(Class<?>[]::new);
+    try {
+      return record.getDeclaredConstructor(parameters);
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException(record + " has no canonical constructor", e);
+    }
+  }
+
+  @Override
+  public void resolve(DeserializationContext context) {
+    List<Field> found = new ArrayList<>();
+    for (RecordField field : RecordField.of(type)) {
+      found.add(
+          new Field(
+              field.name(), field.optional(), context.findRootValueDeserializer(field.type())));
+    }
+    fields = found.toArray(Field[]::new);
+    names =
+        context
+            .tokenStreamFactory()
+            .constructNameMatcher(
+                found.stream().map(field -> Named.fromString(field.name)).toList(), false);
+  }
+
+  @Override
+  public boolean isCachable() {
+    return true;
+  }
+
+  @Override
+  public Object deserialize(JsonParser parser, DeserializationContext context) {
+    // After a type's tag, the parser is already inside the object.
+    int index =
+        switch (parser.currentToken()) {
+          case START_OBJECT -> parser.nextNameMatch(names);
+          case PROPERTY_NAME -> parser.currentNameMatch(names);
+          case END_OBJECT -> PropertyNameMatcher.MATCH_END_OBJECT;
+          default -> throw Problems.field(parser, "must be an object");
+        };
+    @Nullable Object[] values = new Object[fields.length];
+    for (; index != PropertyNameMatcher.MATCH_END_OBJECT; index = parser.nextNameMatch(names)) {
+      if (index < 0) {
+        List<String> known = Arrays.stream(fields).map(Field::name).toList();
+        throw Problems.field(parser, "is unknown; the fields are " + known)
+            .prependPath(type, parser.currentName());
+      }
+      try {
+        values[index] = read(fields[index], parser, context);
+      } catch (JacksonException e) {
+        throw e.prependPath(type, fields[index].name);
+      }
+    }
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == null) {
+        if (!fields[i].optional) {
+          throw Problems.field(parser, "is required").prependPath(type, fields[i].name);
+        }
+        values[i] = fields[i].reader.getNullValue(context);
+      }
+    }
+    return construct(values, parser);
+  }
+
+  private static @Nullable Object read(
+      Field field, JsonParser parser, DeserializationContext context) {
+    Object value =
+        parser.nextToken() == JsonToken.VALUE_NULL
+            ? null
+            : field.reader.deserialize(parser, context);
+    if (value == null && !field.optional) {
+      throw Problems.field(parser, "must not be null");
+    }
+    return value;
+  }
+
+  private Object construct(@Nullable Object[] values, JsonParser parser) {
+    try {
+      return constructor.newInstance(values);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof VirtualMachineError fatal) {
+        throw fatal;
+      }
+      throw Problems.refused(parser, e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw Problems.refused(parser, e);
+    }
+  }
+}
