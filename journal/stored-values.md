@@ -101,6 +101,17 @@ listed refuses their claims. If an upgraded leader dies, an old replica may stil
 
 On three real nodes, `skald upgrade` added a field to a list's items under 100 sagas a second with a deadline of 10 s. All 5,577 completed, in one run.
 
+That still undid sagas whenever the wait outlasted their deadline. No rule for leadership can mend it, since the node that died may be the only one with the new build.
+Nor can the old build write the value without losing the field. So the saga has to wait, and the question was for how long.
+
+| option | outcome |
+| --- | --- |
+| No deadline runs while any step waits for another build | Not built. After a forced deploy that build never comes, and stock would stay held. |
+| When the deadline comes, put it off if a node is outdated | Not built. The roll can end between two attempts, which are up to 10 s apart, and the deadline would then undo a saga that was about to succeed. |
+| Each time a step comes back while a node is outdated, the deadline begins anew from the next attempt | Chosen. It costs other sagas nothing. A child tells its parent, whose deadline would otherwise undo the tree. |
+
+In `RolledOutFieldTest` the only upgraded node is down for 18 s, with deadlines of 10 s. Sagas were undone without the rule, and none is with it.
+
 ## Values of earlier formats
 
 A frozen Jackson reader opens them, and the next write converts them. It has none of the old probes. For a type whose annotations could drop or replace

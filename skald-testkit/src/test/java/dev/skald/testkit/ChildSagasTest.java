@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -208,6 +209,45 @@ class ChildSagasTest {
     assertThat(sim.start(PAYROLL, "may", Payroll.of(sellers, "ada")).result(Integer.class))
         .isEqualTo(sellers);
     assertThat(bank.standing).hasSize(sellers);
+  }
+
+  @Test
+  void wideStepsShareTheirShardsWindowAndGiveItBack() {
+    AtomicInteger atWork = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    Saga<String, ?> counted =
+        Saga.of(
+            "counted",
+            String.class,
+            plan -> {
+              plan.step(
+                  "transfer",
+                  (seller, done) -> {
+                    most.accumulateAndGet(atWork.incrementAndGet(), Math::max);
+                    return new Bank.Transfer(seller);
+                  });
+              return plan.step(
+                  "credit",
+                  (seller, done) -> {
+                    atWork.decrementAndGet();
+                    return new Seller.Credit().to(seller);
+                  });
+            });
+    List<String> sellers = Payroll.of(100, "ada").sellers;
+    Saga<String, ?> region =
+        Saga.of(
+            "region",
+            String.class,
+            plan -> plan.children("pay", counted, (name, done) -> sellers, name -> name));
+    Saga<Payroll, ?> world =
+        parent(plan -> plan.children("each", region, (all, done) -> all.sellers, name -> name));
+    Sim sim = Sim.of(app(bank, counted, region, world));
+
+    assertThat(sim.start(world, "may", Payroll.of(40, "eu")).await()).isEqualTo(Status.COMPLETED);
+    assertThat(most.getAndSet(0)).isLessThan(40 * sellers.size() / 2);
+
+    assertThat(sim.start(world, "june", Payroll.of(1, "eu")).await()).isEqualTo(Status.COMPLETED);
+    assertThat(most.get()).isGreaterThan(sellers.size() / 2);
   }
 
   @Test

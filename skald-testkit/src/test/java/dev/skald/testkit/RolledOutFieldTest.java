@@ -16,11 +16,15 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A build that adds a field to a list's items is rolled out under load, and no saga is undone. */
 class RolledOutFieldTest {
   private static final Duration DEADLINE = Duration.ofSeconds(10);
+  private static final Duration LIMIT = Duration.ofSeconds(8);
   private static final int SHELVES = 12;
 
   record OldShelf(List<Hold> holds) {
@@ -55,29 +59,33 @@ class RolledOutFieldTest {
     }
   }
 
-  private static final App OLD =
-      App.named("shop")
-          .object("shelf", new OldShelf(List.of()))
-          .saga(
-              Saga.of(
-                  "buy",
-                  String.class,
-                  plan ->
-                      plan.deadline(DEADLINE)
-                          .step("take", (key, done) -> new OldShelf.Take().to(key))));
+  private static final App OLD = app(new OldShelf(List.of()), new OldShelf.Take());
+  private static final App NEW = app(new NewShelf(List.of()), new NewShelf.Take());
 
-  private static final App NEW =
-      App.named("shop")
-          .object("shelf", new NewShelf(List.of()))
-          .saga(
-              Saga.of(
-                  "buy",
-                  String.class,
-                  plan ->
-                      plan.deadline(DEADLINE)
-                          .step("take", (key, done) -> new NewShelf.Take().to(key))));
+  private static App app(Record shelf, Step<?> take) {
+    Saga<String, ?> buy =
+        Saga.of(
+            "buy",
+            String.class,
+            plan ->
+                plan.deadline(DEADLINE).step("take", (key, done) -> take.to(key)).within(LIMIT));
+    Saga<String, ?> line = parent("line", buy);
+    return App.named("shop")
+        .object("shelf", shelf)
+        .saga(buy)
+        .saga(line)
+        .saga(parent("basket", line));
+  }
+
+  private static Saga<String, ?> parent(String name, Saga<String, ?> child) {
+    return Saga.of(
+        name,
+        String.class,
+        plan -> plan.deadline(DEADLINE).child("part", child, (key, done) -> key).within(LIMIT));
+  }
 
   private final Cluster cluster = new Cluster(OLD, new Layout(3, 1, 6, Settings.DEFAULT), 1, null);
+  private String saga = "buy";
   private int started;
 
   /** Buys from every shelf once a second, for longer than a saga may take. */
@@ -90,8 +98,8 @@ class RolledOutFieldTest {
     }
   }
 
-  private static Request start(int number, int waitMillis) {
-    return Request.start("buy", "o" + number, Json.write("s" + number % SHELVES), waitMillis);
+  private Request start(int number, int waitMillis) {
+    return Request.start(saga, "o" + number, Json.write("s" + number % SHELVES), waitMillis);
   }
 
   private void restart(int index, App build) {
@@ -104,10 +112,14 @@ class RolledOutFieldTest {
   }
 
   private void assertAllCompleted() {
-    for (int number = 0; number < started; number++) {
-      assertThat(new String(cluster.ask(cluster.node(0), start(number, 20_000)).body(), UTF_8))
-          .contains("completed");
-    }
+    assertThat(outcomes()).allMatch(outcome -> outcome.contains("completed"));
+  }
+
+  private List<String> outcomes() {
+    return IntStream.range(0, started)
+        .mapToObj(number -> cluster.ask(cluster.node(0), start(number, 20_000)))
+        .map(answer -> new String(answer.body(), UTF_8))
+        .toList();
   }
 
   private long shardsLedBy(int node) {
@@ -122,6 +134,30 @@ class RolledOutFieldTest {
     }
 
     assertAllCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"buy", "basket"})
+  void orWhenTheOnlyUpgradedNodeFailsAndOldOnesTakeOver(String plan) {
+    saga = plan;
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    restart(0, NEW);
+
+    restart(0, NEW);
+
+    assertAllCompleted();
+  }
+
+  @Test
+  void butDeadlinesRunAgainOnceTheNewBuildHasBeenForcedOut() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    restart(0, NEW);
+
+    restart(0, OLD);
+
+    assertThat(outcomes())
+        .anyMatch(outcome -> outcome.contains("compensated"))
+        .noneMatch(outcome -> outcome.contains("running"));
   }
 
   @Test

@@ -359,6 +359,22 @@ class StepOptionsTest {
     assertThat(cards.byKey.values()).contains(last).doesNotContain("declined spare");
   }
 
+  @Test
+  void aFallbackThatOutlastsTheLimitIsNamed() {
+    Saga<String, String> saga =
+        order(
+            plan ->
+                plan.step("charge", (card, done) -> new Cards.Charge(card))
+                    .within(ofSeconds(5))
+                    .orElse("backup", (card, done) -> new Cards.Charge("spare")));
+    cards.silent.add("spare");
+    Sim sim = Sim.of(app(cards, saga));
+    SagaRun<String> run = sim.start(saga, "o", "visa");
+    sim.advance(ofSeconds(7));
+
+    assertThat(run.reason()).isEqualTo("its step backup did not end within its time limit");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLimitBoundsChildrenAndEndsWithItsStep(boolean silent) {

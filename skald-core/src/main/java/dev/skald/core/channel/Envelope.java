@@ -371,7 +371,9 @@ public sealed interface Envelope {
       REFUSED,
       /** One of its undos waits. See {@link Waiting}. */
       UNDO_WAITS,
-      ENDED
+      ENDED,
+      /** One of its steps waits for an upgrade. {@code detail} is the time of its next attempt. */
+      AWAITS_UPGRADE
     }
 
     @Override

@@ -21,10 +21,7 @@ import dev.skald.model.wire.Input;
  * Sends a saga's starts and orders to its children, and its reports to its parent. {@link
  * FamilyInbox} takes them in. See journal/child-sagas.md.
  */
-record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
-  /** How many of a step's children are at work at once, not counting any that are held up. */
-  private static final int WINDOW = 256;
-
+record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWindow window) {
   ChildRows childrenOf(SagaRow saga, int branch) {
     return new ChildRows(context.rows, saga, branch);
   }
@@ -54,8 +51,9 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
   void advance(SagaRow saga, int index) {
     Branch branch = saga.branches.get(index);
     ChildRows children = childrenOf(saga, index);
+    int share = window.join(saga.keyOf(index), children.count());
     if (branch.state == Branch.State.PENDING) {
-      while (children.count(State.STARTED) < WINDOW && children.count(State.QUEUED) > 0) {
+      while (children.count(State.STARTED) < share && children.count(State.QUEUED) > 0) {
         startNext(saga, index, children);
       }
       if (children.count(State.PREPARED) == children.count()) {
@@ -63,7 +61,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
       }
     } else if (branch.state == Branch.State.FINISHING || branch.state == Branch.State.UNDOING) {
       boolean undo = branch.state == Branch.State.UNDOING;
-      for (int next; children.count(State.TOLD) < WINDOW && (next = children.nextToTell()) >= 0; ) {
+      for (int next; children.count(State.TOLD) < share && (next = children.nextToTell()) >= 0; ) {
         Child child = children.get(next);
         if (child.state() != State.ENDED) {
           order(saga, index, next, child, undo ? ChildOrder.Verb.UNDO : ChildOrder.Verb.FINISH);
@@ -73,6 +71,9 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal) {
       if (children.count(State.ENDED) == children.started()) {
         branch.settle(undo ? Branch.State.CLOSED : Branch.State.APPLIED);
       }
+    }
+    if (children.count(State.STARTED) + children.count(State.TOLD) == 0) {
+      window.leave(saga.keyOf(index));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.skald.core.digest.RequestBody;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.saga.ChildRows.State;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
 
 /** Takes in what {@link Family} sends between parents and their children. */
 record FamilyInbox(
@@ -109,6 +110,7 @@ record FamilyInbox(
         machine.decideToUndo(saga, step, child.address() + ": " + reason);
       }
       case UNDO_WAITS -> machine.relativeWaits(saga);
+      case AWAITS_UPGRADE -> machine.awaitUpgrade(saga, index, new Input(report.detail()).i64());
       case ENDED -> {
         if (child.state() != State.ENDED && saga.status == SagaRow.Status.COMPENSATING) {
           journal.child(saga, index, child.address(), Entry.Verdict.UNDONE, Bytes.EMPTY);

@@ -19,6 +19,7 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ final class SagaMachine {
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
     tries = new Tries(context, planner);
-    family = new Family(context, outbox, journal);
+    family = new Family(context, outbox, journal, new ChildWindow());
   }
 
   void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
@@ -150,8 +151,30 @@ final class SagaMachine {
     if (saga.branches.get(index).state == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
+      if (!context.agreement().outdated().isEmpty()) {
+        awaitUpgrade(saga, index, saga.branches.get(index).time);
+      }
       save(saga);
     }
+  }
+
+  /**
+   * A branch waits for a build that is being rolled out, which must undo no saga. So its time
+   * limit, and the deadlines of the saga and its ancestors, begin anew at its next attempt.
+   */
+  void awaitUpgrade(SagaRow saga, int index, long nextAttempt) {
+    if (saga.status != SagaRow.Status.RUNNING) {
+      return;
+    }
+    saga.restartDeadline(nextAttempt);
+    Branch branch = saga.branches.get(index);
+    SagaModel model = planner.planOf(saga);
+    if (branch.attempt != null && model != null) {
+      long limit = model.step(branch.step).options().limit().toMillis();
+      branch.attempt = branch.attempt.postponedTo(nextAttempt + limit);
+    }
+    byte[] time = new Output(Long.BYTES).i64(nextAttempt).toBytes();
+    family.report(saga, Envelope.ChildReport.News.AWAITS_UPGRADE, time);
   }
 
   /** A call that was tried is known not to have been made, so it can be dropped after all. */
@@ -279,8 +302,10 @@ final class SagaMachine {
     }
     for (Branch branch : saga.branches) {
       if (branch.limitAt() <= context.passed()) {
-        String step = planner.stepName(saga, branch.step);
-        decideToUndo(saga, step, "its step " + step + " did not end within its time limit");
+        decideToUndo(
+            saga,
+            planner.stepName(saga, branch.step),
+            "its step " + planner.tryName(saga, branch) + " did not end within its time limit");
       }
     }
     if (saga.deadline() <= context.passed()) {
