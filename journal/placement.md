@@ -45,6 +45,25 @@ The standard benchmark on three real nodes, at 500 checkouts a second, put the b
 That drew attention to two flaws in the count, both found by reading. A "second" was 50 ticks, which a busy loop stretches. And a saturated host runs fewer turns, so it would look idle and be given more.
 The count is now divided by the true time, and a shard that refuses work is never taken to be lighter than was planned. Counting the refusals themselves would have let any flood split shards.
 
+### Two shards on one loop
+
+A shard's slot picks its loop on any node. After a hot key had cooled, a node could lead two shards on one loop and none on another. Its total was right, so every single move
+made things worse, and leaders were exchanged only within a trio. Plain growth did the same, which we had not known.
+
+On `PaperCluster`, 3 to 30 nodes had one key at 0.3 to 3 times a node's load, for 30 or 120 s, and then even load. The table counts the runs of 144 that ended with a loop at twice the mean.
+
+| weight of loops in the sum | trades between trios | such runs | 12 to 600 nodes: loops over 1.6, and copies |
+| --- | --- | --- | --- |
+| 0.1, as it was | no | 25 | 6, and 2,640 |
+| 0.1 | yes | 38 | 7, and 2,640 |
+| 0.3 | no | 14 | 0, and 2,790 |
+| **0.3** | **yes** | 10 | 0, and 2,805 |
+| 0.5 | no | 9 | not run |
+| 0.5 | yes | 11 | 0, and 2,898 |
+
+So the weight does most of it, where I had expected the trade to. The trade stays because without it, growing from 3 nodes to 12, or from 12 to 50, still left a loop at twice the mean. At 0.1 a trade's six copies cost about what it gains. At 1, three nodes split shards that they had no need to.
+What is left has the hottest key, whose splits each put half a shard on the next loop. Mending that takes three shards moving at once. One split alone leaves some loop at 1.5.
+
 ## Founding
 
 The founding placement follows from the configuration, and no log holds it. Deriving it from the labels would have frozen the planner for ever, and an edited zone would have made nodes disagree on who holds a shard.

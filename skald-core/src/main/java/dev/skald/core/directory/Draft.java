@@ -12,7 +12,7 @@ final class Draft {
   // How much an uneven share of copies, or of a node's leaders among its loops, counts beside an
   // uneven share of leading.
   private static final double HOLDING = 0.5;
-  private static final double LOOPS = 0.1;
+  private static final double LOOPS = 0.3;
 
   // What a change must gain, for each unit of the shard's weight. These keep noise from moving it.
   private static final double PRICE_OF_HANDOVER = 0.03;
@@ -85,6 +85,11 @@ final class Draft {
   /** The weight that the node leads. */
   double leading(int node) {
     return leading[node];
+  }
+
+  /** What the node leads on the loop that runs this shard, where 1 is the mean of all loops. */
+  double leadingOnLoopOf(Shard shard, int node) {
+    return leadingByLoop[node][loopOf(shard)] * leadingByLoop[node].length;
   }
 
   /** A third of the weight that it holds, which has the same mean. */

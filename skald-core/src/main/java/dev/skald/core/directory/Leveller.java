@@ -19,6 +19,9 @@ final class Leveller {
   /** Data is copied only from or to a node that is further than this from the mean. */
   private static final double BAND = 0.08;
 
+  /** Shards trade places only for a loop that leads more than this multiple of the mean. */
+  private static final double CROWDED_LOOP = 1.6;
+
   /** How many of the least loaded nodes are tried, by each measure. */
   private static final int TRIED = 4;
 
@@ -60,7 +63,7 @@ final class Leveller {
       return false;
     }
     int node = round.remove();
-    changed |= handOver(node) || giveAway(node);
+    changed |= handOver(node) || giveAway(node) || trade(node);
     return true;
   }
 
@@ -126,6 +129,46 @@ final class Leveller {
       make(best);
     }
     return best != null;
+  }
+
+  /**
+   * Has a shard on a crowded loop change places with one of another loop. A shard keeps its loop
+   * wherever it goes, so once the nodes are even, no single move can help.
+   */
+  private boolean trade(int node) {
+    for (Shard shard : draft.ledBy(node)) {
+      if (draft.leadingOnLoopOf(shard, node) <= CROWDED_LOOP || !mayTrade(shard)) {
+        continue;
+      }
+      List<Integer> before = shard.nodes;
+      for (Shard other : partnersFor(shard)) {
+        Change there = draft.led(shard, other.nodes, other.nodes.getFirst());
+        draft.place(shard, there.nodes());
+        Change back = draft.led(other, before, node);
+        draft.place(shard, before);
+        if (there.cost() + back.cost() < 0) {
+          make(there);
+          make(back);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The shards of the nodes that lead least on this one's loop. */
+  private List<Shard> partnersFor(Shard shard) {
+    return members.stream()
+        .filter(node -> !node.equals(shard.nodes.getFirst()) && state.mayLead(node))
+        .sorted(Comparator.comparingDouble(node -> draft.leadingOnLoopOf(shard, node)))
+        .limit(TRIED)
+        .flatMap(node -> draft.ledBy(node).stream())
+        .filter(this::mayTrade)
+        .toList();
+  }
+
+  private boolean mayTrade(Shard shard) {
+    return shard.movable && shard.nodes.stream().allMatch(n -> state.proven(n) && state.mayLead(n));
   }
 
   /**

@@ -127,6 +127,15 @@ final class PaperCluster {
     return Arrays.stream(state().leading(Weights.measure(topology, turns))).max().orElseThrow();
   }
 
+  /** What the busiest event loop leads under even load, as a multiple of the mean. */
+  double busiestLoop() {
+    double[] loops = new double[SHARDS_A_NODE * nodes.size()];
+    for (ShardSpec shard : topology.shards()) {
+      loops[SHARDS_A_NODE * shard.nodes().getFirst() + shard.slot() % SHARDS_A_NODE] += shard.share();
+    }
+    return Arrays.stream(loops).max().orElseThrow() * loops.length;
+  }
+
   /** What the fullest node holds, as a multiple of the mean. */
   double fullest() {
     double most = overview().nodes().stream().mapToDouble(Overview.Node::share).max().orElse(0);

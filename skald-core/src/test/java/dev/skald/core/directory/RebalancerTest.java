@@ -66,6 +66,7 @@ class RebalancerTest {
     }
 
     assertThat(cluster.topology.shards()).hasSize(1800);
+    assertThat(cluster.busiestLoop()).isLessThan(1.6);
     assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.15);
     assertThat(cluster.fullest()).isLessThan(1.15);
     assertThat(cluster.fatalPairs()).isLessThan(0.0034);
@@ -248,6 +249,32 @@ class RebalancerTest {
     cluster.work(120, usual);
     assertThat(cluster.busiest(usual)).isLessThan(1.15);
     assertThat(cluster.overview().nodes().get(host).load()).isGreaterThan(0.7);
+  }
+
+  @Test
+  void noLoopKeepsTwoWholeShardsOnceAHotKeyHasCooled() {
+    for (int key = 0; key < Topology.HASHES; key += Topology.HASHES / 7) {
+      int hot = key;
+      PaperCluster cluster = new PaperCluster(6, Site::unlabelled);
+      ToDoubleFunction<ShardSpec> usual = shard -> 60_000 * shard.share();
+
+      cluster.work(30, shard -> usual.applyAsDouble(shard) + (shard.holds(hot) ? 10_000 : 0));
+      cluster.work(120, usual);
+
+      assertThat(cluster.busiestLoop()).isLessThan(1.6);
+      assertThat(cluster.work(300, usual)).isZero();
+    }
+  }
+
+  @Test
+  void shardsOfDifferentTriosTradePlacesSoThatEachLoopLeadsOne() {
+    PaperCluster cluster = new PaperCluster(3, Site::inThreeZones);
+    cluster.growTo(12);
+
+    cluster.settle();
+
+    assertThat(cluster.busiestLoop()).isLessThan(1.01);
+    assertThat(cluster.mostCrowded).isZero();
   }
 
   @Test
