@@ -25,6 +25,8 @@ import picocli.CommandLine.Option;
     description = "Loads a local cluster, injects faults, and checks every promise.",
     subcommands = {DriveCommand.class, CheckCommand.class})
 public final class VerifyCommand extends Checking {
+  private static final int CORES_A_NODE = 4;
+
   @Option(
       names = "--faults",
       split = ",",
@@ -75,7 +77,10 @@ public final class VerifyCommand extends Checking {
     }
     out.printf("%d nodes, %.0f checkouts a second, seed %d%n", nodes, rate, local.seed());
     FaultRun run = new FaultRun(plan, rate, faultSeconds, gapMillis, random.nextLong());
-    ClusterSpec spec = local.spec(nodes, List.of(), true, init);
+    // Each node would otherwise start threads for the whole machine, which they all share.
+    int cores = Math.min(CORES_A_NODE, Runtime.getRuntime().availableProcessors());
+    ClusterSpec spec =
+        local.spec(nodes, List.of(), true, init).withJavaOptions(List.of("-XX:ActiveProcessorCount=" + cores));
     return Trial.run(spec, local.seed(), out, trial -> run.run(trial, out));
   }
 }
