@@ -31,6 +31,22 @@ The API server takes evictions from a budget one at a time, which is the lock th
 then delete, and can't race a drain. The guard's word is a probe old, which is a few seconds. If its own host dies, it stays ready until Kubernetes notices, and
 for that time the budget is only as good as the first option. One budget covers the whole release, so hundreds of nodes would drain slowly.
 
+## Waves
+
+One eviction at a time would take hours for 600 nodes. Only the chosen option was built.
+
+| option | verdict |
+| --- | --- |
+| A larger budget, or one for each zone. | A budget counts pods, and can't tell which of them share a shard. After `skald rebuild`, two in one zone do. |
+| The guard names a wave. | It would need an operator's token, and a second copy of the roll's logic. |
+| `skald restart -- kubectl delete pod`. | It knows the shards, but a drain could evict a wave's partner at the same moment. |
+| The same, with the guard scaled to zero. | Chosen. The budget then allows nothing, and scaling from exactly one replica keeps a second roll out. A killed script leaves drains waiting, which is the safe side. |
+
+## Zones
+
+A node's zone is named twice, to the chart and to `init`, and our own test had left out `--zones` unnoticed. The chart's zone can't simply take over, since `init` has placed the shards by then. Nor can the chart read
+the zone from the Secret, which Argo CD can't see. So the chart sets `SKALD_ZONE`, and a node that was made for another does not start.
+
 ## Founding once
 
 A plain post-install hook runs again after an uninstall, and would found a cluster that had lost every volume as if nothing had happened. A mark on a volume is lost

@@ -1,6 +1,7 @@
 """Follows docs/kubernetes.md with real nodes, in a namespace that enforces the restricted pod policy."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -16,6 +17,7 @@ from kubelet import ROOT, Kubelet
 CHART = ROOT / "deploy/helm/skald"
 ROLL = ROOT / "deploy/roll-pods"
 PODS = "/api/v1/namespaces/prod/pods"
+GUARD = "/apis/apps/v1/namespaces/prod/deployments/shop-guard"
 ZONES = {"n1": "a", "n2": "b", "n3": "c"}
 
 
@@ -26,6 +28,7 @@ class ChartTest(unittest.TestCase):
         self.plane = ControlPlane(self.folder)
         self.sh = self.plane.run
         self.port = free_ports(3)
+        self.zones = ZONES
         values = {
             "image": "shop:1",
             "mainClass": "dev.skald.tidewell.Main",
@@ -52,7 +55,7 @@ class ChartTest(unittest.TestCase):
                 self.assertIn(reason, said)
 
     def test_the_life_of_a_cluster(self):
-        for step in (
+        self.follow(
             self.start_kubernetes,
             self.start_object_storage,
             self.install,
@@ -63,7 +66,15 @@ class ChartTest(unittest.TestCase):
             self.a_cluster_that_has_lost_every_volume_is_not_founded_again,
             self.it_is_restored_from_a_scheduled_backup,
             self.every_option_meets_the_policy,
-        ):
+        )
+
+    @unittest.skipUnless(os.environ.get("SIX_NODES"), "set SIX_NODES=1")
+    def test_waves(self):
+        self.zones = ZONES | {"n4": "a", "n5": "b", "n6": "c"}
+        self.follow(self.start_kubernetes, self.install, self.pods_go_in_waves_and_meanwhile_none_is_evicted)
+
+    def follow(self, *steps):
+        for step in steps:
             began = time.monotonic()
             try:
                 step()
@@ -79,7 +90,7 @@ class ChartTest(unittest.TestCase):
         self.kubelet = Kubelet(self.plane)
         self.kubelet.start()
         self.addCleanup(self.kubelet.stop)
-        for host in ("a1", "a2", "a3", "a4", "b1", "c1"):
+        for host in ("a1", "a2", "a3", "a4", "b1", "b2", "c1", "c2"):
             self.kubelet.add_host(host, zone=host[0])
         self.sh("kubectl", "create", "namespace", "prod")
         self.sh("kubectl", "label", "namespace", "prod", "pod-security.kubernetes.io/enforce=restricted")
@@ -93,17 +104,17 @@ class ChartTest(unittest.TestCase):
         self.sh("kubectl", "create", "secret", "generic", "s3", *secrets)
 
     def make_files(self, folder, *command):
-        hosts = ",".join(f"shop-{node}-0.shop.prod.svc" for node in ZONES)
+        hosts = ",".join(f"shop-{node}-0.shop.prod.svc" for node in self.zones)
         options = [f"--dir={folder}", "--containers", "--memory=768MiB", f"--hosts={hosts}", f"--port={self.port - 10}"]
         never_called = f"--provider=http://127.0.0.1:{self.port}"
-        self.sh("skald", *command, *options, never_called, **bucket.SECRETS)
+        self.sh("skald", *command, *options, never_called, "--zones=" + ",".join(self.zones.values()), **bucket.SECRETS)
         self.token = json.loads((self.folder / folder / "cluster.json").read_text())["adminToken"]
-        for node in ZONES:
+        for node in self.zones:
             self.create_secret(folder, node)
 
     def install(self):
-        self.make_files("prod", "init", "--shards=3")
-        self.helm("install", "found=true")
+        self.make_files("prod", "init", f"--shards={len(self.zones)}")
+        self.helm("install", "found=true", *(f"nodes.{node}={zone}" for node, zone in self.zones.items()))
         self.await_budget(1)
         self.assertEqual(self.deposit("first"), 5)
 
@@ -114,6 +125,7 @@ class ChartTest(unittest.TestCase):
             own = (self.folder / "prod" / node / "node.key").read_text()
             self.assertEqual([key.read_text() for key in pod.folder.glob("*/*.key")], [own])
             self.assertIn("-XX:ActiveProcessorCount=1\0", Path(f"/proc/{pod.process.pid}/cmdline").read_text())
+            self.assertIn({"name": "SKALD_ZONE", "value": zone}, pod.spec["containers"][0]["env"])
             listen = {"name": "SKALD_PEER_LISTEN", "value": f"0.0.0.0:{self.port + 1}"}
             self.assertIn(listen, pod.spec["containers"][0]["env"])
         for name, files in {"shop-guard": {"authority.crt"}, "shop-found": {"authority.crt", "admin.tokens"}}.items():
@@ -128,6 +140,8 @@ class ChartTest(unittest.TestCase):
         until("the guard names n3", lambda: "shop-n3-0" in http("GET", guard)[1])
         self.await_budget(0)
         self.assertIn("disruption budget", self.sh(ROLL, "shop", fails=True, ROLL_TIMEOUT="0"))
+        self.assertIn("no more nodes", self.sh(ROLL, "shop", "prod", "--dir=prod", "--timeout=1", fails=True))
+        self.assertEqual(self.plane.api("GET", GUARD)["spec"]["replicas"], 1)
         self.assertEqual(self.uids(), before)
         silent.process.send_signal(signal.SIGCONT)
         silent.probed = True
@@ -166,9 +180,34 @@ class ChartTest(unittest.TestCase):
 
         until("the nodes have taken a backup", lambda: any(map(backed_up, ZONES)))
 
+    def pods_go_in_waves_and_meanwhile_none_is_evicted(self):
+        before = self.uids()
+        roll = self.plane.spawn(ROLL, "shop", "prod", "--dir=prod", "--wave=2")
+        self.await_budget(0)
+        self.assertIn("no other roll", self.sh(ROLL, "shop", "prod", "--dir=prod", fails=True))
+        eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "shop-n6-0"}}
+        self.assertEqual(self.plane.request("POST", f"{PODS}/shop-n6-0/eviction", eviction)[0], 429)
+        running, balances = set(), []
+
+        def rolled():
+            running.add(sum(pod["status"]["phase"] == "Running" for pod in self.node_pods()))
+            if self.ask("GET", "/health")[0] == 200:
+                balances.append(self.deposit(f"during-{len(balances)}"))
+            return roll.poll() is not None
+
+        until("the roll ends", rolled, seconds=600)
+        self.assertEqual(roll.returncode, 0)
+        self.assertEqual(min(running), 4)
+        self.assertEqual(balances, [10 + 5 * i for i in range(len(balances))])
+        self.assertEqual(len(self.uids() - before), 6)
+        self.await_budget(1)
+        self.helm("upgrade", *(f"nodes.{node}={zone}" for node, zone in self.zones.items()))
+
     def a_node_is_added_and_goes_only_once_it_is_removed(self):
-        self.sh("skald", "add-node", "--dir=prod", "--host=shop-n4-0.shop.prod.svc")
+        self.sh("skald", "add-node", "--dir=prod", "--host=shop-n4-0.shop.prod.svc", "--zone=a")
         self.create_secret("prod", "n4")
+        misplaced = self.sh("skald", "node", "prod/n4/node.toml", fails=True, SKALD_ZONE="b")
+        self.assertIn("n4 runs in the zone b, but it was made for a", misplaced)
         self.helm("upgrade", "nodes.n4=a")
         self.sh("kubectl", "rollout", "status", "deployment/shop-guard")
         self.await_budget(1)

@@ -7,7 +7,7 @@ imagePullSecrets: []
 mainClass: ""
 
 # Each node's zone, such as {n1: eu-west-1a, n2: eu-west-1b, n3: eu-west-1c}. Required.
-# A node whose zone is "" may run in any.
+# It must be the one that skald init, restore or add-node was given. A node whose zone is "" may run in any.
 nodes: {}
 zoneLabel: topology.kubernetes.io/zone
 # With fewer than three zones, the loss of one can stop every shard.

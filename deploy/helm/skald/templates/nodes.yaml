@@ -56,6 +56,7 @@ spec:
             - {name: SKALD_HTTP_LISTEN, value: "0.0.0.0:{{ .Values.port }}"}
             # A pod's own DNS record appears only some time after its start.
             - {name: SKALD_PEER_LISTEN, value: "0.0.0.0:{{ add1 .Values.port }}"}
+            - {name: SKALD_ZONE, value: {{ quote $zone }}}
             # The JVM ignores the request, and would size the node for the whole host.
             - name: CPUS
               valueFrom:

@@ -1,6 +1,7 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
+import dev.skald.node.HostNames;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,6 +47,7 @@ abstract class RollingCommand extends FolderCommand {
     if (largestWave != null && largestWave < 1) {
       throw new ConfigException("--wave must be at least 1");
     }
+    HostNames.cacheBriefly(); // A node may come back at another address.
     try (LocalCluster local = LocalCluster.lock(dir)) {
       run(local);
     }

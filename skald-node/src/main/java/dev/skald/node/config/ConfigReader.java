@@ -55,7 +55,11 @@ final class ConfigReader {
         EnvironmentVariables.override(keys);
       }
       ConfigTable root = new ConfigTable(keys, "");
-      return new ConfigReader(file.toAbsolutePath()).config(root);
+      NodeConfig config = new ConfigReader(file.toAbsolutePath()).config(root);
+      if (withEnvironment) {
+        EnvironmentVariables.requireZoneOf(config.nodes().get(config.node()));
+      }
+      return config;
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       String hint = text.contains("\u00A0") ? " (the file has a no-break space)" : "";

@@ -43,6 +43,16 @@ final class EnvironmentVariables {
         (variable, key) -> set(root, key, value(variable) == null ? null : "$" + variable));
   }
 
+  /** Shards are placed by the zone that the cluster was told, so a node must really be in it. */
+  static void requireZoneOf(NodeConfig.Member self) {
+    String actual = value("SKALD_ZONE");
+    if (actual != null && !actual.equals(self.zone())) {
+      throw new ConfigException(
+          "SKALD_ZONE says that %s runs in the zone %s, but it was made for %s. Run it there, or make it again with --zones or --zone"
+              .formatted(self.name(), actual, self.zone().isEmpty() ? "no zone" : self.zone()));
+    }
+  }
+
   /** Whether {@link #override} made this path. */
   static boolean owns(Path path) {
     return path.toString().startsWith("$") && FILES.containsKey(path.toString().substring(1));

@@ -195,6 +195,9 @@ public final class NodeSetup {
           "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
               .formatted(node.name(), node.peer(), node.http()));
     }
+    if (!added.zone().isEmpty()) {
+      text.append(ClusterSetup.toml(Map.of("zone", added.zone())));
+    }
     return text.append("\n[app]\n").append(ClusterSetup.toml(model.app())).toString();
   }
 }
