@@ -27,6 +27,11 @@ public final class CutFiles {
     void renew(ShardCut cut) throws IOException;
 
     void release(ShardCut cut) throws IOException;
+
+    /** How long to leave the node alone after a read that took so long. */
+    default long restNanos(long tookNanos) {
+      return 0;
+    }
   }
 
   /** Puts a cut's parts in a backup, and gives their names there. */
@@ -102,7 +107,10 @@ public final class CutFiles {
         source.renew(later);
       }
     }
+    long began = System.nanoTime();
     byte[] bytes = source.read(cut, part, offset, length);
+    long ended = System.nanoTime();
+    nextReadAt = Math.max(nextReadAt, ended + source.restNanos(ended - began));
     if (bytes.length != length) {
       throw new IOException(
           "A file of shard " + cut.shard() + " is shorter than it was said to be");

@@ -9,6 +9,11 @@ import java.util.Optional;
 
 /** One node's part in a backup: it uploads those files of its own cuts that the bucket lacks. */
 final class Upload {
+  private static final int RESTS_A_READ = 10;
+
+  /** So that a backup ends even on a node that is always busy. */
+  private static final long LONGEST_REST_NANOS = 100_000_000;
+
   record Order(
       String id,
       BucketAccess to,
@@ -57,6 +62,11 @@ final class Upload {
     return bucket.add(hash, cut.number(), out -> files.transfer(cut, part, out::write));
   }
 
+  /** A read passes through its shard's loop, so it is slow if that, the CPU or the disk is busy. */
+  static long restAfter(long readNanos) {
+    return Math.min(RESTS_A_READ * readNanos, LONGEST_REST_NANOS);
+  }
+
   private record OwnCuts(CutReader reader) implements CutFiles.Source {
     @Override
     public byte[] read(ShardCut cut, int part, long offset, int length) throws IOException {
@@ -71,6 +81,11 @@ final class Upload {
     @Override
     public void release(ShardCut cut) {
       reader.release(cut.shard(), cut.number());
+    }
+
+    @Override
+    public long restNanos(long tookNanos) {
+      return restAfter(tookNanos);
     }
   }
 }
