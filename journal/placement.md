@@ -56,13 +56,17 @@ On `PaperCluster`, 3 to 30 nodes had one key at 0.3 to 3 times a node's load, fo
 | --- | --- | --- | --- |
 | 0.1, as it was | no | 25 | 6, and 2,640 |
 | 0.1 | yes | 38 | 7, and 2,640 |
+| **0.1** | **yes, at a tenth of the usual prices** | 18 | 0, and 2,715 |
 | 0.3 | no | 14 | 0, and 2,790 |
-| **0.3** | **yes** | 10 | 0, and 2,805 |
+| 0.3 | yes | 10 | 0, and 2,805 |
 | 0.5 | no | 9 | not run |
 | 0.5 | yes | 11 | 0, and 2,898 |
 
-So the weight does most of it, where I had expected the trade to. The trade stays because without it, growing from 3 nodes to 12, or from 12 to 50, still left a loop at twice the mean. At 0.1 a trade's six copies cost about what it gains. At 1, three nodes split shards that they had no need to.
-What is left has the hottest key, whose splits each put half a shard on the next loop. Mending that takes three shards moving at once. One split alone leaves some loop at 1.5.
+At the usual prices, a trade's six copies cost about what it gains. A higher weight looked best, but at 0.3 a hot key no longer had a node to itself, and at 1 three nodes split shards that they had no need to.
+The cheap trade changes nothing until a loop is crowded. Growing from 3 nodes to 12 now ends with every loop even, where two had led double, for 51 copies in place of 45.
+
+What is left comes from splits for load. Each puts half a shard on the next loop, so that loop has more than its share across the whole cluster, and no placement is even.
+The cure is for the directory to choose a new half's slot. That was not built, since nodes work the slot out for themselves.
 
 ## Founding
 

@@ -12,7 +12,7 @@ final class Draft {
   // How much an uneven share of copies, or of a node's leaders among its loops, counts beside an
   // uneven share of leading.
   private static final double HOLDING = 0.5;
-  private static final double LOOPS = 0.3;
+  private static final double LOOPS = 0.1;
 
   // What a change must gain, for each unit of the shard's weight. These keep noise from moving it.
   private static final double PRICE_OF_HANDOVER = 0.03;
@@ -124,7 +124,7 @@ final class Draft {
     int best = 0;
     double least = Double.MAX_VALUE;
     for (int i = 0; i < nodes.size(); i++) {
-      double cost = costOfLeader(shard, nodes.get(i));
+      double cost = costOfLeader(shard, nodes.get(i), shard.disruption());
       if (cost < least && state.mayLead(nodes.get(i))) {
         best = i;
         least = cost;
@@ -135,7 +135,16 @@ final class Draft {
 
   /** Its cost is the change in the sum of the squares of all loads, plus its price. */
   Change led(Shard shard, List<Integer> nodes, int leader) {
-    double cost = costOfLeader(shard, leader);
+    return led(shard, nodes, leader, shard.disruption());
+  }
+
+  /** The shard in another's place. Its price is low, since noise alone never leads to a trade. */
+  Change traded(Shard shard, List<Integer> place) {
+    return led(shard, place, place.getFirst(), shard.disruption() / 10);
+  }
+
+  private Change led(Shard shard, List<Integer> nodes, int leader, double disruption) {
+    double cost = costOfLeader(shard, leader, disruption);
     double part = shard.weight / Trios.SIZE;
     for (int node : shard.nodes) {
       cost += nodes.contains(node) ? 0 : HOLDING * part * (part - 2 * holding[node]);
@@ -143,7 +152,7 @@ final class Draft {
     for (int node : nodes) {
       if (!shard.nodes.contains(node)) {
         cost += HOLDING * part * (part + 2 * holding[node]);
-        cost += shard.disruption() * (PRICE_OF_COPY + PRICE_OF_NEW_PAIR * strangers(node, nodes));
+        cost += disruption * (PRICE_OF_COPY + PRICE_OF_NEW_PAIR * strangers(node, nodes));
       }
     }
     List<Integer> next = new ArrayList<>(nodes);
@@ -151,14 +160,14 @@ final class Draft {
     return new Change(shard, next, cost);
   }
 
-  private double costOfLeader(Shard shard, int to) {
+  private double costOfLeader(Shard shard, int to, double disruption) {
     int from = shard.nodes.getFirst();
     double[] loopsFrom = leadingByLoop[from];
     double hosts = leading[to] - leading[from] + shard.weight;
     double loops = leadingByLoop[to][loopOf(shard)] - loopsFrom[loopOf(shard)] + shard.weight;
     return from == to
         ? 0
-        : 2 * shard.weight * (hosts + LOOPS * loops) + shard.disruption() * PRICE_OF_HANDOVER;
+        : 2 * shard.weight * (hosts + LOOPS * loops) + disruption * PRICE_OF_HANDOVER;
   }
 
   /** How many of {@code nodes} share no shard with {@code node} yet. */

@@ -142,9 +142,9 @@ final class Leveller {
       }
       List<Integer> before = shard.nodes;
       for (Shard other : partnersFor(shard)) {
-        Change there = draft.led(shard, other.nodes, other.nodes.getFirst());
+        Change there = draft.traded(shard, other.nodes);
         draft.place(shard, there.nodes());
-        Change back = draft.led(other, before, node);
+        Change back = draft.traded(other, before);
         draft.place(shard, before);
         if (there.cost() + back.cost() < 0) {
           make(there);

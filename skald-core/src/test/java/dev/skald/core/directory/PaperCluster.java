@@ -131,7 +131,8 @@ final class PaperCluster {
   double busiestLoop() {
     double[] loops = new double[SHARDS_A_NODE * nodes.size()];
     for (ShardSpec shard : topology.shards()) {
-      loops[SHARDS_A_NODE * shard.nodes().getFirst() + shard.slot() % SHARDS_A_NODE] += shard.share();
+      loops[SHARDS_A_NODE * shard.nodes().getFirst() + shard.slot() % SHARDS_A_NODE] +=
+          shard.share();
     }
     return Arrays.stream(loops).max().orElseThrow() * loops.length;
   }

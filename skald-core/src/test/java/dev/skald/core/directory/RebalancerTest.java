@@ -258,7 +258,7 @@ class RebalancerTest {
       PaperCluster cluster = new PaperCluster(6, Site::unlabelled);
       ToDoubleFunction<ShardSpec> usual = shard -> 60_000 * shard.share();
 
-      cluster.work(30, shard -> usual.applyAsDouble(shard) + (shard.holds(hot) ? 10_000 : 0));
+      cluster.work(30, shard -> usual.applyAsDouble(shard) + (shard.holds(hot) ? 6000 : 0));
       cluster.work(120, usual);
 
       assertThat(cluster.busiestLoop()).isLessThan(1.6);

@@ -80,7 +80,9 @@ public final class VerifyCommand extends Checking {
     // Each node would otherwise start threads for the whole machine, which they all share.
     int cores = Math.min(CORES_A_NODE, Runtime.getRuntime().availableProcessors());
     ClusterSpec spec =
-        local.spec(nodes, List.of(), true, init).withJavaOptions(List.of("-XX:ActiveProcessorCount=" + cores));
+        local
+            .spec(nodes, List.of(), true, init)
+            .withJavaOptions(List.of("-XX:ActiveProcessorCount=" + cores));
     return Trial.run(spec, local.seed(), out, trial -> run.run(trial, out));
   }
 }
