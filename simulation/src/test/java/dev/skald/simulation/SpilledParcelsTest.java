@@ -33,6 +33,31 @@ import org.junit.jupiter.params.provider.ValueSource;
  * silent.
  */
 class SpilledParcelsTest {
+  @Test
+  void aParcelStaysWithItsSenderUntilItsBatchHasCommitted() {
+    Stage.play(
+        2,
+        stage -> {
+          String sender = stage.keyOn(0, "relay");
+          String hearer = stage.keyOn(1, "relay");
+          stage.client.askOk(emit(stage, sender, hearer, 0));
+          stage.finish();
+          Network.Trap parcels = stage.trap(0, 1, Lane.EVENTS);
+          Network.Trap all = stage.network.trap(frame -> frame.from() != frame.to());
+
+          stage.leader(0).submit(List.of(emit(stage, sender, hearer, 0)), answers -> {});
+          stage.time.runFor(100);
+
+          assertThat(parcels.caught()).isEmpty();
+          all.open();
+          all.caught().forEach(stage.network::deliver);
+          stage.await(() -> !parcels.caught().isEmpty());
+          parcels.open();
+          stage.finish();
+          assertHeard(stage, sender, hearer, 2);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void residentParcelsOutlastTheirLeader(boolean inACheckpoint) {
