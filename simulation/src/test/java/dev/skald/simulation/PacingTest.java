@@ -3,6 +3,7 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a service and its callers see on bad days. One shard has its share of the benchmarks. */
 @ParameterizedClass
@@ -164,7 +164,6 @@ class PacingTest {
   }
 
   @Test
-  @ExpectedToFail("A shard can't use the room that other shards leave under the service's pace")
   void aBurstOnOneShardMeetsItsDeadlinesThoughTheServiceSlowsDownUnderIt() {
     Market market = new Market(seed, 1, 6, DEADLINE, 0, 0);
     market.rate = 120;
@@ -172,7 +171,10 @@ class PacingTest {
     crashWithBacklog(market, 7500);
     market.drain();
 
-    assertThat(market.missedDeadlines()).as("%s", market).isLessThan(60);
+    OpenBug.expect(
+        "A shard can't use the room that other shards leave under the service's pace",
+        () -> assertThat(market.missedDeadlines()).as("%s", market).isLessThan(60),
+        () -> assertThat(market.missedDeadlines()).as("%s", market).isLessThan(750));
   }
 
   /** It comes slowly enough to fill the window only after three seconds. */

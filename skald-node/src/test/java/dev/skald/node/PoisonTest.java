@@ -216,7 +216,8 @@ public class PoisonTest {
   /** The first is abandoned for its time, and the second for its memory. */
   @ParameterizedTest
   @CsvSource({"FILLS_THE_HEAP_GRADUALLY, 500ms", "FILLS_A_THIRD_AT_ONCE, 30s"})
-  void aHandlerThatFillsTheHeapMoreSlowlyCostsNoNode(Poison poison, String timeout) throws Exception {
+  void aHandlerThatFillsTheHeapMoreSlowlyCostsNoNode(Poison poison, String timeout)
+      throws Exception {
     fillTheHeapUnderLoad(poison, timeout);
 
     assertThat(processes).allMatch(Process::isAlive);

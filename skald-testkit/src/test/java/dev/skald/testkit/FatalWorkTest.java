@@ -20,6 +20,7 @@ import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The process ends in the middle of a handler, and a supervisor starts it again. */
 class FatalWorkTest {
@@ -194,25 +194,29 @@ class FatalWorkTest {
   }
 
   @Test
-  @ExpectedToFail("The next leader can't tell such a death from a kill, so it runs the work too")
   void workThatEndsItsProcessStopsOnlyOneNode() {
     deathsLeft = Integer.MAX_VALUE;
     call(new Album.Order("odd"), "order");
 
     cluster.time().runFor(20_000);
 
-    assertThat(deaths).isOne();
+    OpenBug.expect(
+        "The next leader can't tell such a death from a kill, so it runs the work too",
+        () -> assertThat(deaths).isOne(),
+        () -> assertThat(deaths).isBetween(2, 6));
   }
 
   @Test
-  @ExpectedToFail("Only code that runs in a turn is noted in the file of running work")
   void anActionWhoseBlockingCodeEndsItsProcessIsPutOffToo() {
     onRender = this::die;
     call(new Album.Bind(), "bind");
 
     cluster.time().runFor(420_000);
 
-    assertThat(deaths).isBetween(1, 9);
+    OpenBug.expect(
+        "Only code that runs in a turn is noted in the file of running work",
+        () -> assertThat(deaths).isBetween(1, 9),
+        () -> assertThat(deaths).isGreaterThan(100));
   }
 
   private void dieIfWanted() {

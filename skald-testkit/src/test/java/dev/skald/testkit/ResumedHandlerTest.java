@@ -14,9 +14,9 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResumedHandlerTest {
   public record Door() {
@@ -67,7 +67,6 @@ class ResumedHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("A handler's first hang on a node stops its loop until the time-out")
   void aFirstHangHoldsUpNoOtherObject() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);
@@ -81,7 +80,11 @@ class ResumedHandlerTest {
 
     open("sound", false);
 
-    assertThat(cluster.time().micros() - began).isLessThan(200_000);
+    long micros = cluster.time().micros() - began;
+    OpenBug.expect(
+        "A handler's first hang on a node stops its loop until the time-out",
+        () -> assertThat(micros).isLessThan(200_000),
+        () -> assertThat(micros).isBetween(500_000L, 700_000L));
   }
 
   private Node leader() {

@@ -15,11 +15,11 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every occurrence of a recurring schedule fires once, unless an outage has merged it. */
 class SchedulesTest {
@@ -228,7 +228,6 @@ class SchedulesTest {
   }
 
   @Test
-  @ExpectedToFail("Of two live clocks, only the slower one's time has certainly passed")
   void norDoesItMakeThemLate() {
     long start = every(Duration.ofSeconds(1), Duration.ZERO);
     leaveASlowFollower(start);
@@ -236,7 +235,11 @@ class SchedulesTest {
 
     Response meter = cluster.ask(leader(), Request.read("meter", "m"));
     assertThat(meter.status()).isEqualTo(200);
-    assertThat(Json.tree(meter.body()).at("/state/ticks").asInt()).isGreaterThan(25);
+    int ticks = Json.tree(meter.body()).at("/state/ticks").asInt();
+    OpenBug.expect(
+        "Of two live clocks, only the slower one's time has certainly passed",
+        () -> assertThat(ticks).isGreaterThan(25),
+        () -> assertThat(ticks).isBetween(3, 7));
   }
 
   @Test

@@ -17,9 +17,14 @@ public final class Cases {
     random = new SplittableRandom(seed);
   }
 
+  /** For a test that draws everything from one generator of its own. */
+  public static long firstSeed() {
+    return Long.parseLong(System.getProperty("seed", "1"));
+  }
+
   /** Runs that many cases. A failure names the seed that makes it the first case. */
   public static void check(int count, Consumer<Cases> property) {
-    long first = Long.parseLong(System.getProperty("seed", "1"));
+    long first = firstSeed();
     for (int i = 0; i < count; i++) {
       try {
         property.accept(new Cases(first + i));

@@ -23,9 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -170,9 +168,13 @@ class PlantedBugs {
   private static List<String> sideBySide(List<Callable<Object>> jobs) throws InterruptedException {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     int atOnce =
-        Math.clamp(system.getTotalMemorySize() / 2 / HEAP_BYTES, 1, system.getAvailableProcessors());
+        Math.clamp(
+            system.getTotalMemorySize() / 2 / HEAP_BYTES, 1, system.getAvailableProcessors());
     try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
-      return pool.invokeAll(jobs).stream().filter(job -> job.state() == Future.State.FAILED).map(job -> job.exceptionNow().toString()).collect(Collectors.toCollection(ArrayList::new));
+      return pool.invokeAll(jobs).stream()
+          .filter(job -> job.state() == Future.State.FAILED)
+          .map(job -> job.exceptionNow().toString())
+          .collect(Collectors.toCollection(ArrayList::new));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import dev.skald.testsupport.Cases;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -17,7 +18,7 @@ class BlockTest {
   private static final Address ANN = new Address("wallet", "ann");
   private static final byte[] SECRET = "\"secret\"".getBytes(UTF_8);
 
-  private final Random random = new Random(1);
+  private final Random random = new Random(Cases.firstSeed());
   private final Block block = Block.empty(60, 1000, 5000, 0);
 
   private String name() {

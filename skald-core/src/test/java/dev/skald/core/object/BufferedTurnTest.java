@@ -17,6 +17,7 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
+import dev.skald.testsupport.Cases;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -210,7 +211,7 @@ class BufferedTurnTest {
 
   @Test
   void pagesAndGetsShowTheTurnsOwnChangesOverWhatIsStored() throws Exception {
-    Random random = new Random(1);
+    Random random = new Random(Cases.firstSeed());
     TreeMap<String, String> before = new TreeMap<>();
     for (int i = 0; i < 200; i += 2) {
       before.put("k" + i, "stored");

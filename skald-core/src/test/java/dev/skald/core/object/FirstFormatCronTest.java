@@ -10,6 +10,7 @@ import dev.skald.api.Recurrence;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import dev.skald.testsupport.Cases;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,7 @@ class FirstFormatCronTest {
 
   @Test
   void randomExpressionsKeepTheirTimes() throws Failure {
-    Random random = new Random(1);
+    Random random = new Random(Cases.firstSeed());
     while (compared < 3000) {
       compare(
           String.join(

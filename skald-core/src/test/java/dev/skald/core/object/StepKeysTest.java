@@ -15,6 +15,7 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.Bytes;
+import dev.skald.testsupport.Cases;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -191,7 +192,7 @@ class StepKeysTest {
   /** There are more keys than a new leader counts at once. */
   @Test
   void keysAreFoundWhereverSpillsAndTakeoversHaveLeftThem() throws Failure {
-    Random random = new Random(1);
+    Random random = new Random(Cases.firstSeed());
     Map<StepId, Taken> model = new HashMap<>();
     for (int n = 0; n < 40_000; n++) {
       int saga = random.nextInt(4000);

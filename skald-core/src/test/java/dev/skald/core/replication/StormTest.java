@@ -2,6 +2,7 @@ package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.testsupport.Cases;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class StormTest {
   @ValueSource(booleans = {false, true})
   void staysSafeAndRecovers(boolean losesFiles) {
     List<long[]> totals =
-        LongStream.range(0, SEEDS)
+        LongStream.range(Cases.firstSeed(), Cases.firstSeed() + SEEDS)
             .parallel()
             .mapToObj(seed -> Storm.run(seed, losesFiles))
             .map(group -> new long[] {group.committed(), group.restores})

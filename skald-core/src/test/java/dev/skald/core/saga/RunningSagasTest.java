@@ -10,6 +10,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
+import dev.skald.testsupport.Cases;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class RunningSagasTest {
   private final Rows rows = new Rows(new CommittedState(new Empty()));
   private final Set<Address> running = new HashSet<>();
-  private final Random random = new Random(1);
+  private final Random random = new Random(Cases.firstSeed());
 
   @Test
   void sagasThatStartAndEndDuringANewLeadersWalkAreCountedOnce() {

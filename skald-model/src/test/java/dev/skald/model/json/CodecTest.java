@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.skald.testsupport.Cases;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -188,7 +189,7 @@ class CodecTest {
                 + "'box':{'content':{'sku':'é\\n','quantity':12}},'one':{'@type':'Dot'}}");
     byte[] likely = json("{}[]:,'\\-.e09 tn");
     Codec<Mixed> codec = Codec.of(Mixed.class);
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom(Cases.firstSeed());
     int accepted = 0;
     for (int round = 0; round < 30_000; round++) {
       byte[] body =

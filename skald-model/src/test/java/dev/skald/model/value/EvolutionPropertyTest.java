@@ -9,6 +9,7 @@ import dev.skald.model.value.RandomType.Field;
 import dev.skald.model.value.RandomType.Meeting;
 import dev.skald.model.value.RandomType.Row;
 import dev.skald.model.value.RandomType.Struct;
+import dev.skald.testsupport.Cases;
 import java.io.ByteArrayOutputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -27,11 +28,11 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Generates programs, each with three builds, and changes one state under random upgrades and
  * rollbacks. A model says what each build must read, and exactly when it must refuse. Search
- * further with {@code -Dvalues.seed} and {@code -Dvalues.programs}.
+ * further with {@code -Dseed} and {@code -Dvalues.programs}.
  */
 @SuppressWarnings("NullAway")
 class EvolutionPropertyTest {
-  private static final long SEED = Long.getLong("values.seed", 1);
+  private static final long SEED = Cases.firstSeed();
   private static final int PROGRAMS = Integer.getInteger("values.programs", 25);
   private static final int TURNS = 300;
 
