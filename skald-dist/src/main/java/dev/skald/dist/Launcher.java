@@ -1,7 +1,7 @@
 package dev.skald.dist;
 
 import dev.skald.cli.Main;
-import dev.skald.cli.local.Example;
+import dev.skald.cli.jvm.Example;
 import dev.skald.tidewell.provider.ProviderCommand;
 import dev.skald.verify.cli.BenchCommand;
 import dev.skald.verify.cli.DemoCommand;

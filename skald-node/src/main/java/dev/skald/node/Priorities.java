@@ -2,7 +2,7 @@ package dev.skald.node;
 
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
-import dev.skald.node.storage.NativeThreads;
+import dev.skald.node.storage.rocks.NativeThreads;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

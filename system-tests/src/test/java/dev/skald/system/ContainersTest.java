@@ -6,7 +6,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.model.json.Json;
-import dev.skald.node.storage.FoundingFile;
+import dev.skald.node.storage.folder.FoundingFile;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;

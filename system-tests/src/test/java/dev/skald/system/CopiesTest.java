@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.dist.Launcher;
 import dev.skald.node.config.NodeConfig;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

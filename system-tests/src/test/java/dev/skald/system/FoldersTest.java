@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

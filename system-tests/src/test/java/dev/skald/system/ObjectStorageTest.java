@@ -9,7 +9,7 @@ import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.ObjectStore;
 import dev.skald.node.security.Secrets;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -54,7 +54,7 @@ public final class AddNodeCommand extends FolderCommand {
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
-  void run() throws IOException, InterruptedException {
+  protected void run() throws IOException, InterruptedException {
     if (count < 1) {
       throw new ConfigException("--count must be at least 1");
     }

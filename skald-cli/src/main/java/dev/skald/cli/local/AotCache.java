@@ -1,8 +1,10 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.jvm.JavaCommand;
+import dev.skald.cli.jvm.Libraries;
 import dev.skald.node.Training;
 import dev.skald.node.config.ConfigException;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  * profiles of its code. One {@link Training} run makes the cache for a JDK and a set of jars, and
  * all clusters of this user share it. A cache only saves time, so no failure here stops a command.
  */
-final class AotCache {
+public final class AotCache {
   private static final String SUFFIX = "-skald.aot";
   private static final String USE = "-XX:AOTCache=";
 
@@ -48,11 +50,11 @@ final class AotCache {
   private final Consumer<String> say;
 
   /** The caches of the user who runs this tool. */
-  AotCache(Consumer<String> say) {
+  public AotCache(Consumer<String> say) {
     this(Training.class.getName(), System.getenv(), say);
   }
 
-  AotCache(String trainingClass, Map<String, String> environment, Consumer<String> say) {
+  public AotCache(String trainingClass, Map<String, String> environment, Consumer<String> say) {
     this.trainingClass = trainingClass;
     this.environment = environment;
     this.say = say;
@@ -62,7 +64,7 @@ final class AotCache {
   }
 
   /** Gives a cluster's nodes a cache, which is kept beside the code that it was made for. */
-  ClusterFile addTo(ClusterFile cluster) throws InterruptedException {
+  public ClusterFile addTo(ClusterFile cluster) throws InterruptedException {
     // A single node is for development, where a quick upgrade is worth more than a quick start.
     if (cluster.separateHosts() || cluster.nodes().size() == 1) {
       return cluster;

@@ -3,6 +3,8 @@ package dev.skald.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
+import dev.skald.cli.jvm.JavaCommand;
+import dev.skald.cli.jvm.Libraries;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.ClientJson;
 import dev.skald.model.json.Json;
@@ -31,7 +33,7 @@ import tools.jackson.databind.JsonNode;
  * @param separateHosts whether the nodes belong on other machines
  * @param provider the simulated payment provider, if the cluster has its own
  */
-record ClusterFile(
+public record ClusterFile(
     int version,
     String dir,
     String token,
@@ -43,17 +45,17 @@ record ClusterFile(
   static final int VERSION = 1;
 
   /** Something that {@code up} starts. Its command runs it in the foreground. */
-  sealed interface Program {
+  public sealed interface Program {
     String name();
 
-    URI http();
+    public URI http();
 
-    List<String> command();
+    public List<String> command();
 
     Path log(Path dir);
   }
 
-  record Node(String name, URI http, String config, String dataDir, List<String> command)
+  public record Node(String name, URI http, String config, String dataDir, List<String> command)
       implements Program {
     @Override
     public Path log(Path dir) {
@@ -61,7 +63,7 @@ record ClusterFile(
     }
 
     /** Empty if the file is lost or wrong, which must not stop commands that mend the cluster. */
-    Optional<NodeConfig> loadConfig() {
+    public Optional<NodeConfig> loadConfig() {
       try {
         return Optional.of(NodeConfig.load(Path.of(config)));
       } catch (ConfigException e) {
@@ -70,7 +72,7 @@ record ClusterFile(
     }
   }
 
-  record Provider(URI http, List<String> command) implements Program {
+  public record Provider(URI http, List<String> command) implements Program {
     @Override
     public String name() {
       return "provider";
@@ -87,7 +89,7 @@ record ClusterFile(
   }
 
   /** If the folder has been moved or restored elsewhere, the paths follow it. */
-  static ClusterFile read(Path dir) throws IOException {
+  public static ClusterFile read(Path dir) throws IOException {
     ClusterFile file = asWritten(dir);
     String now = dir.toRealPath().toString();
     return file.dir.equals(now) ? file : file.movedTo(now);
@@ -114,17 +116,17 @@ record ClusterFile(
   }
 
   /** Replaces the file atomically. It holds tokens, so only its owner may read it. */
-  void write() throws IOException {
+  public void write() throws IOException {
     String json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
     Secrets.write(in(Path.of(dir)), json + "\n");
   }
 
-  Node node(String name) {
+  public Node node(String name) {
     return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
   }
 
   /** The first node whose configuration can be read, or else the first. */
-  Node model() {
+  public Node model() {
     return nodes.stream()
         .filter(node -> node.loadConfig().isPresent())
         .findFirst()
@@ -138,14 +140,14 @@ record ClusterFile(
   }
 
   /** In the middle of an upgrade, the nodes on the older build come first. */
-  List<Node> byBuild() {
+  public List<Node> byBuild() {
     return nodes.stream()
         .sorted(comparingInt(node -> Libraries.numberOf(JavaCommand.classpathOf(node.command))))
         .toList();
   }
 
   /** The cluster's identity, which a copy of its folder shares and a restored cluster does not. */
-  Optional<String> id() {
+  public Optional<String> id() {
     return model().loadConfig().map(NodeConfig::cluster);
   }
 
@@ -153,7 +155,7 @@ record ClusterFile(
    * Fails if a node's view names another cluster. That may have taken over these addresses and
    * tokens, as after a restore.
    */
-  void requireOwn(JsonNode view) {
+  public void requireOwn(JsonNode view) {
     String other = view.path("cluster").asString("");
     String own = id().orElse(other);
     if (!other.isEmpty() && !other.equals(own)) {
@@ -164,11 +166,11 @@ record ClusterFile(
   }
 
   /** The provider first, since the nodes call it. */
-  List<Program> programs() {
+  public List<Program> programs() {
     return Stream.<Program>concat(Stream.ofNullable(provider), nodes.stream()).toList();
   }
 
-  ClusterFile withClasspath(String classpath) {
+  public ClusterFile withClasspath(String classpath) {
     return rewritten(
         dir,
         UnaryOperator.identity(),
@@ -179,7 +181,7 @@ record ClusterFile(
     return withNodes(rewritten(dir, UnaryOperator.identity(), change).nodes);
   }
 
-  ClusterFile withNode(Node changed) {
+  public ClusterFile withNode(Node changed) {
     return withNodes(
         nodes.stream().map(node -> node.name.equals(changed.name) ? changed : node).toList());
   }

@@ -3,12 +3,16 @@ package dev.skald.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.skald.cli.jvm.ApplicationOptions;
+import dev.skald.cli.jvm.Example;
+import dev.skald.cli.jvm.JavaCommand;
+import dev.skald.cli.jvm.Libraries;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -26,7 +30,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code init} and {@code up} share, and the cluster that they describe. */
-final class ClusterOptions {
+public final class ClusterOptions {
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_PORT = 9000;
 
@@ -118,12 +122,12 @@ final class ClusterOptions {
     return file;
   }
 
-  boolean namesCode() {
+  public boolean namesCode() {
     return application.classpath != null;
   }
 
   /** Whether an option gives the application a setting that the backup's cluster did not have. */
-  boolean changesAppOf(BackupStore.Origin origin) {
+  public boolean changesAppOf(BackupStore.Origin origin) {
     Map<String, String> given = new LinkedHashMap<>(app);
     // A backup names no provider if that was simulated, and so holds no charge to repeat.
     if (provider != null && origin.app().containsKey("provider")) {
@@ -133,7 +137,8 @@ final class ClusterOptions {
   }
 
   /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */
-  void inherit(BackupStore.Origin origin, String classpath, Example example) throws IOException {
+  public void inherit(BackupStore.Origin origin, String classpath, Example example)
+      throws IOException {
     boolean ofExample =
         origin.mainClass() == null || origin.mainClass().equals(example.mainClass());
     require(
@@ -163,7 +168,7 @@ final class ClusterOptions {
    * The default of {@code shardsPerNode} counts only the founding shards, but all restored nodes
    * are founders. This counts the {@code saved} ones, and rounds down so that none splits at once.
    */
-  void keepGrowing(BackupStore.Origin origin, int saved) {
+  public void keepGrowing(BackupStore.Origin origin, int saved) {
     int founders = Math.max(1, separateHosts() ? hosts.size() : nodeCount());
     int each = Math.min(saved / Math.max(founders, origin.nodes()), NodeConfig.MAX_SHARDS_PER_NODE);
     if (each > origin.shards() / founders) {
@@ -172,7 +177,7 @@ final class ClusterOptions {
   }
 
   /** As {@link #create}, but the caller adds the data, the cache and {@code cluster.json}. */
-  ClusterFile prepareWithoutData(Path folder, Example example) throws IOException {
+  public ClusterFile prepareWithoutData(Path folder, Example example) throws IOException {
     return prepare(folder, example, ClusterSetup::forRestore);
   }
 
@@ -240,7 +245,7 @@ final class ClusterOptions {
     return containers;
   }
 
-  boolean separateHosts() {
+  public boolean separateHosts() {
     return !hosts.isEmpty();
   }
 

@@ -26,21 +26,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Asks a running cluster's directory, through any of its nodes. */
-final class DirectoryClient implements AutoCloseable {
+public final class DirectoryClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final Transport transport;
   private final ClusterFile cluster;
   private boolean recognised;
 
-  DirectoryClient(ClusterFile cluster, PlainHttp plainHttp) {
+  public DirectoryClient(ClusterFile cluster, PlainHttp plainHttp) {
     this.cluster = cluster;
     List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
     transport = new Transport(options(cluster, nodes, plainHttp));
   }
 
   /** For reaching these nodes of the cluster as its administrator. */
-  static ClientOptions options(ClusterFile cluster, List<URI> nodes, PlainHttp plainHttp) {
+  public static ClientOptions options(ClusterFile cluster, List<URI> nodes, PlainHttp plainHttp) {
     ClientOptions options =
         plainHttp
             .optionsFor(nodes, cluster.adminToken())
@@ -50,7 +50,7 @@ final class DirectoryClient implements AutoCloseable {
     return https ? options.withExtraAuthority(Path.of(cluster.authority())) : options;
   }
 
-  Overview list() throws IOException {
+  public Overview list() throws IOException {
     return ask(HttpCall.of("GET", "v1", "admin", "nodes"));
   }
 
@@ -62,7 +62,7 @@ final class DirectoryClient implements AutoCloseable {
     return ask(HttpCall.of("POST", "v1", "admin", "nodes", name, "remove"));
   }
 
-  BuildsView builds() throws IOException {
+  public BuildsView builds() throws IOException {
     return view(HttpCall.of("GET", "v1", "admin", "builds"));
   }
 
@@ -80,12 +80,12 @@ final class DirectoryClient implements AutoCloseable {
   }
 
   /** Begins the backup of that id unless it has begun, and waits a little for its end. */
-  Progress backUp(String id, BackupOrder order) throws IOException {
+  public Progress backUp(String id, BackupOrder order) throws IOException {
     HttpCall call = HttpCall.of("PUT", "v1", "admin", "backups", id).withBody(Json.write(order));
     return Json.mapper().treeToValue(send(call), Progress.class);
   }
 
-  List<Backup.Reached> askAtOnce(List<Request.OfCut> requests) throws IOException {
+  public List<Backup.Reached> askAtOnce(List<Request.OfCut> requests) throws IOException {
     recognise();
     List<CompletableFuture<JsonNode>> sent =
         requests.stream().map(DirectoryClient::callFor).map(transport::send).toList();
@@ -112,13 +112,13 @@ final class DirectoryClient implements AutoCloseable {
   }
 
   /** What these nodes say of themselves, or every node if none is named. */
-  JsonNode views(List<String> nodes) throws IOException {
+  public JsonNode views(List<String> nodes) throws IOException {
     return send(
         HttpCall.of("GET", "v1", "admin", "cluster").query("nodes", String.join(",", nodes)));
   }
 
   /** Asks for the orders first, so that a move which ends meanwhile is not missed. */
-  Survey survey() throws IOException {
+  public Survey survey() throws IOException {
     JsonNode directory =
         cluster.nodes().size() == 1
             ? MissingNode.getInstance()

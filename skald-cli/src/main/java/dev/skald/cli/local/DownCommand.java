@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 @Command(name = "down", description = "Stop what up started. The data stays.")
 public final class DownCommand extends FolderCommand {
   @Override
-  void run() throws IOException, InterruptedException {
+  protected void run() throws IOException, InterruptedException {
     try (LocalCluster local = LocalCluster.lock(dir)) {
       List<String> stopped = new ArrayList<>(local.stop(local.file().nodes()));
       stopped.addAll(local.stop(local.file().programs())); // The provider outlives its callers.

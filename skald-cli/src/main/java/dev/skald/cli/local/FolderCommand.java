@@ -10,17 +10,17 @@ import picocli.CommandLine.Spec;
 
 /** A command that works on one cluster's folder. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-abstract class FolderCommand implements Callable<Integer> {
+public abstract class FolderCommand implements Callable<Integer> {
   @Option(
       names = "--dir",
       required = true,
       paramLabel = "DIR",
       description = "The cluster's folder.")
-  Path dir;
+  protected Path dir;
 
   @Spec CommandSpec spec;
 
-  abstract void run() throws IOException, InterruptedException;
+  protected abstract void run() throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
@@ -28,11 +28,11 @@ abstract class FolderCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  final void warn(String line) {
+  protected final void warn(String line) {
     spec.commandLine().getErr().println("skald: " + line);
   }
 
-  final void say(String line) {
+  protected final void say(String line) {
     spec.commandLine().getOut().println(line);
   }
 }

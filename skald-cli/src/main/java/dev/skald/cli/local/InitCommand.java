@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.jvm.Example;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +20,7 @@ public final class InitCommand extends FolderCommand {
   }
 
   @Override
-  void run() throws IOException, InterruptedException {
+  protected void run() throws IOException, InterruptedException {
     ClusterFile cluster = options.create(dir, example, new AotCache(this::say));
     say("Wrote a " + cluster.nodes().size() + "-node cluster to " + cluster.dir() + ".");
     say(

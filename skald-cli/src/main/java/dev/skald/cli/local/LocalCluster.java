@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** A cluster's processes on this machine. Only one command at a time may hold it. */
-final class LocalCluster implements AutoCloseable {
+public final class LocalCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration GRACE = Duration.ofSeconds(20);
   private static final int POLLS_A_LOOK_FOR_REMOVED = 20;
@@ -36,7 +36,7 @@ final class LocalCluster implements AutoCloseable {
     this.launches = new Launches(run);
   }
 
-  static LocalCluster lock(Path folder) throws IOException {
+  public static LocalCluster lock(Path folder) throws IOException {
     Path run = Files.createDirectories(Path.of(ClusterFile.read(folder).dir(), "run"));
     FileChannel lock =
         FileChannel.open(run.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -44,11 +44,11 @@ final class LocalCluster implements AutoCloseable {
     return new LocalCluster(ClusterFile.read(folder), lock, run); // As the last holder left it.
   }
 
-  ClusterFile file() {
+  public ClusterFile file() {
     return file;
   }
 
-  boolean startedByUp(Program program) throws IOException {
+  public boolean startedByUp(Program program) throws IOException {
     return find(program).isPresent();
   }
 
@@ -57,7 +57,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts those that aren't running. If one of them exits, stops the others that it started. */
-  void start(List<? extends Program> programs, Duration timeout)
+  public void start(List<? extends Program> programs, Duration timeout)
       throws IOException, InterruptedException {
     if (file.separateHosts()) {
       throw new ConfigException(
@@ -102,7 +102,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Fails if {@code up} has started one of these, and it is a node that will never be ready. */
-  void requireNotRemoved(List<? extends Program> programs) throws IOException {
+  public void requireNotRemoved(List<? extends Program> programs) throws IOException {
     List<String> removed = Probe.removedNodes(file);
     for (Program program : programs) {
       if (removed.contains(program.name()) && startedByUp(program)) {
@@ -114,7 +114,8 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Asks those that {@code up} started to stop, kills any that won't, and returns their names. */
-  List<String> stop(List<? extends Program> programs) throws IOException, InterruptedException {
+  public List<String> stop(List<? extends Program> programs)
+      throws IOException, InterruptedException {
     List<String> names = new ArrayList<>();
     for (Program program : programs) {
       if (find(program).map(ProcessHandle::destroy).isPresent()) {

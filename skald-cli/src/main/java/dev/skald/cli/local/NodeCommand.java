@@ -1,5 +1,9 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.jvm.ApplicationOptions;
+import dev.skald.cli.jvm.Example;
+import dev.skald.cli.jvm.JavaCommand;
+import dev.skald.cli.jvm.Libraries;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;

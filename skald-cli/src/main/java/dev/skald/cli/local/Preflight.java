@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.client.SkaldException;
 import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.BuildsView;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a new build what it has, and a running cluster whether that will do. */
-final class Preflight implements UpgradeCheck.Cluster {
+public final class Preflight implements UpgradeCheck.Cluster {
   private static final Duration POLL = Duration.ofMillis(250);
 
   /** An operator who will wait only briefly for stored work has not said that a JVM is as quick. */
@@ -28,12 +29,12 @@ final class Preflight implements UpgradeCheck.Cluster {
 
   private final DirectoryClient directory;
 
-  Preflight(DirectoryClient directory) {
+  public Preflight(DirectoryClient directory) {
     this.directory = directory;
   }
 
   /** Runs the node's main class as far as its call of Skald, which then writes the manifest. */
-  static Manifest manifestOf(ClusterFile.Node node, Path dir, Duration timeout)
+  public static Manifest manifestOf(ClusterFile.Node node, Path dir, Duration timeout)
       throws IOException, InterruptedException {
     Path file = dir.resolve("run").resolve("manifest.json");
     Path log = dir.resolve("run").resolve("manifest.log");
@@ -57,7 +58,7 @@ final class Preflight implements UpgradeCheck.Cluster {
   }
 
   /** Waits until the announced build is everywhere and every node knows, so all of it is in use. */
-  BuildsView awaitAgreement(Duration timeout) throws IOException, InterruptedException {
+  public BuildsView awaitAgreement(Duration timeout) throws IOException, InterruptedException {
     long deadline = millis() + timeout.toMillis();
     while (true) {
       BuildsView view = directory.builds();
@@ -72,7 +73,7 @@ final class Preflight implements UpgradeCheck.Cluster {
   }
 
   /** Refuses to roll a cluster whose nodes would turn the new ones away. */
-  void requireRollable() throws IOException {
+  public void requireRollable() throws IOException {
     int format;
     try {
       format = directory.builds().format();
@@ -112,7 +113,7 @@ final class Preflight implements UpgradeCheck.Cluster {
   }
 
   /** Lets the nodes go back to using all that they have, since the upgrade has failed. */
-  void withdrawAfter(IOException failure) {
+  public void withdrawAfter(IOException failure) {
     try {
       directory.withdraw();
     } catch (IOException another) {

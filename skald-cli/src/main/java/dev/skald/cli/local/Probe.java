@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Asks a program on this machine how it is. */
-final class Probe {
+public final class Probe {
   private static final int TIMEOUT_MILLIS = 3000;
 
   private Probe() {}
@@ -36,7 +36,7 @@ final class Probe {
   }
 
   /** Whether anything accepts connections at its address. */
-  static boolean listens(Program program) {
+  public static boolean listens(Program program) {
     try (Socket socket = new Socket()) {
       URI http = program.http();
       socket.connect(new InetSocketAddress(http.getHost(), http.getPort()), TIMEOUT_MILLIS);
@@ -72,7 +72,7 @@ final class Probe {
    * Fails if a node of a copy of the cluster's folder, or of its original, answers in place of one
    * of these. It has the same ports and tokens, so it would obey any command.
    */
-  static void requireNoCopy(ClusterFile cluster) throws IOException {
+  public static void requireNoCopy(ClusterFile cluster) throws IOException {
     if (!cluster.separateHosts()) {
       for (ClusterFile.Node node : cluster.nodes()) {
         Optional<Path> data = node.loadConfig().map(NodeConfig::data).filter(Files::exists);

@@ -25,7 +25,7 @@ public final class RemoveNodeCommand extends FolderCommand {
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   @Override
-  void run() throws IOException, InterruptedException {
+  protected void run() throws IOException, InterruptedException {
     ClusterFile cluster = ClusterFile.read(dir);
     Probe.requireNoCopy(cluster);
     try (DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {

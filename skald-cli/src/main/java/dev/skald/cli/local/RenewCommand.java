@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
     description = "Give each node a new certificate from the cluster's authority.")
 public final class RenewCommand extends FolderCommand {
   @Override
-  void run() throws IOException {
+  protected void run() throws IOException {
     ClusterFile cluster = ClusterFile.read(dir);
     // A removed node leaves its folder behind, so the folders don't say who is a member.
     List<String> members = cluster.nodes().stream().map(ClusterFile.Node::name).toList();

@@ -10,15 +10,15 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What a {@link Roll} needs to know of a cluster at one moment.
+ * What a {@code Roll} needs to know of a cluster at one moment.
  *
  * @param nodes by name, without those that have been removed
  * @param groups each set of nodes that holds a shard, or is about to
  */
-record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
+public record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
 
   /** From worst to best. */
-  enum Condition {
+  public enum Condition {
     DOWN("does not answer"),
     UNHEALTHY("is not healthy"),
     UNSTEADY("has a replica that lags or hears no leader"),
@@ -32,12 +32,12 @@ record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
     }
   }
 
-  record Node(Condition condition, long uptimeMillis, String zone) {}
+  public record Node(Condition condition, long uptimeMillis, String zone) {}
 
   private static final Node UNLISTED = new Node(Condition.DOWN, Long.MAX_VALUE, "");
 
   /** From the nodes' own views, and the directory's list of zones and orders. */
-  static Survey of(JsonNode cluster, JsonNode directory) {
+  public static Survey of(JsonNode cluster, JsonNode directory) {
     Map<Integer, String> names = new HashMap<>();
     Map<String, Node> nodes = new LinkedHashMap<>();
     for (JsonNode view : cluster.path("nodes")) {
@@ -84,15 +84,15 @@ record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
     return leads || view.path("outdated").asBoolean(false) ? Condition.LEADING : Condition.STEADY;
   }
 
-  Node node(String name) {
+  public Node node(String name) {
     return nodes.getOrDefault(name, UNLISTED);
   }
 
-  boolean steady(String name) {
+  public boolean steady(String name) {
     return node(name).condition.compareTo(Condition.STEADY) >= 0;
   }
 
-  String describe(String name) {
+  public String describe(String name) {
     return name + " " + node(name).condition.description;
   }
 }

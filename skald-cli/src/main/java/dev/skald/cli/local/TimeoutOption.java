@@ -5,14 +5,14 @@ import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** How long a command waits for nodes to be ready. */
-final class TimeoutOption {
+public final class TimeoutOption {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long to wait for nodes to be ready. Default: 180.")
   private int seconds = 180;
 
-  Duration timeout() {
+  public Duration timeout() {
     if (seconds < 1) {
       throw new ConfigException("--timeout must be at least 1");
     }

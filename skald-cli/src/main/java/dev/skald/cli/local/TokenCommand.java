@@ -1,6 +1,6 @@
 package dev.skald.cli.local;
 
-import dev.skald.cli.ops.StandardOutput;
+import dev.skald.cli.remote.StandardOutput;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;
@@ -40,7 +40,7 @@ public final class TokenCommand {
     private List<String> scopes = new ArrayList<>();
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
       if (name.chars().anyMatch(Character::isWhitespace)) {
         throw new IllegalArgumentException("a name has no spaces");
       }
@@ -74,7 +74,7 @@ public final class TokenCommand {
   @Command(name = "list", description = "List the named tokens and their scopes.")
   static final class Show extends FolderCommand {
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
       Stream.concat(
               files(dir, NodeConfig.Http::clientTokens).stream().map(TokenFile::ofClients),
               files(dir, NodeConfig.Http::adminTokens).stream().map(TokenFile::ofAdmins))
@@ -94,7 +94,7 @@ public final class TokenCommand {
     private String name = "";
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
       TokenLock.holding(dir, this::revoke);
       for (ClusterFile.Node lost : ClusterFile.read(dir).lost()) {
         if (Probe.listens(lost)) {

@@ -1,5 +1,8 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.jvm.JavaCommand;
+import dev.skald.cli.jvm.Libraries;
+import dev.skald.cli.jvm.SpringBootJar;
 import dev.skald.node.config.Memory;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -17,7 +17,7 @@ import java.time.Duration;
  * already, but the upgrade may yet take it back, so a backup must not save it. It is a file lock,
  * which ends with its process.
  */
-final class Trial implements Closeable {
+public final class Trial implements Closeable {
   private static final Duration POLL = Duration.ofMillis(100);
 
   private final FileChannel lock;
@@ -26,7 +26,7 @@ final class Trial implements Closeable {
     this.lock = lock;
   }
 
-  static Trial begin(ClusterFile cluster) throws IOException, InterruptedException {
+  public static Trial begin(ClusterFile cluster) throws IOException, InterruptedException {
     Trial trial = new Trial(FileChannel.open(fileOf(cluster), CREATE, WRITE));
     while (!tryLock(trial.lock, false)) {
       Thread.sleep(POLL);
@@ -35,14 +35,14 @@ final class Trial implements Closeable {
   }
 
   /** Waits for any trial of that cluster to end. */
-  static void awaitEnd(ClusterFile cluster) throws IOException, InterruptedException {
+  public static void awaitEnd(ClusterFile cluster) throws IOException, InterruptedException {
     while (isOn(cluster)) {
       Thread.sleep(POLL);
     }
   }
 
   /** Reads the cluster's file, and fails if it may name code that is on trial. */
-  static ClusterFile readSettled(Path dir) throws IOException {
+  public static ClusterFile readSettled(Path dir) throws IOException {
     ClusterFile cluster = ClusterFile.read(dir);
     // A trial that has ended since then has left the file as it is to stay.
     if (isOn(cluster) || !ClusterFile.read(dir).nodes().equals(cluster.nodes())) {

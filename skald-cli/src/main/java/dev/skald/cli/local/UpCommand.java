@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.cli.jvm.Example;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ public final class UpCommand extends FolderCommand {
   }
 
   @Override
-  void run() throws IOException, InterruptedException {
+  protected void run() throws IOException, InterruptedException {
     if (options.separateHosts()) {
       throw new ConfigException("up runs nodes on this machine; use init with --hosts");
     }

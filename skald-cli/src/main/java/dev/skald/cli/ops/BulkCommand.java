@@ -2,7 +2,10 @@ package dev.skald.cli.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.cli.ops.Screen.Column;
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
@@ -109,7 +112,7 @@ final class BulkCommand extends ClusterCommand {
   private boolean confirmed;
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     Verb verb = checkedVerb();
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
     List<Target> targets = file != null ? resolutionsIn(file) : select(cluster, verb, answer);
@@ -298,7 +301,7 @@ final class BulkCommand extends ClusterCommand {
   }
 
   @Override
-  int exitCode(JsonNode answer) {
+  protected int exitCode(JsonNode answer) {
     if (answer
         .path("failed")
         .valueStream()
@@ -309,7 +312,7 @@ final class BulkCommand extends ClusterCommand {
   }
 
   @Override
-  void show(JsonNode answer, Screen screen) {
+  protected void show(JsonNode answer, Screen screen) {
     Column owner =
         new Column("OWNER", row -> Text.of(row.path("type")) + "/" + Text.of(row.path("key")));
     int selected = answer.path("selected").asInt();

@@ -2,6 +2,8 @@ package dev.skald.cli.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.Transport;
 import dev.skald.node.config.TextFiles;
 import java.nio.file.Path;
@@ -37,7 +39,7 @@ final class CallCommand extends ClusterCommand {
   private String idempotencyKey = UUID.randomUUID().toString();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     if (body != null && file != null) {
       throw new IllegalArgumentException("Give the body as an argument or with --file, not both");
     }
@@ -52,12 +54,12 @@ final class CallCommand extends ClusterCommand {
   }
 
   @Override
-  String advice() {
+  protected String advice() {
     return ". To see the result, repeat the call with --idempotency-key=" + idempotencyKey;
   }
 
   @Override
-  void show(JsonNode result, Screen screen) {
+  protected void show(JsonNode result, Screen screen) {
     if (result.isNull() || (result.isObject() && result.isEmpty())) {
       screen.line("Done.");
     } else {

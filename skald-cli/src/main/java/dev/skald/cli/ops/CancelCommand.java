@@ -1,5 +1,7 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.Transport;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -12,12 +14,12 @@ final class CancelCommand extends ClusterCommand {
   @Mixin private Subject saga = new Subject();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     return cluster.send(saga.saga("POST", "cancel")).join();
   }
 
   @Override
-  void show(JsonNode status, Screen screen) {
+  protected void show(JsonNode status, Screen screen) {
     SagaCommand.showStatus(saga, status, screen);
   }
 }

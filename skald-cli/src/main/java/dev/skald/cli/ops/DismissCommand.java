@@ -1,5 +1,7 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import picocli.CommandLine;
@@ -20,14 +22,14 @@ final class DismissCommand extends ClusterCommand {
   private String id = "";
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     return cluster
         .send(HttpCall.of("POST", "v1", "admin", "dismiss", owner.type(), owner.key(), id))
         .join();
   }
 
   @Override
-  void show(JsonNode answer, Screen screen) {
+  protected void show(JsonNode answer, Screen screen) {
     screen.line(
         answer.path("dismissed").asInt(0) > 0
             ? "Dismissed " + id + "."

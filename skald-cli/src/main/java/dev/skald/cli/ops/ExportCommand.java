@@ -1,5 +1,8 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.Paging;
+import dev.skald.cli.remote.RemoteCommand;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.io.IOException;
@@ -31,7 +34,7 @@ final class ExportCommand extends RemoteCommand {
   private String cursor = "";
 
   @Override
-  int run(Transport cluster) throws IOException {
+  protected int run(Transport cluster) throws IOException {
     HttpCall objects =
         HttpCall.of("GET", "v1", "objects", type)
             .query("prefix", prefix)

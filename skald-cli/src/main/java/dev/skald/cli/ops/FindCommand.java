@@ -1,5 +1,8 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Paging;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.util.ArrayList;
@@ -23,14 +26,14 @@ final class FindCommand extends ClusterCommand {
   @Mixin private Paging paging = new Paging();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     HttpCall call = HttpCall.lookUp(type, index, values).query("state", "true");
     boolean ofSagas = cluster.send(call.page("", 1)).join().has("sagas");
     return paging.read(cluster, call, ofSagas ? "sagas" : "objects");
   }
 
   @Override
-  void show(JsonNode listing, Screen screen) {
+  protected void show(JsonNode listing, Screen screen) {
     (listing.has("sagas") ? new SagasCommand() : new ObjectsCommand()).show(listing, screen);
   }
 }

@@ -1,5 +1,7 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.Paging;
+import dev.skald.cli.remote.RemoteCommand;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.node.security.Secrets;
@@ -32,7 +34,7 @@ final class FollowCommand extends RemoteCommand {
   private Path file;
 
   @Override
-  int run(Transport cluster) throws IOException {
+  protected int run(Transport cluster) throws IOException {
     HttpCall changes = HttpCall.of("GET", "v1", "changes", type);
     if (!Files.exists(file)) {
       save(cursorsIn(cluster.send(changes).join()));

@@ -1,6 +1,10 @@
 package dev.skald.cli.ops;
 
-import dev.skald.cli.ops.Screen.Column;
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Paging;
+import dev.skald.cli.remote.Screen;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.Transport;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -12,12 +16,12 @@ final class JournalCommand extends ClusterCommand {
   @Mixin private Paging paging = new Paging();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     return paging.read(cluster, object.object("GET", "journal"), "entries");
   }
 
   @Override
-  void show(JsonNode page, Screen screen) {
+  protected void show(JsonNode page, Screen screen) {
     Paging.show(
         page,
         "entries",

@@ -1,5 +1,16 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.admin.AssumeLostCommand;
+import dev.skald.cli.admin.DrainCommand;
+import dev.skald.cli.admin.EndRecoveryCommand;
+import dev.skald.cli.admin.FoundCommand;
+import dev.skald.cli.admin.GuardCommand;
+import dev.skald.cli.admin.LeadNothingCommand;
+import dev.skald.cli.admin.NodesCommand;
+import dev.skald.cli.admin.RebuildCommand;
+import dev.skald.cli.admin.ReleaseCallsCommand;
+import dev.skald.cli.admin.SplitCommand;
+import dev.skald.cli.admin.StatusCommand;
 import java.util.List;
 
 /** The operator's commands, for the root command to list. */

@@ -1,6 +1,9 @@
 package dev.skald.cli.ops;
 
-import dev.skald.cli.ops.Screen.Column;
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.util.ArrayList;
@@ -20,7 +23,7 @@ class PauseCommand extends ClusterCommand {
   String handler = "";
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     if (type.isEmpty()) {
       return cluster.send(HttpCall.of("GET", "v1", "admin", "paused")).join();
     }
@@ -31,7 +34,7 @@ class PauseCommand extends ClusterCommand {
   }
 
   @Override
-  final void show(JsonNode answer, Screen screen) {
+  protected final void show(JsonNode answer, Screen screen) {
     List<JsonNode> rows = new ArrayList<>();
     answer.path("paused").forEach(rows::add);
     if (rows.isEmpty()) {

@@ -1,5 +1,7 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import picocli.CommandLine;
@@ -11,14 +13,14 @@ final class PurgeCommand extends ClusterCommand {
   @Mixin private Subject saga = new Subject();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     return cluster
         .send(HttpCall.of("POST", "v1", "admin", "purge", saga.type(), saga.key()))
         .join();
   }
 
   @Override
-  void show(JsonNode answer, Screen screen) {
+  protected void show(JsonNode answer, Screen screen) {
     screen.line(saga + " is purged. Its id and status stay until its retention ends.");
   }
 }

@@ -3,6 +3,8 @@ package dev.skald.cli.ops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.request.Request;
@@ -72,7 +74,7 @@ final class ResolveCommand extends ClusterCommand {
   private @Nullable String result;
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     if (applied == notApplied
         || (notApplied && result != null)
         || (applied && (repeat || newKey))) {
@@ -115,7 +117,7 @@ final class ResolveCommand extends ClusterCommand {
   }
 
   @Override
-  void show(JsonNode answer, Screen screen) {
+  protected void show(JsonNode answer, Screen screen) {
     screen.line("Recorded the call " + call + (applied ? " as applied." : " as not applied."));
     if (repeat || newKey) {
       screen.line("It is being made again under " + (newKey ? "a new key." : "the same key."));

@@ -1,5 +1,6 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import picocli.CommandLine;
@@ -8,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 @CommandLine.Command(name = "resume", description = "Run a paused handler again.")
 final class ResumeCommand extends PauseCommand {
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     if (type.isEmpty()) {
       throw new IllegalArgumentException("Name what to resume, as skald pause lists it");
     }

@@ -1,5 +1,7 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.request.Request;
@@ -17,7 +19,7 @@ final class RetryCommand extends ClusterCommand {
   @Mixin private Subject owner = new Subject();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     return send(cluster, owner.type(), owner.key()).join();
   }
 
@@ -30,12 +32,12 @@ final class RetryCommand extends ClusterCommand {
   }
 
   @Override
-  int exitCode(JsonNode answer) {
+  protected int exitCode(JsonNode answer) {
     return answer.path("notSent").isEmpty() ? OK : FAILED;
   }
 
   @Override
-  void show(JsonNode answer, Screen screen) {
+  protected void show(JsonNode answer, Screen screen) {
     JsonNode notSent = answer.path("notSent");
     if (notSent.isEmpty() || answer.path("retried").asInt() > 0) {
       screen.line(

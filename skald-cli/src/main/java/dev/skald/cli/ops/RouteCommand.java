@@ -1,5 +1,7 @@
 package dev.skald.cli.ops;
 
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.model.deploy.PlanRoutes;
@@ -30,7 +32,7 @@ final class RouteCommand extends ClusterCommand {
   private boolean clear;
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     JsonNode view = cluster.send(request()).join();
     for (int i = 0; type != null && i < MOST_POLLS && !isHeard(view); i++) {
       LockSupport.parkNanos(POLL.toNanos());
@@ -58,12 +60,12 @@ final class RouteCommand extends ClusterCommand {
   }
 
   @Override
-  int exitCode(JsonNode view) {
+  protected int exitCode(JsonNode view) {
     return type == null || isHeard(view) ? OK : UNKNOWN;
   }
 
   @Override
-  void show(JsonNode view, Screen screen) {
+  protected void show(JsonNode view, Screen screen) {
     JsonNode routes = view.path("routes");
     if (routes.isEmpty()) {
       screen.line("New sagas get the latest version of their plan that every node has.");

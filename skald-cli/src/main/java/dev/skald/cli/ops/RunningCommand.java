@@ -1,6 +1,8 @@
 package dev.skald.cli.ops;
 
-import dev.skald.cli.ops.Screen.Column;
+import dev.skald.cli.remote.ListingCommand;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
 
@@ -19,7 +21,7 @@ final class RunningCommand extends ListingCommand {
   }
 
   @Override
-  HttpCall request() {
+  protected HttpCall request() {
     return HttpCall.of("GET", "v1", "admin", "running");
   }
 }

@@ -1,6 +1,10 @@
 package dev.skald.cli.ops;
 
-import dev.skald.cli.ops.Screen.Column;
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Paging;
+import dev.skald.cli.remote.Screen;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.Transport;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +22,7 @@ final class SagaCommand extends ClusterCommand {
   @Mixin private Subject saga = new Subject();
 
   @Override
-  JsonNode ask(Transport cluster) {
+  protected JsonNode ask(Transport cluster) {
     ObjectNode answer = (ObjectNode) cluster.send(saga.saga("GET")).join();
     JsonNode journal =
         Paging.read(cluster, saga.saga("GET", "journal"), "entries", "", MAX_ENTRIES);
@@ -27,7 +31,7 @@ final class SagaCommand extends ClusterCommand {
   }
 
   @Override
-  void show(JsonNode answer, Screen screen) {
+  protected void show(JsonNode answer, Screen screen) {
     showStatus(saga, answer, screen);
     List<JsonNode> timeline = answer.path("timeline").valueStream().toList();
     if (timeline.isEmpty()) {

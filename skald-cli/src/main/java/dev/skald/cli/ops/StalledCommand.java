@@ -1,6 +1,8 @@
 package dev.skald.cli.ops;
 
-import dev.skald.cli.ops.Screen.Column;
+import dev.skald.cli.remote.ListingCommand;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
@@ -27,7 +29,7 @@ final class StalledCommand extends ListingCommand {
   }
 
   @Override
-  HttpCall request() {
+  protected HttpCall request() {
     return HttpCall.of("GET", "v1", "admin", "stalled");
   }
 }

@@ -1,2 +1,2 @@
-/** The operator's commands, which ask a running cluster over HTTP. */
+/** The operator's commands for a running application's objects, sagas and calls. */
 package dev.skald.cli.ops;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.node.config.Memory;
 import java.io.IOException;
 import java.io.InputStream;

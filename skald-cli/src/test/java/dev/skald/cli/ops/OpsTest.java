@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.skald.cli.remote.Text;
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.ProblemDocument;

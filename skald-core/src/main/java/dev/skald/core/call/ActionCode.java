@@ -7,6 +7,7 @@ import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Service;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;

@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.backup.Restores;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.BatchContext;

@@ -1,6 +1,10 @@
 package dev.skald.core.call;
 
 import dev.skald.core.backup.Restores;
+import dev.skald.core.call.outgoing.Successor;
+import dev.skald.core.call.pacing.Pacer;
+import dev.skald.core.call.pacing.PermitAccount;
+import dev.skald.core.call.pacing.PermitServer;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.identity.CallKey;

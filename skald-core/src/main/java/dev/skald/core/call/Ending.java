@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Measures;

@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import dev.skald.core.call.outgoing.Successor;
+import dev.skald.core.call.outgoing.Trail;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 

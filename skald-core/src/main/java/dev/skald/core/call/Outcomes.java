@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.api.Retry;
 import dev.skald.core.call.AskedWaits.Queued;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.context.Context;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.state.Key;

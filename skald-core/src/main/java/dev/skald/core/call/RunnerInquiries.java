@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.environment.Environment;

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.state.Key;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Retry;
 import dev.skald.core.backup.Restores;
+import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.identity.CallKey;

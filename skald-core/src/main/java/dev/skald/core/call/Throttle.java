@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import dev.skald.core.call.pacing.BodyBudget;
+import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.context.Context;
 import dev.skald.core.state.Key;
 import dev.skald.model.catalog.ServiceModel;

@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import dev.skald.core.call.pacing.Pacer;
+
 /**
  * Bounds the calls of one kind that a shard has in flight to a service, as TCP's congestion window
  * bounds packets. Each prompt answer widens it by one call, so that it doubles in a round trip, and

@@ -16,6 +16,8 @@ import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.object.schedule.Occurrences;
+import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.port.SideJob;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;

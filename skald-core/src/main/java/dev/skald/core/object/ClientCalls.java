@@ -13,6 +13,7 @@ import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.object.schedule.InvalidRecurrenceException;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;

@@ -2,6 +2,7 @@ package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.object.schedule.Schedule;
 import dev.skald.model.catalog.Address;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;

@@ -6,6 +6,8 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Owners;
 import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.object.schedule.Schedule;
+import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;

@@ -1,6 +1,8 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.object.schedule.Schedule;
+import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Row;

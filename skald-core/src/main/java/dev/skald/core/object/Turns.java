@@ -17,6 +17,7 @@ import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;

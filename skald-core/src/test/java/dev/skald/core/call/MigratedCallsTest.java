@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
+import dev.skald.core.call.outgoing.Requests;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;

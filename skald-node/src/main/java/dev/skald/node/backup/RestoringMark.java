@@ -3,7 +3,7 @@ package dev.skald.node.backup;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.Secrets;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

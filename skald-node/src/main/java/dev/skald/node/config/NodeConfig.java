@@ -6,7 +6,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.node.storage.NodeStorage;
-import dev.skald.node.storage.StorageLimits;
+import dev.skald.node.storage.rocks.StorageLimits;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;

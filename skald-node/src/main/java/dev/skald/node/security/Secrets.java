@@ -3,7 +3,7 @@ package dev.skald.node.security;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

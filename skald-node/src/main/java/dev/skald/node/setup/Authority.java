@@ -6,7 +6,7 @@ import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.security.Tls;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;

@@ -8,7 +8,7 @@ import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.Secrets;
-import dev.skald.node.storage.Folders;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

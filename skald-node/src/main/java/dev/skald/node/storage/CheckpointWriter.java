@@ -4,6 +4,14 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
+import dev.skald.node.storage.rocks.CheckpointFiles;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.Expiry;
+import dev.skald.node.storage.rocks.Family;
+import dev.skald.node.storage.rocks.Ingestion;
+import dev.skald.node.storage.rocks.JournalFiles;
+import dev.skald.node.storage.rocks.RocksSettings;
+import dev.skald.node.storage.rocks.TableWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,7 +33,7 @@ final class CheckpointWriter {
   private final Expiry expiry;
   private final Compactor compactor;
   private final TableWriter.Buffers buffers = new TableWriter.Buffers();
-  private byte[] movedUpTo = Database.FIRST_EXPIRING;
+  private byte[] movedUpTo = Bytes.EMPTY;
 
   CheckpointWriter(
       StoreFolder folder,
@@ -64,7 +72,7 @@ final class CheckpointWriter {
           bytes[0] += key.length + value.length;
           return bytes[0] < BYTES_MOVED_AT_ONCE;
         };
-    boolean all = database.rows.scan(movedUpTo, Database.AFTER_EXPIRING, false, collector);
+    boolean all = database.scanUndated(movedUpTo, collector);
     Store.Changes changes =
         visitor -> {
           for (Row row : page) {
@@ -79,7 +87,7 @@ final class CheckpointWriter {
 
   /** Must follow any replacement of the store's contents. */
   void contentsReplaced() {
-    movedUpTo = Database.FIRST_EXPIRING;
+    movedUpTo = Bytes.EMPTY;
     expiry.contentsChanged();
   }
 
@@ -97,7 +105,7 @@ final class CheckpointWriter {
         builders.release();
       }
       expiry.spentNotes().forEach(note -> files.setOwnRow(note, null));
-      files.setOwnRow(Database.POSITION_KEY, Database.encode(format, position));
+      files.setOwnRow(Database.positionKey(), Database.encode(format, position));
       Map<Family, List<Path>> tables = files.finish();
       int smallJournalFiles = 0;
       for (Path file : tables.getOrDefault(database.journal, List.of())) {

@@ -2,6 +2,12 @@ package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Sweep;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.Expiry;
+import dev.skald.node.storage.rocks.ExpiryWindow;
+import dev.skald.node.storage.rocks.Family;
+import dev.skald.node.storage.rocks.JournalFiles;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;

@@ -1,6 +1,9 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.log.WriteAheadLog;
+import dev.skald.node.storage.folder.DataFolder;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,8 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
+import dev.skald.node.storage.folder.DataFolder;
+import dev.skald.node.storage.rocks.StorageLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

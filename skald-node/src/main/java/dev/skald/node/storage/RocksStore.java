@@ -2,6 +2,11 @@ package dev.skald.node.storage;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.Reserve;
+import dev.skald.node.storage.folder.StorageException;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

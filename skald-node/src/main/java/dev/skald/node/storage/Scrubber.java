@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.DamagedException;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

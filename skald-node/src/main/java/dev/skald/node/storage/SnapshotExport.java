@@ -2,6 +2,10 @@ package dev.skald.node.storage;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.ManifestCheck;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

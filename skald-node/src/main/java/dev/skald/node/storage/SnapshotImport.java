@@ -5,6 +5,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.ManifestCheck;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,10 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Position;
+import dev.skald.node.storage.folder.Reserve;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.Expiry;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

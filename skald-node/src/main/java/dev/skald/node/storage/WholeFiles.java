@@ -1,5 +1,8 @@
 package dev.skald.node.storage;
 
+import dev.skald.node.storage.folder.DataFolder;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

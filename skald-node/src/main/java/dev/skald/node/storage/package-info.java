@@ -1,2 +1,5 @@
-/** A node's data folder: the log's files, and a RocksDB for each replica. See docs/storage.md. */
+/**
+ * A node's replicas' stores, with their checkpoints, snapshots and upkeep. {@link
+ * dev.skald.node.storage.NodeStorage} is the way in.
+ */
 package dev.skald.node.storage;

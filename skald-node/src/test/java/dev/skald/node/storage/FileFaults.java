@@ -9,6 +9,8 @@ import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.StorageException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

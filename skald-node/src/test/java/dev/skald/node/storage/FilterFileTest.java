@@ -5,6 +5,7 @@ import static dev.skald.node.storage.Rows.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Position;
+import dev.skald.node.storage.rocks.FilterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,6 +8,8 @@ import com.sun.management.ThreadMXBean;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.node.storage.folder.DataFolder;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;

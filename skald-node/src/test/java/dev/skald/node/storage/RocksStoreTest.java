@@ -10,6 +10,11 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Bytes;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.rocks.Database;
+import dev.skald.node.storage.rocks.Ingestion;
+import dev.skald.node.storage.rocks.ManifestCheck;
+import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -277,7 +282,7 @@ class RocksStoreTest extends StoreContract {
     stop();
     try (RocksSettings settings = new RocksSettings(Rows.limits(0, 0));
         Database database = new Database(data.resolve("stores/0"), settings, Database.Mode.WRITE)) {
-      database.rocks.put(Database.POSITION_KEY, Database.encode(1, new Position(1, ++index)));
+      database.rocks.put(Database.positionKey(), Database.encode(1, new Position(1, ++index)));
       for (Map.Entry<byte[], byte[]> row : old.map.entrySet()) {
         database.rocks.put(row.getKey(), row.getValue());
       }

@@ -3,6 +3,7 @@ package dev.skald.node.storage;
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
+import dev.skald.node.storage.rocks.StorageLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.NavigableMap;

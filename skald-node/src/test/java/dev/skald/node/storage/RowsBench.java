@@ -13,6 +13,8 @@ import dev.skald.core.state.Table;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.rocks.StorageLimits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

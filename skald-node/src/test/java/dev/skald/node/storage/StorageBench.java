@@ -5,6 +5,8 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Bytes;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.rocks.StorageLimits;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.skald.cli.Main;
-import dev.skald.cli.local.Example;
+import dev.skald.cli.jvm.Example;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

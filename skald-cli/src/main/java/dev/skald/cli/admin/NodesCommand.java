@@ -1,0 +1,65 @@
+package dev.skald.cli.admin;
+
+import dev.skald.cli.remote.ClusterCommand;
+import dev.skald.cli.remote.Screen;
+import dev.skald.cli.remote.Screen.Column;
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import java.util.Locale;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+@CommandLine.Command(
+    name = "nodes",
+    description = "List the cluster's nodes, what each holds, and whether replicas are moving.")
+public class NodesCommand extends ClusterCommand {
+  @Override
+  protected JsonNode ask(Transport cluster) {
+    return cluster.send(HttpCall.of("GET", "v1", "admin", "nodes")).join();
+  }
+
+  @Override
+  protected final void show(JsonNode answer, Screen screen) {
+    screen.table(
+        answer.path("nodes").valueStream().toList(),
+        Column.field("NODE", "name"),
+        Column.field("STATE", "state"),
+        new Column("ALIVE", node -> node.path("alive").asBoolean() ? "yes" : "no"),
+        Column.field("MACHINE", "machine"),
+        Column.field("ZONE", "zone"),
+        Column.field("RACK", "rack"),
+        Column.field("REPLICAS", "replicas"),
+        new Column(
+            "LEADS",
+            node ->
+                node.path("leads").asInt()
+                    + (node.path("leadsNothing").asBoolean() ? " (barred)" : "")),
+        new Column(
+            "OF ALL DATA",
+            node -> String.format(Locale.ROOT, "%.1f%%", 100 * node.path("share").asDouble())),
+        new Column(
+            "LOAD", node -> String.format(Locale.ROOT, "%.2f", node.path("load").asDouble())));
+    int orders = answer.path("orders").size();
+    String progress = orders > 0 ? orders + " changing" : "not settled";
+    screen.line(
+        answer.path("shards").asInt()
+            + " shards, "
+            + (answer.path("settled").asBoolean() ? "settled" : progress)
+            + ".");
+    Rebalancing.show(Rebalancing.of(answer), screen);
+    int crowded = answer.path("crowdedShards").asInt();
+    if (crowded > 0) {
+      screen.line(crowded + " have two replicas on one machine, in one rack or in one zone.");
+    }
+    for (JsonNode node : answer.path("nodes")) {
+      if (node.path("passedOver").asBoolean()) {
+        screen.line(
+            "A copy to %s got nowhere, and was given up. Check its disk, and that its peers reach %s."
+                .formatted(node.path("name").asString(), node.path("peer").asString()));
+      }
+    }
+    if (answer.path("rebuildsHeld").asBoolean()) {
+      screen.line("Too many nodes are silent to rebuild any unasked. See: skald rebuild");
+    }
+  }
+}

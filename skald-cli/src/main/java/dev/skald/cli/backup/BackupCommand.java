@@ -1,0 +1,213 @@
+package dev.skald.cli.backup;
+
+import dev.skald.cli.local.ClusterFile;
+import dev.skald.cli.local.DirectoryClient;
+import dev.skald.cli.local.FolderCommand;
+import dev.skald.cli.local.Probe;
+import dev.skald.cli.local.Trial;
+import dev.skald.cli.option.PlainHttp;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.core.directory.Overview;
+import dev.skald.model.wire.Format;
+import dev.skald.node.backup.Attempts;
+import dev.skald.node.backup.BackupOrder;
+import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.CutFiles;
+import dev.skald.node.backup.Progress;
+import dev.skald.node.backup.TimedCut;
+import dev.skald.node.config.BackupSettings;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.FoundedMark;
+import dev.skald.node.storage.StoreCheck;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skald backup}. */
+@Command(name = "backup", description = "Back up a running cluster, copying only what is new.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class BackupCommand extends FolderCommand {
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "PLACE",
+      converter = BackupPlace.Converter.class,
+      description = "Where this cluster's backups are: a folder, or s3://BUCKET/PREFIX.")
+  private BackupPlace to;
+
+  @Mixin private BucketOptions bucketOptions = new BucketOptions();
+
+  @Option(
+      names = "--rate",
+      paramLabel = "MB/S",
+      description = "How fast to read from each node. Default: 50.")
+  private int rate = BackupSettings.DEFAULT_RATE;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "Afterwards, delete all but the latest N backups. Default: keep all.")
+  private int keep = BackupSettings.KEEP_ALL;
+
+  @Mixin private PlainHttp plainHttp = new PlainHttp();
+
+  private final AtomicLong copied = new AtomicLong();
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    if (rate < 1 || keep < 1) {
+      throw new ConfigException("--rate and --keep must be at least 1");
+    }
+    ClusterFile cluster = ClusterFile.read(dir);
+    Probe.requireNoCopy(cluster);
+    switch (to) {
+      case BackupPlace.Folder folder -> toFolder(cluster, folder.path());
+      case BackupPlace.Bucket bucket -> toBucket(cluster, bucket);
+    }
+  }
+
+  /** The cluster does the work, and goes on with it if this command is killed. */
+  private void toBucket(ClusterFile cluster, BackupPlace.Bucket bucket) throws IOException {
+    BackupOrder order = new BackupOrder(bucketOptions.accessTo(bucket), keep, rate);
+    String id = UUID.randomUUID().toString();
+    Set<String> said = new HashSet<>();
+    try (DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
+      Optional<String> report = Optional.empty();
+      while (report.isEmpty()) {
+        Progress progress = directory.backUp(id, order);
+        progress.notes().stream().filter(said::add).forEach(this::warn);
+        report = progress.resultAs(String.class);
+      }
+      FoundedMark.leaveIn(dir);
+      say(report.get());
+    }
+  }
+
+  private void toFolder(ClusterFile cluster, Path path) throws IOException, InterruptedException {
+    bucketOptions.requireNone();
+    try (BackupFolder folder = BackupFolder.forWriting(path);
+        DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
+      requireSameCluster(folder, cluster);
+      sweep(folder);
+      try {
+        take(cluster, directory, folder);
+      } catch (IOException failure) {
+        sweep(folder);
+        throw failure;
+      }
+      folder.prune(keep, this::warn);
+    }
+  }
+
+  private void take(ClusterFile cluster, DirectoryClient directory, BackupFolder folder)
+      throws IOException, InterruptedException {
+    Map<Integer, URI> nodes = addresses(cluster, directory);
+    Copied whole;
+    try (CutClient client =
+        new CutClient(
+            directory,
+            nodes,
+            DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
+      whole = Attempts.untilWhole(() -> attempt(directory, client, folder), this::say);
+    }
+    FoundedMark.leaveIn(dir);
+    say(whole.cut().report(folder.write(Instant.now(), whole.contents()), copied.get()));
+  }
+
+  /** Frees room, which may be what a backup lacks. A failure here must not prevent one. */
+  private void sweep(BackupFolder folder) {
+    try {
+      folder.sweep();
+    } catch (IOException | ConfigException e) {
+      warn("the files that no backup needs were not deleted: " + e.getMessage());
+    }
+  }
+
+  private void requireSameCluster(BackupFolder folder, ClusterFile cluster) throws IOException {
+    String own = NodeConfig.load(Path.of(cluster.model().config())).cluster();
+    if (!folder.cluster().orElse(own).equals(own)) {
+      throw new ConfigException(
+          folder.describe("") + " holds the backups of another cluster; choose another folder");
+    }
+  }
+
+  private static Map<Integer, URI> addresses(ClusterFile cluster, DirectoryClient directory)
+      throws IOException {
+    Map<Integer, URI> nodes = new TreeMap<>();
+    if (cluster.nodes().size() == 1) {
+      nodes.put(0, cluster.nodes().getFirst().http());
+    } else {
+      // The directory has each address as it first was, so it is asked only for nodes that the file
+      // lacks.
+      Map<String, URI> known =
+          cluster.nodes().stream()
+              .collect(Collectors.toMap(ClusterFile.Node::name, ClusterFile.Node::http));
+      for (Overview.Node node : directory.list().nodes()) {
+        nodes.put(node.id(), known.getOrDefault(node.name(), URI.create(node.http())));
+      }
+    }
+    return nodes;
+  }
+
+  private record Copied(TimedCut cut, BackupStore.Contents contents) {}
+
+  private Copied attempt(DirectoryClient directory, CutClient client, BackupFolder folder)
+      throws IOException, InterruptedException {
+    Trial.awaitEnd(ClusterFile.read(dir));
+    TimedCut cut = TimedCut.take(client);
+    ClusterFile cluster = Trial.readSettled(dir);
+    for (int node : cut.shards().stream().map(ShardCut::node).distinct().toList()) {
+      cluster.requireOwn(client.viewOf(node));
+    }
+    BackupStore.Origin origin = Origins.save(cluster, folder);
+    // The format never goes down, so no row of the cut is of a later one.
+    int format = directory.builds().format();
+    if (!Format.isReadable(format)) {
+      throw new ConfigException(
+          "The cluster has format "
+              + format
+              + ", which this release can't read. Use the skald command of the cluster's release");
+    }
+    return new Copied(cut, new BackupStore.Contents(format, origin, copy(cut, client, folder)));
+  }
+
+  private List<BackupStore.Shard> copy(TimedCut cut, CutClient client, BackupFolder folder)
+      throws IOException, InterruptedException {
+    List<BackupStore.Shard> shards = new ArrayList<>();
+    try (StoreCheck check = new StoreCheck(folder.root());
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<List<BackupStore.Shard>>> copies = new ArrayList<>();
+      for (List<ShardCut> its : cut.byNode()) {
+        CutFiles files = new CutFiles(client, its, rate);
+        copies.add(threads.submit(new CutCopier(files, folder, check, this::say, copied)::copyAll));
+      }
+      for (Future<List<BackupStore.Shard>> copy : copies) {
+        shards.addAll(copy.get());
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    }
+    shards.sort(Comparator.comparingInt(shard -> shard.cut().shard()));
+    return shards;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.skald.cli.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.skald.node.backup.BackupStore;
+import dev.skald.node.security.Secrets;
+import dev.skald.node.storage.folder.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Backups in a folder of this machine. */
+final class BackupFolder extends BackupStore {
+  private final Path root;
+  private final @Nullable FileChannel lock;
+
+  private BackupFolder(Path root, @Nullable FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  /** Makes the folder if need be. Only one backup at a time may write to it. */
+  static BackupFolder forWriting(Path root) throws IOException {
+    Folders.createPrivate(root);
+    FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    try {
+      if (lock.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException held) {
+      lock.close();
+      throw new IOException("Another backup is being written to " + root, held);
+    }
+    Folders.createPrivate(root.resolve(FILES));
+    Folders.createPrivate(root.resolve(LISTS));
+    Folders.sync(root);
+    return new BackupFolder(root, lock);
+  }
+
+  /** Writes nothing, so the folder may be read-only. */
+  static BackupFolder forReading(Path root) {
+    return new BackupFolder(root, null);
+  }
+
+  /** The cluster that these are backups of. One that is damaged must not stop the next. */
+  Optional<String> cluster() throws IOException {
+    for (String name : names().reversed()) {
+      try {
+        return Optional.of(read(name).origin().cluster());
+      } catch (IOException damaged) {
+        // An earlier one may tell.
+      }
+    }
+    return Optional.empty();
+  }
+
+  Path root() {
+    return root;
+  }
+
+  Path file(String name) {
+    return root.resolve(pathOfFile(name));
+  }
+
+  /** Somewhere to write a file before it is {@linkplain #keep kept}. */
+  Path draft() throws IOException {
+    return Files.createTempFile(root.resolve(FILES), "draft-", "");
+  }
+
+  /** Takes the place of any file of that name, which mends the backups that share it. */
+  void keep(Path draft, String name) throws IOException {
+    Folders.sync(draft);
+    Folders.move(draft, file(name));
+  }
+
+  /** Adds a file of this machine, unless an intact copy is there, and gives its name. */
+  String add(Path source) throws IOException {
+    String name = hashOf(source);
+    if (!Files.exists(file(name)) || !isIntact(name)) {
+      Path draft = draft();
+      try (OutputStream out = Files.newOutputStream(draft)) {
+        Files.copy(source, out);
+      }
+      if (!hashOf(draft).equals(name)) {
+        throw new IOException(source + " changed while it was copied");
+      }
+      keep(draft, name);
+    }
+    return name;
+  }
+
+  private boolean isIntact(String name) {
+    try {
+      return hashOf(file(name)).equals(name);
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  /**
+   * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
+   */
+  void prune(int keep, Consumer<String> warn) throws IOException {
+    remove(unneeded(keep, Set.of(), warn), name -> name.matches(FILE_NAME + "|draft-[0-9]+"));
+  }
+
+  /** Deletes the files that no list names, which failed runs and deleted backups have left. */
+  void sweep() throws IOException {
+    prune(Integer.MAX_VALUE, damaged -> {});
+  }
+
+  @Override
+  protected List<String> list(String folder) throws IOException {
+    if (lock == null && !Files.isDirectory(root.resolve(folder))) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(root.resolve(folder))) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  protected boolean isFile(String path) {
+    return Files.isRegularFile(root.resolve(path));
+  }
+
+  @Override
+  protected InputStream open(String path) throws IOException {
+    return Files.newInputStream(root.resolve(path));
+  }
+
+  @Override
+  protected void writeList(String path, String json) throws IOException {
+    Folders.sync(root.resolve(FILES));
+    Secrets.write(root.resolve(path), json);
+  }
+
+  @Override
+  protected void delete(String path) throws IOException {
+    Files.delete(root.resolve(path));
+    if (path.startsWith(LISTS)) {
+      Folders.sync(root.resolve(LISTS));
+    }
+  }
+
+  @Override
+  public String describe(String path) {
+    return root.resolve(path).toString();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock != null) {
+      lock.close();
+    }
+  }
+}

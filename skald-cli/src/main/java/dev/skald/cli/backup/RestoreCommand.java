@@ -1,0 +1,316 @@
+package dev.skald.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.cli.jvm.Example;
+import dev.skald.cli.local.AotCache;
+import dev.skald.cli.local.ClusterFile;
+import dev.skald.cli.local.ClusterOptions;
+import dev.skald.cli.local.FolderCommand;
+import dev.skald.cli.local.Preflight;
+import dev.skald.core.backup.Restores;
+import dev.skald.core.port.DamagedException;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.node.backup.BackupBucket;
+import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.BucketAccess;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.storage.RestoredFolder;
+import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skald restore}. */
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description = {
+      "Make a new cluster from a backup, or from a copy of a stopped one.",
+      "Its outside calls are held until skald release-calls.",
+      "Its code, settings and number of nodes are the backup's, unless options say otherwise."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class RestoreCommand extends FolderCommand {
+  private final Example example;
+
+  /** Exactly one is given. */
+  private static final class Source {
+    @Option(
+        names = "--from",
+        paramLabel = "PLACE",
+        converter = BackupPlace.Converter.class,
+        description = "Where the backups are: a folder, or s3://BUCKET/PREFIX.")
+    @Nullable BackupPlace backups;
+
+    @Option(
+        names = "--from-copy",
+        paramLabel = "FOLDER",
+        description = "A copy of a stopped cluster's folder. It is only read.")
+    @Nullable Path copy;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Source source;
+
+  @Option(names = "--backup", paramLabel = "NAME", description = "Which one. Default: the latest.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--force",
+      description =
+          "Take a --classpath that can't read or finish all that is stored, or can't be checked.")
+  private boolean force;
+
+  @Option(
+      names = "--same-names",
+      description =
+          "Say that every build since the backup, and that of --classpath, gives steps and calls the same names. Otherwise new code has its calls in doubt listed.")
+  private boolean sameNames;
+
+  @Option(
+      names = "--same-hosts",
+      description =
+          "Say that --app and --provider move no service to a host that lacks the old keys. Otherwise a changed setting has the calls in doubt listed.")
+  private boolean sameHosts;
+
+  @Mixin private BucketOptions bucketOptions = new BucketOptions();
+
+  @Mixin private ClusterOptions options = new ClusterOptions();
+
+  /** The data folders that this run has made its own. They may lie outside {@code dir}. */
+  private final List<Path> claimed = new ArrayList<>();
+
+  private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
+
+  public RestoreCommand(Example example) {
+    this.example = example;
+  }
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    if (source.copy != null && name != null) {
+      throw new ConfigException("--backup goes with --from, and not with --from-copy");
+    }
+    if (!(source.backups instanceof BackupPlace.Bucket)) {
+      bucketOptions.requireNone();
+    }
+    requireEmpty();
+    boolean whole = false;
+    try {
+      Restored restored =
+          source.copy != null ? fromCopy(source.copy) : fromBackup(requireNonNull(source.backups));
+      whole = true;
+      report(restored.what(), restored.cluster());
+    } catch (StorageException | DamagedException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      if (!whole) {
+        removeContents(); // Half a cluster must not be started by mistake.
+      }
+    }
+  }
+
+  private record Restored(String what, ClusterFile cluster) {}
+
+  private Restored fromBackup(BackupPlace from) throws IOException, InterruptedException {
+    return switch (from) {
+      case BackupPlace.Folder folder -> fromFolder(folder.path());
+      case BackupPlace.Bucket bucket -> fromBucket(bucketOptions.accessTo(bucket));
+    };
+  }
+
+  private Restored fromFolder(Path from) throws IOException, InterruptedException {
+    try (BackupFolder folder = BackupFolder.forReading(from)) {
+      String chosen = choose(folder);
+      return new Restored("backup " + chosen, restoreHere(folder.read(chosen), folder));
+    }
+  }
+
+  private Restored fromBucket(BucketAccess from) throws IOException, InterruptedException {
+    try (BackupBucket bucket = BackupBucket.forReading(from)) {
+      String chosen = choose(bucket);
+      BackupStore.Contents backup = bucket.read(chosen);
+      if (!nodesDownload()) {
+        return new Restored("backup " + chosen, restoreHere(backup, bucket));
+      }
+      ClusterFile cluster = prepare(backup, bucket);
+      RestoreFile file =
+          new RestoreFile(
+              cluster.id().orElseThrow(), from.address(), chosen, plan(cluster, backup));
+      for (ClusterFile.Node node : cluster.nodes()) {
+        file.writeBeside(Path.of(node.config()));
+      }
+      return new Restored("backup " + chosen, complete(cluster));
+    }
+  }
+
+  private boolean nodesDownload() {
+    return source.backups instanceof BackupPlace.Bucket && options.separateHosts();
+  }
+
+  private Restored fromCopy(Path copy) throws IOException, InterruptedException {
+    Path work = Folders.create(dir).resolve("backup-of-copy");
+    ClusterFile cluster;
+    try (BackupFolder folder = BackupFolder.forWriting(work)) {
+      cluster = restoreHere(Copies.backUp(copy, folder, work.resolve("nodes")), folder);
+    }
+    Folders.delete(work);
+    return new Restored("the copy in " + copy, cluster);
+  }
+
+  private void report(String what, ClusterFile cluster) {
+    say(
+        "Restored %s as a %d-node cluster in %s, with new tokens."
+            .formatted(what, cluster.nodes().size(), cluster.dir()));
+    say(
+        cluster.separateHosts()
+            ? "Copy each node's folder and lib to its machine, as docs/deployment.md describes."
+            : "Start it with: skald up --dir " + dir);
+    if (nodesDownload()) {
+      say(
+          "Its nodes have no data yet. On each machine, before the node first starts, run: skald restore-node node.toml");
+    }
+    if (source.backups instanceof BackupPlace.Bucket
+        && cluster.model().loadConfig().map(NodeConfig::backup).isEmpty()) {
+      say(
+          "It takes no backups by itself until its nodes have a [backup] with a prefix of its own.");
+    }
+    say(
+        "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
+            + dir);
+    if (changes.contains(Restores.Change.NAMES)) {
+      say(
+          "Its code is not the backup's, and may name calls otherwise. So it lists each call in doubt whose key is not in the backup. If no name has changed, you can restore again with --same-names.");
+    }
+    if (changes.contains(Restores.Change.HOSTS)) {
+      say(
+          "A setting of the application has changed, and another host may not know the old keys. So calls in doubt are listed and not sent, unless their service's hosts share keys. If no service has moved, you can restore again with --same-hosts.");
+    }
+  }
+
+  private String choose(BackupStore store) throws IOException {
+    List<String> names = store.names();
+    if (names.isEmpty()) {
+      throw new ConfigException(store.describe("") + " holds no backup");
+    } else if (name != null && !names.contains(name)) {
+      throw new ConfigException("There is no backup " + name + "; there are " + names);
+    }
+    try {
+      return name != null ? name : store.latest().orElseThrow();
+    } catch (IOException | ConfigException unreadable) {
+      throw new IOException(
+          unreadable.getMessage() + ". It may be the latest; give --backup with one of " + names,
+          unreadable);
+    }
+  }
+
+  private void requireEmpty() throws IOException {
+    if (!contents().isEmpty()) {
+      throw new ConfigException(dir + " is not empty; restore into a new folder");
+    }
+  }
+
+  private void removeContents() throws IOException {
+    for (Path data : claimed) {
+      RestoredFolder.abandon(data);
+    }
+    for (Path made : contents()) {
+      Folders.delete(made);
+    }
+  }
+
+  private List<Path> contents() throws IOException {
+    try (Stream<Path> files = Folders.exists(dir) ? Files.list(dir) : Stream.of()) {
+      return files.toList();
+    }
+  }
+
+  /** Writes all of the new cluster but its data and {@code cluster.json}. */
+  private ClusterFile prepare(BackupStore.Contents backup, BackupStore store) throws IOException {
+    BackupStore.Origin origin = backup.origin();
+    Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
+    if (!sameHosts && options.changesAppOf(origin)) {
+      changes.add(Restores.Change.HOSTS);
+    }
+    options.inherit(
+        origin, options.namesCode() ? "" : Origins.unpack(origin, store, code), example);
+    options.keepGrowing(origin, backup.shards().size());
+    ClusterFile cluster = options.prepareWithoutData(dir, example);
+    Folders.delete(code);
+    if (!sameNames && !Origins.hasSameCode(origin, cluster)) {
+      changes.add(Restores.Change.NAMES);
+    }
+    return cluster;
+  }
+
+  private RestorePlan plan(ClusterFile cluster, BackupStore.Contents backup)
+      throws IOException, InterruptedException {
+    Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
+    return new RestorePlan(List.copyOf(changes), build);
+  }
+
+  private ClusterFile restoreHere(BackupStore.Contents backup, BackupStore store)
+      throws IOException, InterruptedException {
+    ClusterFile cluster = prepare(backup, store);
+    List<NodeConfig> configs =
+        cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
+    if (configs.stream().map(config -> config.data().normalize()).distinct().count()
+        < configs.size()) {
+      throw new ConfigException(
+          "These settings give several nodes one data folder here; leave out --set data, and move"
+              + " each node's folder afterwards");
+    }
+    RestorePlan plan = plan(cluster, backup);
+    for (NodeConfig config : configs) {
+      RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
+      claimed.add(config.data());
+    }
+    plan.fill(configs, backup.shards(), store);
+    return complete(cluster);
+  }
+
+  private ClusterFile complete(ClusterFile prepared) throws IOException, InterruptedException {
+    ClusterFile cluster = new AotCache(this::say).addTo(prepared);
+    cluster.write();
+    return cluster;
+  }
+
+  /** Null with --force, which still takes no release that could not open the data at all. */
+  private @Nullable Manifest buildToCheck(ClusterFile cluster, int format)
+      throws IOException, InterruptedException {
+    Path home = Path.of(cluster.dir());
+    Folders.create(home.resolve("run"));
+    Manifest build;
+    try {
+      build = Preflight.manifestOf(cluster.nodes().getFirst(), home, Duration.ZERO);
+    } catch (IOException doesNotStart) {
+      if (force) {
+        return null;
+      }
+      throw new IOException(
+          "The code could not be checked, which --force skips. " + doesNotStart.getMessage(),
+          doesNotStart);
+    }
+    if (build.format() < format) {
+      throw new IOException(
+          "Nothing was restored, since that code's release of Skald can't read the backup's format "
+              + format
+              + ". Build it with a later release.");
+    }
+    return force ? null : build;
+  }
+}

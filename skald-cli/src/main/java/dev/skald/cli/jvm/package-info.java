@@ -1,0 +1,2 @@
+/** The class path and the command line of a node's JVM. */
+package dev.skald.cli.jvm;

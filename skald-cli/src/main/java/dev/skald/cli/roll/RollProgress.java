@@ -1,0 +1,89 @@
+package dev.skald.cli.roll;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.ClientJson;
+import dev.skald.model.json.Json;
+import dev.skald.node.config.ConfigException;
+import dev.skald.node.security.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How far a {@link Roll} has come. It is saved before and after each wave, for {@code --resume}.
+ */
+final class RollProgress {
+  /** The file's contents. */
+  record Saved(int build, List<String> done, List<String> begun) {}
+
+  private final Path file;
+  private final int build;
+  private final Set<String> done;
+  private final Set<String> begun;
+
+  private RollProgress(Path file, Saved saved) {
+    this.file = file;
+    build = saved.build;
+    done = new LinkedHashSet<>(saved.done);
+    begun = new LinkedHashSet<>(saved.begun);
+  }
+
+  /** {@code build} is the number of the installation that an upgrade deploys. */
+  static RollProgress fresh(Path dir, String command, int build) {
+    return new RollProgress(fileOf(dir, command), new Saved(build, List.of(), List.of()));
+  }
+
+  static RollProgress resume(Path dir, String command) throws IOException {
+    Path file = fileOf(dir, command);
+    if (!Files.exists(file)) {
+      throw new ConfigException("There is no unfinished " + command + " to resume");
+    }
+    try {
+      return new RollProgress(file, ClientJson.of(Saved.class).read(Files.readAllBytes(file)));
+    } catch (BadJsonException e) {
+      throw new ConfigException(file + " is damaged, so leave out --resume: " + e.getMessage(), e);
+    }
+  }
+
+  private static Path fileOf(Path dir, String command) {
+    return dir.resolve("run").resolve(command + ".json");
+  }
+
+  int build() {
+    return build;
+  }
+
+  boolean isDone(String node) {
+    return done.contains(node);
+  }
+
+  /** Whether it may have been stopped, and was not seen to come back. */
+  boolean isBegun(String node) {
+    return begun.contains(node);
+  }
+
+  void begin(List<String> wave) throws IOException {
+    begun.addAll(wave);
+    save();
+  }
+
+  void finish(List<String> wave) throws IOException {
+    wave.forEach(begun::remove);
+    done.addAll(wave);
+    save();
+  }
+
+  void discard() throws IOException {
+    Files.deleteIfExists(file);
+  }
+
+  private void save() throws IOException {
+    Saved saved = new Saved(build, List.copyOf(done), List.copyOf(begun));
+    Secrets.write(file, new String(Json.write(saved), UTF_8));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.skald.core.call.outgoing;
+
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a call's attempts leave for the next one to go by.
+ *
+ * @param successor the action that now runs, or null for the call's first
+ * @param requests what that action may have sent, in the order in which it first asked
+ * @param runners the nodes that have run an attempt's code, and were not seen to finish
+ * @param blocked whether that action may have begun blocking work, which can't be saved
+ */
+public record Trail(
+    @Nullable Successor successor,
+    List<SavedRequest> requests,
+    List<Integer> runners,
+    boolean blocked) {
+  public static final Trail NONE = new Trail(null, List.of(), List.of(), false);
+
+  private static final int MOST_SHOWN_CHARS = 2000;
+
+  public static Trail read(Input in, byte[] actionBody, String callKey) {
+    Successor successor = in.bool() ? Successor.read(in) : null;
+    byte[] body = successor == null ? actionBody : successor.body();
+    return new Trail(
+        successor,
+        in.list(item -> SavedRequest.read(item, body, callKey)),
+        in.list(Input::varint),
+        in.bool());
+  }
+
+  public void writeTo(Output out, byte[] actionBody, String callKey) {
+    out.bool(successor != null);
+    if (successor != null) {
+      successor.writeTo(out);
+    }
+    out.varint(requests.size());
+    for (SavedRequest request : requests) {
+      request.writeTo(out, successor == null ? actionBody : successor.body(), callKey);
+    }
+    out.varint(runners.size());
+    for (int node : runners) {
+      out.varint(node);
+    }
+    out.bool(blocked);
+  }
+
+  public int weight() {
+    int weight = successor == null ? 0 : successor.weight();
+    for (int i = 0; i < requests.size(); i++) {
+      weight += requests.get(i).weight();
+    }
+    return weight;
+  }
+
+  /** How often the call has been handed over. */
+  public int handOvers() {
+    return successor == null ? 0 : successor.names().size();
+  }
+
+  /** The idempotency key of the action that now runs. */
+  public String actionKey(String callKey) {
+    return successor == null ? callKey : successor.key(callKey);
+  }
+
+  /** For an operator: any successor, and the keys to look up, unless that is the call's own. */
+  public String describe(String callKey) {
+    String handedOver = successor == null ? "" : ", handed over to " + successor.action();
+    List<String> keys =
+        requests.isEmpty()
+            ? List.of(actionKey(callKey))
+            : requests.stream().map(SavedRequest::key).toList();
+    if (keys.equals(List.of(callKey))) {
+      return handedOver;
+    }
+    StringJoiner shown =
+        new StringJoiner(
+            ", ", handedOver + (requests.isEmpty() ? " (whose key is " : " (sent under "), ")");
+    int count = 0;
+    for (; count < keys.size() && shown.length() < MOST_SHOWN_CHARS; count++) {
+      shown.add(keys.get(count));
+    }
+    if (count < keys.size()) {
+      shown.add("and " + (keys.size() - count) + " more");
+    }
+    return shown.toString();
+  }
+
+  public Trail sending(List<SavedRequest> saved) {
+    return new Trail(successor, saved, runners, blocked);
+  }
+
+  public Trail blocking() {
+    return new Trail(successor, requests, runners, true);
+  }
+
+  /** None of its action's requests was applied. What earlier actions decided still stands. */
+  public Trail unapplied() {
+    return successor == null ? NONE : new Trail(successor, List.of(), List.of(), false);
+  }
+
+  public Trail handedTo(Successor next) {
+    return new Trail(next, List.of(), runners, false);
+  }
+
+  /**
+   * A node is listed once for each such attempt, up to twice: that is enough to outlast one end.
+   */
+  public Trail runBy(int node) {
+    if (runners.indexOf(node) != runners.lastIndexOf(node)) {
+      return this;
+    }
+    List<Integer> more = new ArrayList<>(runners);
+    more.add(node);
+    return new Trail(successor, requests, more, blocked);
+  }
+
+  /** The latest attempt of that node has ended, with nothing left running. */
+  public Trail finishedBy(int node) {
+    List<Integer> fewer = new ArrayList<>(runners);
+    fewer.remove(Integer.valueOf(node));
+    return new Trail(successor, requests, fewer, blocked);
+  }
+}

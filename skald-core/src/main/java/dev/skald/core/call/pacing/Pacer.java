@@ -1,0 +1,306 @@
+package dev.skald.core.call.pacing;
+
+/**
+ * Keeps a fault from becoming a surge at one service, as far as one shard's calls go.
+ *
+ * <p>Retries and held-back calls get only the room that new calls leave under a {@link Ceiling},
+ * which is a multiple of the {@link NormalRate}. Clients that waited out a fault look new, so a
+ * fault is followed by a <em>recovery</em>, of a multiple of its length, in which new calls keep
+ * under the ceiling too. Those that find no room are held back, so that newer ones pass them.
+ */
+public final class Pacer {
+  /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */
+  public static final long HOLD_UP_MILLIS = 250;
+
+  /** A hold-up that lasts this long is an outage. */
+  private static final long OUTAGE_MILLIS = 3000;
+
+  private static final long LONGEST_RECOVERY_MILLIS = 60_000;
+
+  private static final double CEILING = 1.5;
+  private static final double CEILING_AFTER_OUTAGE = 2;
+
+  /** A recovery lasts this many times as long as its ceiling needs to make up for the fault. */
+  private static final double SLACK = 2;
+
+  /** Clients that were turned away take this long to come back, however short the fault. */
+  private static final long RETURN_MILLIS = 2000;
+
+  /** If no call has had to wait for this long, all clients are back or have given up. */
+  private static final long SETTLED_MILLIS = 10_000;
+
+  /** Calls are a burst once they average this many times the normal rate since the fault began. */
+  private static final double BURST = 1.1;
+
+  /** A service that has no room is at fault if it gets less than this part of its normal rate. */
+  private static final double STARVED = 0.75;
+
+  /** Retries that fail may add this part of the normal rate. */
+  private static final double FAILED_RETRIES = 0.25;
+
+  // Under this many calls a second, from the shard or the cluster, there is no rate to go by.
+  private static final double LEAST_FOR_A_SHARD = 3;
+  private static final double LEAST_FOR_THE_CLUSTER = 30;
+
+  /**
+   * What a leader leaves for the next.
+   *
+   * @param recoveryMillis what is left of a recovery, or 0
+   */
+  public record State(int normalRate, long recoveryMillis, boolean afterOutage) {
+    static final State NONE = new State(0, 0, false);
+  }
+
+  public final Ceiling ceiling;
+
+  private final NormalRate normal;
+  private final double share;
+  private final boolean limited;
+
+  // This second. All times are on the loop's clock.
+  private long secondEnd;
+  private int calls;
+  private boolean disturbed;
+  private boolean serviceSlow;
+  private boolean serviceFull;
+
+  /** The new calls of the last second, if they were not paced and passed the ceiling, or else 0. */
+  private int lastBurst;
+
+  /** For how long the service, or an outage's missing clients, have kept calls few. */
+  private long starvedMillis;
+
+  // The recovery, and the new calls that have come during it.
+  private boolean recovering;
+  private boolean afterOutage;
+  private long faultBegan;
+  private long endsAt;
+  private long settlesAt;
+  private long callsSinceFault;
+
+  /** Whether this second has shown a burst, which then explains any refusals. */
+  private boolean bursting;
+
+  /** Work that arose before this has been delayed by a fault. */
+  private long delayedUntil = Long.MIN_VALUE;
+
+  /** When the last call that a fault delayed joined the backlog, unless a burst has followed. */
+  private long lastDelayedAt = Long.MIN_VALUE;
+
+  private long silenceMillis;
+
+  /** How many more retries may be expected to fail. */
+  private double failures;
+
+  private long advancedAt;
+
+  /**
+   * @param gapMillis how long the shard went without a leader
+   * @param share the shard's part of all hashes
+   * @param limited whether the service has a declared limit, which takes the place of pacing
+   */
+  public Pacer(State saved, long gapMillis, double share, boolean limited, long now) {
+    this.share = share;
+    this.limited = limited;
+    normal = new NormalRate(saved.normalRate);
+    ceiling = new Ceiling(now);
+    secondEnd = now + 1000;
+    advancedAt = now;
+    if (saved.recoveryMillis > 0) {
+      recover(saved.recoveryMillis, saved.recoveryMillis, now);
+      afterOutage = recovering && saved.afterOutage;
+    }
+    heldUp(gapMillis, now);
+    advance(now);
+  }
+
+  public State state(long now) {
+    return new State(
+        (int) Math.round(normal.perSecond()), recovering ? endsAt - now : 0, afterOutage);
+  }
+
+  /** Whether there is a ceiling at all. */
+  public boolean applies() {
+    return !limited && normal.perSecond() >= leastRate();
+  }
+
+  private double factor() {
+    return afterOutage ? CEILING_AFTER_OUTAGE : CEILING;
+  }
+
+  private double leastRate() {
+    return Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
+  }
+
+  /** The calls a second that a backlog can expect at first. It is never 0. */
+  public double pace() {
+    return Math.max(ceiling.pace(), leastRate());
+  }
+
+  public boolean recovering() {
+    return recovering;
+  }
+
+  public boolean hasRoomForNew() {
+    return !recovering || ceiling.hasRoomForNew();
+  }
+
+  public boolean hasRoomForHeld() {
+    return !applies() || ceiling.hasRoomForHeld();
+  }
+
+  /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
+  public boolean hasRoomForRetry(double chance) {
+    return chance < FAILED_RETRIES || failures > 0 || !applies();
+  }
+
+  public void retried(double chance) {
+    failures = Math.max(-1, failures - chance);
+  }
+
+  /** Whether so many new calls are more than may wait for room ahead of held-back ones. */
+  public boolean overflows(int newCalls) {
+    return recovering && newCalls > ceiling.longestQueue();
+  }
+
+  /** Takes a call whose cause arose {@code age} ago, and says whether it is new or was delayed. */
+  public boolean arrived(long age, long now) {
+    if (now - age < delayedUntil) {
+      lastDelayedAt = now;
+      return false;
+    }
+    calls++;
+    demanded(now);
+    return true;
+  }
+
+  /** A new call has come, or would have if the pace had left room for its saga. */
+  public void demanded(long now) {
+    if (!recovering) {
+      return;
+    }
+    // No fault explains more calls than it kept away, give or take three standard deviations.
+    double expected = normal.perSecond() * (now - faultBegan) / 1000;
+    if (++callsSinceFault > BURST * expected + 3 * Math.sqrt(expected)) {
+      recovering = afterOutage;
+      bursting = true;
+      lastDelayedAt = Long.MIN_VALUE;
+    }
+  }
+
+  /** For so long until now the shard has had no leader, stood still or been unable to commit. */
+  public void heldUp(long millis, long now) {
+    if (millis > HOLD_UP_MILLIS && applies()) {
+      normal.raiseForBacklog(lastBurst);
+      if (millis >= OUTAGE_MILLIS) {
+        afterOutage = true;
+        starvedMillis = millis;
+        secondEnd = now + 1000;
+        calls = 0;
+      }
+      fault(millis, now);
+      delayedUntil = now - HOLD_UP_MILLIS;
+    }
+  }
+
+  /**
+   * Some shard has confirmed none of this one's messages for so long. The recovery begins when it
+   * answers, so that one which stays down paces no work that does not need it.
+   */
+  public void silence(long millis, long now) {
+    if (millis < silenceMillis) {
+      heldUp(silenceMillis, now);
+    } else if (millis > HOLD_UP_MILLIS && applies()) {
+      disturbed = true;
+      delayedUntil = now - HOLD_UP_MILLIS;
+    }
+    silenceMillis = millis;
+  }
+
+  /** The service is failing or slow, and has no room for some action's new calls. */
+  public void serviceFull() {
+    serviceFull = true;
+  }
+
+  /** So many calls have been in flight for much longer than usual. */
+  public void overdue(int inFlight) {
+    serviceSlow |= inFlight > normal.perSecond() * HOLD_UP_MILLIS / 1000;
+  }
+
+  /**
+   * A saga was refused for the sake of a backlog of that age. If a fault made the backlog, it is
+   * still keeping clients away. One that pacing made must not prolong the pacing.
+   */
+  public void refused(long backlogMillis, boolean retriesWait, long now) {
+    serviceFull |= retriesWait;
+    if (now - backlogMillis <= lastDelayedAt) {
+      recover(RETURN_MILLIS, 2 * RETURN_MILLIS, now);
+    }
+  }
+
+  private void fault(long millis, long now) {
+    recover(millis, RETURN_MILLIS + (long) (SLACK * millis / (factor() - 1)), now);
+    lastDelayedAt = now;
+  }
+
+  private void recover(long faultMillis, long forMillis, long now) {
+    if (!applies()) {
+      return;
+    }
+    if (!recovering) {
+      recovering = true;
+      faultBegan = endsAt = now;
+      callsSinceFault = 0;
+      advance(now);
+      ceiling.empty();
+    }
+    disturbed = true;
+    faultBegan = Math.min(faultBegan, now - faultMillis);
+    settlesAt = now + SETTLED_MILLIS;
+    endsAt = Math.max(endsAt, now + Math.min(forMillis, LONGEST_RECOVERY_MILLIS));
+  }
+
+  /** Brings the room for calls up to date. */
+  public void advance(long now) {
+    double rate = normal.atLeast(share);
+    ceiling.advance(now, rate * factor());
+    double perMilli = FAILED_RETRIES * rate / 1000;
+    failures = Math.min(failures + perMilli * (now - advancedAt), perMilli * HOLD_UP_MILLIS);
+    advancedAt = now;
+  }
+
+  /** {@code backlog} says whether calls that are due have been kept waiting. */
+  public void tick(boolean backlog, long now) {
+    heldUp(ceiling.overdueMillis(now), now);
+    disturbed |= recovering;
+    if (now >= secondEnd) {
+      endSecond(backlog, now);
+    }
+    settlesAt = backlog ? now + SETTLED_MILLIS : settlesAt;
+    if (recovering && (now >= Math.min(endsAt, settlesAt) || !applies())) {
+      if (afterOutage) {
+        // What it has held back of a burst drains by the demand since the outage began.
+        normal.raiseForBacklog(1000.0 * callsSinceFault / (now - faultBegan));
+      }
+      recovering = afterOutage = false;
+    }
+    advance(now);
+  }
+
+  private void endSecond(boolean backlog, long now) {
+    // An outage lasts until clients find their way back, which a load balancer can put off.
+    boolean away = afterOutage && starvedMillis > 0 && starvedMillis < LONGEST_RECOVERY_MILLIS / 2;
+    boolean starved = (serviceFull || away) && !bursting && calls < STARVED * normal.perSecond();
+    starvedMillis = starved ? starvedMillis + 1000 : 0;
+    if (starved) {
+      fault(starvedMillis, now);
+    }
+    boolean burst = calls > CEILING * normal.perSecond() + 2 * Math.sqrt(normal.perSecond());
+    lastBurst = burst && !recovering && !serviceSlow ? calls : 0;
+    normal.secondEnded(calls, !(disturbed || serviceSlow) || !applies(), backlog);
+    ceiling.secondEnded();
+    secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
+    calls = 0;
+    disturbed = serviceSlow = serviceFull = bursting = false;
+  }
+}

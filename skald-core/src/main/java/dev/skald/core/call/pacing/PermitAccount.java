@@ -1,0 +1,56 @@
+package dev.skald.core.call.pacing;
+
+import dev.skald.core.lease.Lease;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+
+/**
+ * What the next {@link PermitServer} must know of one run of a node. The counts are running totals.
+ *
+ * @param replyTo the shard through which the node last reported
+ * @param askedAt when it sent that report, on its own clock
+ * @param aged the permits whose attempts had begun over a second before that
+ */
+public record PermitAccount(
+    long run, int node, int replyTo, long askedAt, long granted, long aged, long unused, long ended)
+    implements Row {
+  /** No node has this run. It stands for those whose leases have just lapsed. */
+  static final long LAPSED = 0;
+
+  static PermitAccount ofLapsed(int permits) {
+    return new PermitAccount(LAPSED, 0, 0, 0, permits, 0, 0, permits);
+  }
+
+  static Output keysOf(String service) {
+    return Table.PERMITS.key().i32(Lease.hashOfServer(service)).string(service);
+  }
+
+  static Key key(String service, long run) {
+    return Key.of(keysOf(service).i64(run));
+  }
+
+  public static String serviceOf(Key key) {
+    return key.from(Table.OWNER_AT).string();
+  }
+
+  static PermitAccount read(Input in) {
+    return new PermitAccount(
+        in.i64(),
+        in.varint(),
+        in.i32(),
+        in.i64(),
+        in.varlong(),
+        in.varlong(),
+        in.varlong(),
+        in.varlong());
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.i64(run).varint(node).i32(replyTo).i64(askedAt);
+    out.varint(granted).varint(aged).varint(unused).varint(ended);
+  }
+}

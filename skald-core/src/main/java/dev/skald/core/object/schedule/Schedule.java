@@ -1,0 +1,183 @@
+package dev.skald.core.object.schedule;
+
+import dev.skald.api.Recurrence;
+import dev.skald.core.legacy.cron.OldCron;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Row;
+import dev.skald.core.time.Outage;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored schedule.
+ *
+ * @param rule its recurrence, still encoded, since this node may not know its time zone
+ * @param occurrence the time that it is firing for
+ * @param due when to try it, which is later after a failure or behind another occurrence
+ * @param offset a cron's offset from UTC at that occurrence, from format 3 on
+ * @param outage one whose occurrences have yet to fire, from format 3 on
+ * @param epoch that of its firings, or null if each goes by the time at which it was due
+ */
+public record Schedule(
+    String handler,
+    byte[] body,
+    byte[] rule,
+    long occurrence,
+    long due,
+    int failures,
+    @Nullable ZoneOffset offset,
+    @Nullable Outage outage,
+    @Nullable Integer epoch)
+    implements Row {
+  private static final int ONCE = 0;
+  private static final int EVERY = 1;
+  private static final int CRON = 3;
+
+  /** It comes before an epoch. No handler's name is empty, so no other row starts with it. */
+  private static final int HAS_EPOCH = 0;
+
+  public static Schedule of(
+      String handler, byte[] body, @Nullable Recurrence recurrence, long first) {
+    Output rule = new Output(16);
+    switch (recurrence) {
+      case null -> rule.u8(ONCE);
+      case Recurrence.Every every -> rule.u8(EVERY).varint(every.period().toMillis());
+      case Recurrence.Cron cron ->
+          rule.u8(CRON).string(cron.expression()).string(cron.zone().getId());
+    }
+    return new Schedule(
+        handler,
+        body,
+        rule.toBytes(),
+        first,
+        first,
+        0,
+        Occurrences.offsetAt(recurrence, first),
+        null,
+        null);
+  }
+
+  public static Schedule read(Input in) {
+    Integer epoch = null;
+    if (in.duplicate().u8() == HAS_EPOCH) {
+      in.skip(1);
+      epoch = (int) in.varlong();
+    }
+    return new Schedule(
+        in.string(),
+        in.bytes(),
+        readRule(in),
+        in.varlong(),
+        in.varlong(),
+        in.varint(),
+        in.remaining() > 0 && in.bool() ? readOffset(in) : null,
+        in.remaining() > 0 ? new Outage(in.varlong(), in.varlong()) : null,
+        epoch);
+  }
+
+  private static ZoneOffset readOffset(Input in) {
+    try {
+      return ZoneOffset.ofTotalSeconds(in.i32());
+    } catch (DateTimeException outOfRange) {
+      throw new MalformedException("a schedule's offset from UTC is out of range");
+    }
+  }
+
+  private static byte[] readRule(Input in) {
+    int start = in.position();
+    switch (in.u8()) {
+      case ONCE -> {}
+      case EVERY -> in.varlong();
+      case CRON -> {
+        in.skip(in.varint());
+        in.skip(in.varint());
+      }
+      case OldCron.KIND -> {
+        return new Output(64)
+            .u8(CRON)
+            .string(OldCron.rewrite(in.string()))
+            .string(in.string())
+            .toBytes();
+      }
+      default -> throw new MalformedException("unknown kind of recurrence");
+    }
+    return in.since(start);
+  }
+
+  /** Null for a one-off schedule. One that this node can't follow fails only its own firing. */
+  public @Nullable Recurrence recurrence() throws Failure {
+    Input in = new Input(rule);
+    try {
+      int kind = in.u8();
+      return switch (kind) {
+        case EVERY -> Recurrence.every(Duration.ofMillis(in.varlong()));
+        case CRON -> {
+          String expression = in.string();
+          Occurrences.parse(expression);
+          yield Recurrence.cron(expression, ZoneId.of(in.string()));
+        }
+        default -> null;
+      };
+    } catch (DateTimeException unknownZone) {
+      throw new Failure(
+          ResultCode.FAILED, "this node's JDK lacks its time zone: " + unknownZone.getMessage());
+    } catch (IllegalArgumentException invalid) {
+      throw new Failure(ResultCode.FAILED, "its recurrence is not valid: " + invalid.getMessage());
+    }
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    if (epoch != null) {
+      out.u8(HAS_EPOCH).varint(epoch);
+    }
+    out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
+    if (offset != null || outage != null) {
+      out.bool(offset != null);
+      if (offset != null) {
+        out.i32(offset.getTotalSeconds());
+      }
+      if (outage != null) {
+        out.varint(outage.from()).varint(outage.until());
+      }
+    }
+  }
+
+  public Schedule inEpoch(int ofItsSetter) {
+    return new Schedule(
+        handler, body, rule, occurrence, due, failures, offset, outage, ofItsSetter);
+  }
+
+  /** The same occurrence, to be tried at another time. */
+  public Schedule dueAt(long time, int failures) {
+    return new Schedule(handler, body, rule, occurrence, time, failures, offset, outage, epoch);
+  }
+
+  /** Notes that its shard was down while it was due. Of two outages, the longer is kept. */
+  public Schedule after(Outage down) {
+    return outage != null && outage.millis() >= down.millis()
+        ? this
+        : new Schedule(handler, body, rule, occurrence, due, failures, offset, down, epoch);
+  }
+
+  /** Another occurrence. One that has passed queues behind the schedules that are due already. */
+  public Schedule forOccurrence(Recurrence recurrence, long next, long passed) {
+    return new Schedule(
+        handler,
+        body,
+        rule,
+        next,
+        Math.max(next, passed),
+        0,
+        Occurrences.offsetAt(recurrence, next),
+        outage != null && next <= outage.until() ? outage : null,
+        epoch);
+  }
+}

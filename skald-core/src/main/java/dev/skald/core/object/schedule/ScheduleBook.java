@@ -1,0 +1,142 @@
+package dev.skald.core.object.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.state.DueQueue;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Objects' schedules in order of due time, and a row for each that gives that time by its name. */
+public final class ScheduleBook {
+  /** A schedule's place in the index. */
+  public record Timer(Address object, long life, String name) {}
+
+  /** A schedule, with its place. */
+  public record Due(Timer timer, Schedule schedule) {}
+
+  private record DueAt(long time) implements Row {
+    static DueAt read(Input in) {
+      return new DueAt(in.varlong());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(time);
+    }
+  }
+
+  private final TurnContext context;
+  private final DueQueue timers;
+
+  public ScheduleBook(TurnContext context) {
+    this.context = context;
+    timers = context.newQueue(Table.SCHEDULE_TIMER.key());
+  }
+
+  public @Nullable Schedule get(Timer timer) {
+    DueAt due = context.rows.get(rowKey(timer), DueAt::read);
+    return due == null ? null : context.rows.require(timerKey(timer, due.time()), Schedule::read);
+  }
+
+  /**
+   * Replaces {@code before}, which must be what {@link #get} gives. Null stands for no schedule.
+   */
+  public void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
+    Key row = rowKey(timer);
+    if (before != null) {
+      timers.remove(timerKey(timer, before.due()));
+      context.rows.delete(row);
+      if (before.failures() > 0 && (after == null || after.failures() == 0)) {
+        context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
+      }
+    }
+    if (after != null) {
+      timers.add(timerKey(timer, after.due()), after);
+      context.rows.insert(row, new DueAt(after.due()));
+    }
+  }
+
+  /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
+  public void take(Timer timer, Schedule schedule) {
+    timers.take(timerKey(timer, schedule.due()));
+  }
+
+  /** The schedule, unless it has been replaced or cancelled since it was taken. */
+  public @Nullable Schedule getTaken(Timer timer) {
+    Schedule schedule = get(timer);
+    return schedule != null && timers.isTaken(timerKey(timer, schedule.due())) ? schedule : null;
+  }
+
+  public boolean anyDue() {
+    return timers.firstDue(context.passed()) != null;
+  }
+
+  /** There must be {@link #anyDue}. */
+  public Due firstDue() {
+    Key key = requireNonNull(timers.firstDue(context.passed()));
+    return new Due(readTimer(timers.rest(key)), context.rows.require(key, Schedule::read));
+  }
+
+  /** Whose schedules come first among those that are due. */
+  public List<Address> nextObjects(int limit) {
+    return timers.peek(context.passed(), limit).stream()
+        .map(key -> readTimer(timers.rest(key)).object())
+        .toList();
+  }
+
+  public long nextDue() {
+    return timers.nextDue();
+  }
+
+  /** The schedule whose row has this key. */
+  public Due at(Key row) {
+    Timer timer = readTimer(row.from(1));
+    return new Due(timer, requireNonNull(get(timer)));
+  }
+
+  /** For each type among the first schedules that are due, how late its oldest is. */
+  public void findLate(int limit, ObjLongConsumer<String> lateMillis) {
+    if (anyDue()) {
+      for (Key key : timers.peek(context.passed(), limit)) {
+        lateMillis.accept(
+            readTimer(timers.rest(key)).object().type(), context.passed() - timers.due(key));
+      }
+    }
+  }
+
+  /** Removes the schedule whose row has this key. */
+  public void remove(Key row) {
+    Timer timer = readTimer(row.from(1));
+    replace(timer, get(timer), null);
+  }
+
+  public static Timer readTimer(Input in) {
+    in.skip(Integer.BYTES);
+    return new Timer(Address.read(in), in.i64(), in.string());
+  }
+
+  private static Key rowKey(Timer timer) {
+    return Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()).string(timer.name()));
+  }
+
+  /**
+   * Those due together sort by hash, as their rows do, so that a burst reads the store in order.
+   */
+  private Key timerKey(Timer timer, long due) {
+    return Key.of(
+        timer
+            .object()
+            .writeTo(timers.key(due).i32(timer.object().hash()))
+            .i64(timer.life())
+            .string(timer.name()));
+  }
+}

@@ -1,0 +1,2 @@
+/** Objects' stored schedules, and when each is next due. */
+package dev.skald.core.object.schedule;
