@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** For this long, a removed node's heartbeats still pass, so that the reply can tell it so. */
   private static final int FAREWELL_TICKS = 3000 / Transport.TICK_MILLIS;
+
+  /**
+   * Netty's default of 64 KiB is first passed in a surge, and the JVM then discards the compiled
+   * code of every socket's writes.
+   */
+  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(1 << 20, 2 << 20);
 
   final LoopTransport port;
   final Transport transport;
@@ -56,6 +63,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** The far end has shown that node's certificate. */
   final void authenticated(int node) {
     peer = node;
+    Objects.requireNonNull(channel).config().setWriteBufferWaterMark(UNSENT);
     port.connections.add(this);
   }
 

@@ -93,7 +93,7 @@ final class Link {
       }
     } else if (!pending.isEmpty()) {
       int bytes = pendingBytes();
-      List<ByteBuf> chunks = List.copyOf(pending);
+      List<ByteBuf> chunks = new ArrayList<>(pending); // One class at any size, for the JIT.
       clearPending();
       awaitingAnswer = true;
       port.transport.counters.bytesSent().add(bytes);
