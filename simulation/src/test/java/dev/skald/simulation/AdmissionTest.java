@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is refused when there is too much work, and what is not. */
 class AdmissionTest {
@@ -292,9 +291,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its charges are paced on its return, by a rate that never included them",
-      withExceptions = AssertionError.class)
   void loadThatWasCutOffFromTheStartIsServedPromptlyOnItsReturn() {
     cutOffAShardAfter(0);
   }

@@ -297,7 +297,9 @@ public final class Pacer {
     }
     boolean burst = calls > CEILING * normal.perSecond() + 2 * Math.sqrt(normal.perSecond());
     lastBurst = burst && !recovering && !serviceSlow ? calls : 0;
-    normal.secondEnded(calls, !(disturbed || serviceSlow) || !applies(), backlog);
+    // A first rate may be learnt in trouble, but not while part of the load is cut off.
+    boolean calm = applies() ? !(disturbed || serviceSlow) : silenceMillis <= HOLD_UP_MILLIS;
+    normal.secondEnded(calls, calm, backlog);
     ceiling.secondEnded();
     secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
     calls = 0;
