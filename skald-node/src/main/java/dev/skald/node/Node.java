@@ -174,6 +174,7 @@ final class Node {
     server =
         new HttpServer(
             httpShares(clientLoops),
+            clientLoops::contains,
             r ->
                 new Api(
                     r,
@@ -254,11 +255,11 @@ final class Node {
   }
 
   /**
-   * A loop for each equal share of the clients' connections. Loops without shards take half. If
-   * they took all, small requests could keep only a quarter of the cores busy.
+   * A loop for each equal share of the limits on clients. Loops without shards have half, and one
+   * of them comes first, to listen.
    */
   private List<Reactor> httpShares(List<Reactor> clientLoops) {
-    List<Reactor> shares = new ArrayList<>(reactors);
+    List<Reactor> shares = new ArrayList<>(reactors.reversed());
     for (int i = 1; i < SHARD_LOOPS_A_CLIENT_LOOP; i++) {
       shares.addAll(clientLoops);
     }
@@ -284,7 +285,8 @@ final class Node {
   }
 
   private Core slowlyStartedCoreOn(Reactor loop) {
-    SlowStart slowStart = new SlowStart(coreOn(loop));
+    // Loops without shards have half of the shares, but nearly all of a crowd.
+    SlowStart slowStart = new SlowStart(coreOn(loop), loop.index() < config.loops() ? 1 : 2);
     loop.execute(() -> tickUntilOver(slowStart, loop));
     return slowStart;
   }

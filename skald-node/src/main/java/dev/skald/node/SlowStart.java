@@ -47,13 +47,16 @@ final class SlowStart implements Core {
   }
 
   private final Core core;
+  private final int weight;
   private final Lane starts = new Lane();
   private final Lane toOneObject = new Lane();
   private final Lane toMany = new Lane();
   private int ticks = -ELECTION_TICKS;
 
-  SlowStart(Core core) {
+  /** {@code weight} multiplies its rates. */
+  SlowStart(Core core, int weight) {
     this.core = core;
+    this.weight = weight;
   }
 
   boolean over() {
@@ -66,7 +69,7 @@ final class SlowStart implements Core {
     double allowance =
         over()
             ? Double.POSITIVE_INFINITY
-            : SAGA * Math.pow(2, Math.max(0.0, ticks) / DOUBLING_TICKS);
+            : weight * SAGA * Math.pow(2, Math.max(0.0, ticks) / DOUBLING_TICKS);
     for (Lane lane : List.of(toOneObject, starts, toMany)) {
       lane.credit = Math.min(lane.credit, 0) + allowance;
       lane.release();

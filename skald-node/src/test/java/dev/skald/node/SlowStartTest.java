@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SlowStartTest {
   private final List<Request> admitted = new ArrayList<>();
   private final SlowStart slowStart =
-      new SlowStart((requests, hurried, done) -> admitted.addAll(requests));
+      new SlowStart((requests, hurried, done) -> admitted.addAll(requests), 1);
   private final List<Request> backlog =
       IntStream.range(0, 5000)
           .<Request>mapToObj(i -> Request.start("order", "o" + i, new byte[0], 0))

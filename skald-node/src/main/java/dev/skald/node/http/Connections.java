@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,10 @@ final class Connections {
   private final Set<Connection> open = new LinkedHashSet<>();
   private final Queue<Channel> waiting = new ArrayDeque<>();
   private long roomMadeAt;
-  private long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The connections that have been offered, and not yet admitted or closed. */
+  private final AtomicInteger offered = new AtomicInteger();
 
   /** The part of {@link #usedBytes} that requests without a token hold. */
   long anonymousBytes;
@@ -77,7 +81,23 @@ final class Connections {
     loop.every(1000, this::sweep);
   }
 
+  /** Whether it has fewer connections than that, and than its limit. Any thread may ask. */
+  boolean hasFewerThan(int connections) {
+    return offered.get() + count.get() < Math.min(connections, maxCount);
+  }
+
+  /** Any thread may ask. */
+  boolean hasMemoryToSpare() {
+    return usedBytes.getOpaque() < limits.memory() / 2;
+  }
+
+  /** Any thread may call it. */
   void offer(Channel channel) {
+    offered.incrementAndGet();
+    loop.execute(() -> enqueue(channel));
+  }
+
+  private void enqueue(Channel channel) {
     waiting.add(channel);
     if (waiting.size() == 1) {
       admitWaiting();
@@ -95,6 +115,7 @@ final class Connections {
         loop.after(ADMIT_AGAIN_MILLIS, this::admitWaiting);
         return;
       }
+      offered.decrementAndGet();
       onDecided.run();
     }
   }
@@ -150,7 +171,8 @@ final class Connections {
    * memory to itself may go on, so that the largest request fits however small the limit.
    */
   boolean hasRoom(long more, long own) {
-    return usedBytes + more <= limits.memory() || usedBytes - own <= limits.memory() / 2;
+    return usedBytes.getPlain() + more <= limits.memory()
+        || usedBytes.getPlain() - own <= limits.memory() / 2;
   }
 
   /** A webhook's body is read before its signature is checked, so anyone can send one. */
@@ -172,7 +194,7 @@ final class Connections {
 
   /** Whether answers that nobody reads have piled up. */
   boolean answersPiledUp(long own) {
-    return usedBytes - own > 2 * limits.memory();
+    return usedBytes.getPlain() - own > 2 * limits.memory();
   }
 
   /** Whether it has so much left to read that it gets no more large answers. */
@@ -181,7 +203,7 @@ final class Connections {
   }
 
   void account(long bytes) {
-    usedBytes += bytes;
+    usedBytes.setOpaque(usedBytes.getPlain() + bytes);
   }
 
   void drain() {

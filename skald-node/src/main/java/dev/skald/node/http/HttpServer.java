@@ -11,9 +11,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Serves HTTP/1.1 and HTTP/2, dealing connections to the loops in turn. */
+/** Serves HTTP/1.1 and HTTP/2, on several loops. */
 public final class HttpServer {
   /**
    * What clients may take, all together.
@@ -46,12 +47,17 @@ public final class HttpServer {
   private static final int MAX_UNDECIDED = 64;
 
   private final List<Connections> perLoop;
+  private final Dealer dealer;
   private final AtomicInteger undecided = new AtomicInteger();
   private volatile @Nullable Channel listener;
-  private int next;
 
+  /**
+   * @param loops one for each equal share of the limits. The first listens.
+   * @param dedicated whether a loop has no other work
+   */
   public HttpServer(
       List<Reactor> loops,
+      Predicate<Reactor> dedicated,
       Function<Reactor, Router> routers,
       @Nullable SslContext tls,
       Limits limits) {
@@ -60,6 +66,7 @@ public final class HttpServer {
         loops.stream()
             .map(loop -> new Connections(loop, routers.apply(loop), tls, each, this::decided))
             .toList();
+    dealer = new Dealer(perLoop, dedicated);
   }
 
   /** Starts serving, and returns the port. */
@@ -113,12 +120,10 @@ public final class HttpServer {
   }
 
   private void deal(Channel channel) {
-    next = (next + 1) % perLoop.size();
-    Connections connections = perLoop.get(next);
     if (undecided.incrementAndGet() >= MAX_UNDECIDED) {
       throttle();
     }
-    connections.loop.execute(() -> connections.offer(channel));
+    dealer.next().offer(channel);
   }
 
   private void decided() {

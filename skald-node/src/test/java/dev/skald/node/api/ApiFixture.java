@@ -104,6 +104,7 @@ abstract class ApiFixture {
     server =
         new HttpServer(
             loops.all,
+            loop -> false,
             loop ->
                 new Api(
                     loop, fake, namesItself, () -> Topology.even(1, 40), guard, webhooks, meters),
