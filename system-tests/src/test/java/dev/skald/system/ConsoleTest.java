@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -387,6 +388,23 @@ class ConsoleTest {
     for (int i = 0; i < 3; i++) {
       page.waitForResponse("**/v1/admin/cluster*", () -> {});
     }
+  }
+
+  @Test
+  void aWideParentSaysOnItsFirstScreenHowManyChildrenAreLeft() {
+    var start = Map.of("time", 1, "outcome", "started", "key", "1", "message", "pay", "sender", "payout/a");
+    Map.of(
+            "", Map.of("status", "running", "step", "pay", "childrenLeft", 100),
+            "/journal*", Map.of("entries", Collections.nCopies(100, start)))
+        .forEach(
+            (path, body) ->
+                page.route(
+                    "**/v1/sagas/checkout/wide" + path,
+                    route -> route.fulfill(new Route.FulfillOptions().setBodyBytes(Json.write(body)))));
+    signIn("adminToken");
+    find("checkout", "wide");
+
+    assertThat(part("p", "Waiting for pay (children left: 100)")).isInViewport();
   }
 
   @Test

@@ -7,6 +7,8 @@ import { party } from "./object.js";
 import { cancelButton, retryButton, stalledCalls, statusBadge } from "./work.js";
 
 const MOST_ENTRIES = 3000;
+/** A longer timeline ends off the screen, so what its saga waits for is also said at the top. */
+const SCREENFUL = 12;
 
 /** Each outcome's tone and mark, and the heading of those that concern the saga as a whole. */
 const LOOKS = {
@@ -31,6 +33,7 @@ export async function sagaPage(type, id) {
   ]);
   const entries = journal.rows.toReversed();
   const start = entries.find((entry) => entry.outcome === "started" && !entry.key);
+  const now = waiting(saga);
   return [
     el("div.row.wrap",
       el("h1", nameOf(type, id)),
@@ -43,13 +46,14 @@ export async function sagaPage(type, id) {
       el("strong", `${saga.status === "compensated" ? "Undone" : "Being undone"}${saga.step ? ` at the step ${saga.step}` : ""}: `),
       saga.reason),
     saga.stalled && el("p.banner.warn", el("strong", "Stalled: "), saga.stalled),
+    now && entries.length > SCREENFUL && el("p", el("strong", now)),
     calls,
     el("div.columns.wide-first.top",
       card("Timeline", start && muted(`Started ${instant(start.time)} UTC`),
         journal.next && muted(`Only the last ${count(MOST_ENTRIES)} entries are shown.`),
         entries.length === 0
           ? empty("Its journal has expired.")
-          : el("ol.timeline", entries.map(event), waiting(saga))),
+          : el("ol.timeline", entries.map(event), now && item("now", "plain", "…", el("strong", now)))),
       el("div.stack",
         start && card("Input", "", json(start.body)),
         saga.result != null && card("Result", "", json(saga.result)))),
@@ -85,7 +89,7 @@ function event(entry, i, entries) {
 
 function waiting({ status, step, parent, childrenLeft, nextRoundAt }) {
   if (status !== "running" && status !== "compensating") return null;
-  if (nextRoundAt) return item("now", "plain", "…", el("strong", `The next round is due at ${instant(nextRoundAt)} UTC`));
+  if (nextRoundAt) return `The next round is due at ${instant(nextRoundAt)} UTC`;
   const what = status === "running" ? `Waiting for ${step ?? (parent ? "its parent" : "a step")}` : "Waiting for undos";
-  return item("now", "plain", "…", el("strong", childrenLeft ? `${what} (children left: ${count(childrenLeft)})` : what));
+  return childrenLeft ? `${what} (children left: ${count(childrenLeft)})` : what;
 }
