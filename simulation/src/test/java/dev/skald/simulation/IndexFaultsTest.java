@@ -68,8 +68,12 @@ class IndexFaultsTest {
   private RandomGenerator random;
 
   private void start(App app, int shards, long seed) {
+    start(app, 3, shards, seed);
+  }
+
+  private void start(App app, int nodes, int shards, long seed) {
     Settings cramped = new Settings(Duration.ofHours(2), 8 << 10, 64);
-    cluster = new Cluster(app, new Layout(3, 1, shards, cramped), seed, null);
+    cluster = new Cluster(app, new Layout(nodes, 1, shards, cramped), seed, null);
     client = new Client(cluster);
     random = cluster.newRandom();
     paint(CARDS);
@@ -95,9 +99,7 @@ class IndexFaultsTest {
     assertWhole();
 
     deploy(PLAIN);
-    for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_COVERAGE)) {
-      assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
-    }
+    assertNoIndexIsLeft();
   }
 
   @ParameterizedTest
@@ -143,6 +145,26 @@ class IndexFaultsTest {
     cluster.node(0).start();
     finish();
     assertWhole();
+  }
+
+  /** Each change costs a message for each pair of shards. -Dshards sets their number. */
+  @Test
+  void anIndexIsAddedChangedAndRemovedOnManyShards() {
+    int shards = Integer.getInteger("shards", 64);
+    start(PLAIN, Math.max(3, shards / 16), shards, 1);
+    deploy(BY_SIZE);
+    paint(CARDS);
+    deploy(BY_COLOUR);
+    assertWhole();
+
+    deploy(PLAIN);
+    assertNoIndexIsLeft();
+  }
+
+  private void assertNoIndexIsLeft() {
+    for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_COVERAGE)) {
+      assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
+    }
   }
 
   @Test
