@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.Callback;
+import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
@@ -16,6 +17,7 @@ import dev.skald.api.Keyed;
 import dev.skald.api.Outcome;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
@@ -199,6 +201,21 @@ class ValuesTest {
     App app = App.named("shop").service(Service.of("provider", Provider.class, new Provider()));
 
     assertThatThrownBy(() -> Sim.of(app))
+        .hasMessageContainingAll("Payment can't be stored", "app.storeAs(Payment.class");
+  }
+
+  record Till() {
+    record Pay() implements Command<Till, Payment> {
+      @Override
+      public Reply<Till, Payment> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, new Paid("p"));
+      }
+    }
+  }
+
+  @Test
+  void norDoesOneWhoseInternalCommandHasAResultThatNoSagaCouldStore() {
+    assertThatThrownBy(() -> Sim.of(App.named("shop").object("till", new Till())))
         .hasMessageContainingAll("Payment can't be stored", "app.storeAs(Payment.class");
   }
 

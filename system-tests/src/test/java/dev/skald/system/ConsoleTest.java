@@ -392,7 +392,8 @@ class ConsoleTest {
 
   @Test
   void aWideParentSaysOnItsFirstScreenHowManyChildrenAreLeft() {
-    var start = Map.of("time", 1, "outcome", "started", "key", "1", "message", "pay", "sender", "payout/a");
+    var start =
+        Map.of("time", 1, "outcome", "started", "key", "1", "message", "pay", "sender", "payout/a");
     Map.of(
             "", Map.of("status", "running", "step", "pay", "childrenLeft", 100),
             "/journal*", Map.of("entries", Collections.nCopies(100, start)))
@@ -400,7 +401,8 @@ class ConsoleTest {
             (path, body) ->
                 page.route(
                     "**/v1/sagas/checkout/wide" + path,
-                    route -> route.fulfill(new Route.FulfillOptions().setBodyBytes(Json.write(body)))));
+                    route ->
+                        route.fulfill(new Route.FulfillOptions().setBodyBytes(Json.write(body)))));
     signIn("adminToken");
     find("checkout", "wide");
 

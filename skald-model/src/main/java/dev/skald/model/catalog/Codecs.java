@@ -62,7 +62,7 @@ final class Codecs {
     return Codec.of(stored(type, role));
   }
 
-  /** Most commands only answer clients, so their results are refused only if a saga needs one. */
+  /** For a result that may only ever go to clients. It is refused only if a saga needs it. */
   Codec<Object> codecIfStorable(JavaType type, Role role) {
     return Codec.ifStorable(type, () -> stored(type, role));
   }

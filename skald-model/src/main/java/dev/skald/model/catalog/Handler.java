@@ -80,13 +80,17 @@ public record Handler(
         exposed,
         codecs.codec(type),
         result,
-        result == null ? codecs.codec(Void.class) : resultCodec(kind, result, codecs),
+        result == null ? codecs.codec(Void.class) : resultCodec(kind, exposed, result, codecs),
         Parts.handler(owner, Declarations.storedName(type)));
   }
 
-  private static Codec<Object> resultCodec(Kind kind, JavaType result, Codecs codecs) {
+  private static Codec<Object> resultCodec(
+      Kind kind, boolean exposed, JavaType result, Codecs codecs) {
     return switch (kind) {
-      case COMMAND, QUERY -> codecs.codecIfStorable(result, Role.COMMAND_RESULT);
+      case COMMAND, QUERY ->
+          exposed || kind == Kind.QUERY
+              ? codecs.codecIfStorable(result, Role.COMMAND_RESULT)
+              : codecs.codec(result, Role.COMMAND_RESULT);
       case STEP_WITH_RESULT -> codecs.codec(result, Role.STEP_RESULT);
       default -> codecs.codec(result, Role.MESSAGE);
     };
