@@ -61,6 +61,9 @@ their map once in each history, and send back what it lacks. The directory plans
 
 ## What is left
 
+- Folders that are all put back by hand. Each node then sees the very bytes that a restart would show it, so no rule of its own can differ. A file's inode or birth time would catch `cp`, but not a volume's snapshot,
+  and would refuse an honest move. A witness outside the cluster would have to be up for every start. So it is an assumption of the promises.
+- A node that was given up under an earlier release, which wrote that down nowhere. Its disk looks like that of a node which was only down for the upgrade. Emptying it is an upgrade step.
 - Shards are not rolled back together, so a loss can break a saga in two. Only a restore is consistent.
 - The node that was given up counts as a bad disk until it is rebuilt. If it meets only an empty or old disk, both are of the old history, and nothing tells them.
 - An old disk on another machine, whose file was not updated, waits for an operator if every node that it knows is gone. It used to wait 30 s and guess.

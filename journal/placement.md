@@ -113,7 +113,20 @@ These are simulated checkouts' waits in ms, on 600 nodes at 12,000 a second, wit
 The slowest took 2.3 s, against 3.5. I did not trace why the median stays at 200 ms until the fifth second, which is when the dead peers are no longer pinged.
 
 Nine real nodes on two cores, with one zone frozen, answered their slowest deposit in 1.0 s, and rebuilt 18 small replicas in 8 s. In `skald verify --faults zone`, every promise held in three rounds.
-The gaps in service were 8.1, 1.4 and 2.1 s. The last two came when the zone returned. The first came while the nine JVMs were still new, and I did not trace it.
+The gaps in service were 8.1, 1.4 and 2.1 s. The last two came when the zone returned. The first came while the nine JVMs were still new.
+
+To take the crowd out, we ran the same drill in the simulation, with writers that try one more node every 100 ms. Over 40 seeds the longest write took 0.9 s as the zone froze, 0.2 s in the rebuild,
+1.0 s at the further death and 0.3 s as the zone returned. `ZonesTest` keeps one seed.
+
+The verifier did add to the crowd: each of its nine nodes started loops for the whole machine, 108 on twelve cores. It now sizes them for four cores. These later runs shared twelve cores with much other work, at a load average of 70 to 150.
+
+| nodes | checkouts a second | cores that all nine got | gaps |
+| --- | --- | --- | --- |
+| 9 loops, and again 3 | 500 | not measured, and about 2 | The directory had no leader for `rebuild`, so the runs ended. |
+| 3 loops | 200 | 2 to 5 | 10.0, 11.9 and 7.7 s |
+| 1 loop, the quick compiler | 50 | 1 to 3 | 1.5, 4.9 and 31 s |
+
+Every promise held in the last two. The worst-off loop waited for a core for most of each second, and for nine tenths of it in the gap of 31 s, when leaders kept missing their 800 ms.
 
 ## Not done
 

@@ -100,6 +100,33 @@ class ZonesTest {
   }
 
   @Test
+  void noWriteWaitsTwoSecondsWhileAZoneFreezesIsRebuiltAndThaws() {
+    Stage.play(
+        layout(9, SHARDS), 1,
+        stage -> {
+          Reshaper operator = new Reshaper(stage.cluster);
+          List<Writer> writers =
+              keyOnEach(stage, "stock").stream().map(sku -> new Writer(stage, sku)).toList();
+          writers.forEach(Writer::write);
+
+          ZONE.stream().map(stage.cluster::node).forEach(Node::pause);
+          stage.time.runFor(8000);
+          assertThat(stage.cluster.ask(stage.cluster.node(1), REBUILD).status()).isEqualTo(200);
+          stage.await(
+              () -> ZONE.stream().allMatch(n -> stage.cluster.topology().shardsOn(n).isEmpty()));
+          Node further = stage.leader(0);
+          further.losePower();
+          stage.time.runFor(4000);
+          ZONE.stream().map(stage.cluster::node).forEach(Node::resume);
+          further.start();
+          stage.world.awaitHealth();
+          assertThat(operator.settle(120_000)).isTrue();
+
+          assertThat(writers).allSatisfy(each -> assertThat(each.longestMillis).isLessThan(2000));
+        });
+  }
+
+  @Test
   void aRebuildIsRefusedUnlessThreeNodesAreLeft() {
     Stage.play(
         layout(3, SHARDS),
@@ -109,6 +136,37 @@ class ZonesTest {
 
           assertThat(stage.client.ask(REBUILD).status()).isEqualTo(409);
         });
+  }
+
+  /** Writes to one object again and again. It tries one more node every 100 ms. */
+  private static final class Writer {
+    private final Stage stage;
+    private final String sku;
+    private int turn;
+    private int written;
+    long longestMillis;
+
+    Writer(Stage stage, String sku) {
+      this.stage = stage;
+      this.sku = sku;
+    }
+
+    void write() {
+      attempt(stage.client.call("stock", sku, new Stock.Restock(1)), written + 1, 0);
+    }
+
+    private void attempt(Request write, int number, long waitedMillis) {
+      longestMillis = Math.max(longestMillis, waitedMillis);
+      if (written == number) {
+        write();
+        return;
+      }
+      Node node = stage.cluster.node(turn++ % stage.cluster.nodes().size());
+      node.submit(
+          List.of(write),
+          answers -> written = Math.max(written, answers.getFirst().status() == 200 ? number : 0));
+      stage.time.afterMillis(100, () -> attempt(write, number, waitedMillis + 100));
+    }
   }
 
   private static List<String> keyOnEach(Stage stage, String type) {
