@@ -102,7 +102,8 @@ class ZonesTest {
   @Test
   void noWriteWaitsTwoSecondsWhileAZoneFreezesIsRebuiltAndThaws() {
     Stage.play(
-        layout(9, SHARDS), 1,
+        layout(9, SHARDS),
+        1,
         stage -> {
           Reshaper operator = new Reshaper(stage.cluster);
           List<Writer> writers =
