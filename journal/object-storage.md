@@ -90,3 +90,22 @@ We meant to lower the default rate, and measured again with the store on a fourt
 A fifth of the rate did not make it safe, so the default stays. One first backup did about as much harm as several later ones, and took 4.4 to 4.7 s at 50 MB/s, against 1.8 to 3.2 s.
 The suspect is that all three nodes load the client at once, unpaced, on cores that they share. That is not proved. The next thing to try is to load it before the node serves, when `[backup]` is set.
 With no backup, the loops took 1.1 to 1.2 cores, the log's writers 0.3 and the optimising compiler up to 0.4.
+
+### Giving way
+
+An upload now rests ten times as long as each read took. A read goes through the shard's loop and the store's reader, so it sees a busy loop, CPU or disk, and costs a checkout nothing.
+We built neither a low priority, which [bought compaction nothing](background-work.md), nor the idle class, in which a Java thread can hold up a safepoint.
+
+These are from `checks/scale/backup/run` at 500 checkouts a second, with full backups of 64 to 88 MB, in the order run. The load average was 77 to 103 on 32 cores.
+
+| Uploads | p99 in each calm (ms) | p99 in each backup (ms) | The cut's pause (ms) |
+| --- | --- | --- | --- |
+| Rest | 244, 110, 205 | 325, 646, 316 | 79, 29, 28 |
+| Don't rest | 359, 93, 132 | 660, 290, 192 | 45, 34, 52 |
+| Rest | 356, 161, 112, 148 | 233, 99, 172, 356 | 53, 32, 14, 65 |
+| Don't rest; the nodes got a third of a core | 73,279 | 64,001 | 282 |
+
+So the noise hides any gain, and these runs don't show that resting helps. The CPU was steadier. After a node's first backup, the uploading thread took 7 to 13 ms a MB, and the store's reader about 1.
+The first took 20 to 47 ms a MB. The quick compiler took 1.2 to 2.9 s over the three nodes in the first, and 0.4 to 0.7 s in most later ones.
+
+With `--restore`, three nodes took 92,745 checkouts and a last backup. Their folder was deleted, and the verifier's whole audit passed on a cluster restored from the bucket.

@@ -126,7 +126,8 @@ The verifier did add to the crowd: each of its nine nodes started loops for the 
 | 3 loops | 200 | 2 to 5 | 10.0, 11.9 and 7.7 s |
 | 1 loop, the quick compiler | 50 | 1 to 3 | 1.5, 4.9 and 31 s |
 
-Every promise held in the last two. The worst-off loop waited for a core for most of each second, and for nine tenths of it in the gap of 31 s, when leaders kept missing their 800 ms.
+An independent tester met the first row's failure too, and traced it: a starved node had been [left out](leaving-a-member-out.md#the-price) just before the zone froze, so its shards waited for the zone.
+Every promise held in the last two rows. The worst-off loop waited for a core for most of each second, and for nine tenths of it in the gap of 31 s, when leaders kept missing their 800 ms.
 
 ## Not done
 
