@@ -30,6 +30,9 @@ public final class FinalState {
   /** A leader replaces the records of work that has ended with an image in less than this. */
   private static final long IMAGE_MILLIS = 5000;
 
+  /** A former leader's attempt keeps its permit until it times out, and the lease then lapses. */
+  private static final long PERMIT_MILLIS = 15_000;
+
   /** Every other table, including any added later, must end empty. */
   private static final Set<Table> LASTING =
       EnumSet.of(
@@ -77,7 +80,10 @@ public final class FinalState {
 
   /** Checks that replicas agree, and that nothing is left behind. */
   public static void check(Cluster cluster) {
-    awaitCheckpoints(cluster);
+    if (has(cluster, Table.PERMITS)) {
+      cluster.time().runFor(PERMIT_MILLIS);
+      awaitCheckpoints(cluster);
+    }
     if (!residentWork(cluster).isEmpty()) {
       cluster.time().runFor(IMAGE_MILLIS);
       awaitCheckpoints(cluster);
