@@ -131,6 +131,24 @@ class ChannelTest {
   }
 
   @Test
+  void aNewReceiverGoesOnFromTheMiddleOfAParcel() {
+    post(1);
+    post(2);
+    commit();
+    List<byte[]> parcel = List.copyOf(from.sent);
+    assertThat(parcel).hasSize(1);
+    deliver(parcel);
+    to.beginRound(receiver, 0);
+    inbox.drain(Lane.STEPS, first -> receiver.slice.cutShort());
+    to.commit(receiver);
+
+    receiver = new BatchContext(to.replica());
+    inbox = new Inbox(receiver, (receipt, node) -> {});
+    deliver(parcel);
+    assertThat(handle()).containsExactly(2);
+  }
+
+  @Test
   void aNewSenderSendsWhatWasCommittedAndForgetsItOnceItIsConfirmed() {
     commitEach(1, 2);
     post(3);
