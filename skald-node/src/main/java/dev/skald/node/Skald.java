@@ -9,6 +9,7 @@ import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.FileTable;
 import dev.skald.node.setup.ClusterSetup;
 import dev.skald.node.storage.folder.StorageException;
+import dev.skald.node.thread.Priorities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

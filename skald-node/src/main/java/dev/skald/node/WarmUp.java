@@ -2,6 +2,7 @@ package dev.skald.node;
 
 import dev.skald.core.host.Host;
 import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.thread.Priorities;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;

@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.log.LogThreads;
+import dev.skald.node.thread.Priorities;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -23,7 +24,7 @@ final class StorageThreads implements LogThreads {
 
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
-  private final Executor writer = pool("log-writer", 1);
+  private final Executor writer = pool("log-writer", 1, Priorities::wakeThisThreadPromptly);
   private final Executor readers = pool("log-reader", 4);
   private final Consumer<Throwable> fatal;
 
@@ -66,6 +67,11 @@ final class StorageThreads implements LogThreads {
 
   /** Gives an executor whose threads exist only while it has work. One thread keeps order. */
   Executor pool(String name, int threads) {
+    return pool(name, threads, () -> {});
+  }
+
+  private Executor pool(String name, int threads, Runnable atThreadStart) {
+    ThreadFactory factory = named(name);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,
@@ -73,7 +79,12 @@ final class StorageThreads implements LogThreads {
             60,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            named(name),
+            worker ->
+                factory.newThread(
+                    () -> {
+                      atThreadStart.run();
+                      worker.run();
+                    }),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     executors.add(pool);

@@ -1,10 +1,13 @@
 package dev.skald.node.storage.rocks;
 
 import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.thread.Priorities;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.rocksdb.Env;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 
 /** Loads RocksDB's native code, which by itself leaves a 17 MB file behind at each crash. */
@@ -37,7 +40,10 @@ public final class RocksLibrary {
       unpackAndLoad(Files.createTempDirectory("skald-rocksdb"));
     }
     RocksDB.loadLibrary();
-    CompactionThreads.start();
+    int cores = Runtime.getRuntime().availableProcessors();
+    Env.getDefault()
+        .setBackgroundThreads(Math.max(RocksSettings.COMPACTIONS_A_STORE, cores / 2), Priority.LOW);
+    Priorities.compactWhenIdle();
     loaded = true;
   }
 

@@ -30,6 +30,9 @@ import org.rocksdb.SstFileReader;
  * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
  */
 public final class RocksSettings implements AutoCloseable {
+  /** The most that one store runs at once. RocksDB adds threads if there are fewer. */
+  static final int COMPACTIONS_A_STORE = 3;
+
   static final long MERGED_FILE_BYTES = 256 << 20;
 
   static final int MERGE_WIDTH = 12;
@@ -76,7 +79,7 @@ public final class RocksSettings implements AutoCloseable {
             .setMaxOpenFiles(limits.filesPerStore())
             .setTableCacheNumshardbits(2)
             .setMaxFileOpeningThreads(1)
-            .setMaxBackgroundJobs(1 + CompactionThreads.FOR_A_STORE)
+            .setMaxBackgroundJobs(1 + COMPACTIONS_A_STORE)
             .setBytesPerSync(1 << 20)
             .setWritableFileMaxBufferSize(128 << 10)
             // With direct reads, a compaction has a buffer of this size for each of its inputs.
