@@ -108,4 +108,7 @@ These are from `checks/scale/backup/run` at 500 checkouts a second, with full ba
 So the noise hides any gain, and these runs don't show that resting helps. The CPU was steadier. After a node's first backup, the uploading thread took 7 to 13 ms a MB, and the store's reader about 1.
 The first took 20 to 47 ms a MB. The quick compiler took 1.2 to 2.9 s over the three nodes in the first, and 0.4 to 0.7 s in most later ones.
 
+One run on a quiet machine, with resting, had three nodes of four cores at 25,000 a second. In 5 calm seconds they used 7.6 cores, with a p50 of 24 ms and a p99 of 58. Their first backup copied 451 MB in 17.8 s, at 8.3 cores,
+a p50 of 31 ms, a p99 of 84 and at most 153. Its cut took 28 ms. It was not run there without resting.
+
 With `--restore`, three nodes took 92,745 checkouts and a last backup. Their folder was deleted, and the verifier's whole audit passed on a cluster restored from the bucket.

@@ -129,6 +129,8 @@ The verifier did add to the crowd: each of its nine nodes started loops for the 
 An independent tester met the first row's failure too, and traced it: a starved node had been [left out](leaving-a-member-out.md#the-price) just before the zone froze, so its shards waited for the zone.
 Every promise held in the last two rows. The worst-off loop waited for a core for most of each second, and for nine tenths of it in the gap of 31 s, when leaders kept missing their 800 ms.
 
+On 32 cores of its own, one round at 2,000 a second had a gap of 1,019 ms. Every promise held, and none of 94,383 checkouts was refused.
+
 ## Not done
 
 - Spares are the weak point. Trios are never broken up to absorb them, so a fourth zone stays spare, and very unequal zones pass 0.7%.

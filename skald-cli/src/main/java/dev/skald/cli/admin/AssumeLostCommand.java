@@ -57,7 +57,9 @@ public final class AssumeLostCommand extends ClusterCommand {
         "Shards that had waited for it hold their outside calls. Run: skald release-calls. Once"
             + " clients have stopped repeating lost requests, run: skald end-recovery");
     if (exitCode(answer) != OK) {
-      screen.line("Repeat this once these can be reached: " + names(answer, "unreachable"));
+      screen.line(
+          "Unless they are lost too, repeat this once these can be reached: "
+              + names(answer, "unreachable"));
     }
   }
 

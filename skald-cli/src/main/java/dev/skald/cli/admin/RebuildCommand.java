@@ -1,7 +1,9 @@
 package dev.skald.cli.admin;
 
 import dev.skald.client.HttpCall;
+import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
@@ -12,6 +14,15 @@ import tools.jackson.databind.JsonNode;
 public final class RebuildCommand extends NodesCommand {
   @Override
   protected JsonNode ask(Transport cluster) {
-    return cluster.send(HttpCall.of("POST", "v1", "admin", "rebuild")).join();
+    try {
+      return cluster.send(HttpCall.of("POST", "v1", "admin", "rebuild")).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SkaldException failure && failure.outcomeUnknown()) {
+        err()
+            .line(
+                "A rebuild needs the directory, which is shard 0. If skald status shows that it waits for nodes that are gone for good, see: skald assume-lost --help");
+      }
+      throw e;
+    }
   }
 }

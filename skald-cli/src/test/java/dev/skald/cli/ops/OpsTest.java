@@ -243,6 +243,14 @@ class OpsTest {
   }
 
   @Test
+  void aRebuildThatFindsNoDirectoryNamesTheWayOut() {
+    problem(503, "no leader");
+    Run run = run("rebuild", "--timeout", "1");
+    assertThat(run.exit()).isEqualTo(3);
+    assertThat(run.err()).contains("skald status", "skald assume-lost");
+  }
+
+  @Test
   void assumeLostNeedsTheNodesNameTwice() {
     answer(200, "{'lost': 'n3', 'told': ['n1'], 'unreachable': ['n2']}");
     for (Run refused :
