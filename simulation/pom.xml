@@ -41,7 +41,6 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
     </dependency>
     <!-- With these two, PlantedBugs runs other modules' tests too. -->
     <dependency>

@@ -17,7 +17,6 @@
     <dependency>
       <groupId>io.opentelemetry</groupId>
       <artifactId>opentelemetry-api</artifactId>
-      <version>1.68.0</version>
     </dependency>
   </dependencies>
 </project>

@@ -9,7 +9,7 @@
   <artifactId>skald-s3</artifactId>
   <description>Keeps encrypted backups in an S3-compatible object store.</description>
   <properties>
-    <aws.version>2.59.7</aws.version>
+    <aws.version>2.61.10</aws.version>
   </properties>
   <dependencies>
     <dependency>

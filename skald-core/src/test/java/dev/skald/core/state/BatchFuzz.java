@@ -53,7 +53,7 @@ public final class BatchFuzz {
               valueLength < 0 ? null : HEX.formatHex(bytes, valueAt, valueAt + valueLength);
           rows.add(HEX.formatHex(key) + "=" + value);
         });
-    return rows;
+    return List.copyOf(rows);
   }
 
   private static List<String> expected(Input in) {

@@ -85,6 +85,8 @@ final class Problems {
           e.getPath().isEmpty() ? original : subject(e) + ": " + original;
       case Worded worded -> subject(worded) + " " + original;
       case InputCoercionException range -> subject(range) + " is out of range";
+      case StreamReadException huge when huge.getCause() instanceof NumberFormatException ->
+          subject(huge) + " is out of range";
       case StreamConstraintsException limit when original.contains("nesting") ->
           "The JSON is nested too deeply; a client's limit is " + JsonMappers.MAX_CLIENT_DEPTH;
       case StreamConstraintsException limit ->
