@@ -20,6 +20,7 @@ export const may = (verb, type) => ["admin", verb, `${verb}:*`, `${verb}:${type}
 /** Keeps the digits of a number that a double would round, such as a large amount of money. */
 function exactly(key, value, context) {
   const rounded = typeof value === "number" && context?.source.replace(/\D/g, "").length > 15;
+  // @ts-expect-error TypeScript's library does not have rawJSON yet.
   return rounded && !key.endsWith("Millis") ? JSON.rawJSON(context.source) : value;
 }
 

@@ -92,7 +92,7 @@ const aimOf = (node) => (node ? `${node.textContent} ${node.dataset.subject}` : 
 
 /** The button that the operator last moved the pointer to, null for none, or undefined if not known. */
 let aimedAt;
-addEventListener("pointermove", ({ target }) => (aimedAt = aimOf(target.closest?.("button"))));
+addEventListener("pointermove", ({ target }) => (aimedAt = aimOf(/** @type {Element} */ (target).closest?.("button"))));
 addEventListener("pointerdown", ({ pointerType }) => pointerType === "mouse" || (aimedAt = undefined));
 addEventListener("wheel", () => (aimedAt = undefined), { passive: true });
 

@@ -11,6 +11,7 @@ import { shardsPage } from "./shards.js";
 import { loadStalled, runningPage, stalledCauses, stalledPage } from "./work.js";
 
 const byId = (id) => document.getElementById(id);
+const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
 const PAGES = new Map(Object.entries({
   overview: overviewPage,
@@ -43,7 +44,7 @@ async function draw() {
   loading = address;
   const [name, ...parameters] = address.slice(2).split("/");
   for (const tab of document.querySelectorAll("nav a")) {
-    tab.ariaCurrent = tab.dataset.page === (name || "overview") ? "page" : null;
+    tab.ariaCurrent = tab.getAttribute("data-page") === (name || "overview") ? "page" : null;
   }
   let content;
   try {
@@ -119,16 +120,16 @@ function start() {
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  const token = byId("token").value.trim();
+  const token = input("token").value.trim();
   if (!/^[!-~]+$/.test(token)) return show(byId("sign-in-problem"), "A token is one word of ASCII.");
-  byId("token").value = "";
+  input("token").value = "";
   session.begin(token);
   start();
 };
 byId("sign-out").onclick = () => signOut("");
 byId("find").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = pageOf(byId("find-type").value, byId("find-key").value);
+  location.hash = pageOf(input("find-type").value, input("find-key").value);
 };
 window.onhashchange = () => {
   show(byId("page"), empty("Loading…"));

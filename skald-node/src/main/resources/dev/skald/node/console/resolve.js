@@ -3,11 +3,13 @@
 import { newIdempotencyKey, request } from "./api.js";
 import { button, el, nameOf, show, toast } from "./dom.js";
 
-const dialog = document.getElementById("resolve");
+const dialog = /** @type {HTMLDialogElement} */ (document.getElementById("resolve"));
 const form = dialog.querySelector("form");
+/** @typedef {{ outcome: RadioNodeList, result: HTMLInputElement, record: HTMLButtonElement, close: HTMLButtonElement }} Fields */
+const fields = /** @type {HTMLFormControlsCollection & Fields} */ (form.elements);
 const problem = dialog.querySelector(".problem");
 const needs = document.getElementById("resolve-result");
-form.elements.close.onclick = () => dialog.close();
+fields.close.onclick = () => dialog.close();
 
 const subjectOf = ({ type, key, call }) => `${type}/${key}/${call}`;
 const showReason = ({ reason }) => show(document.getElementById("resolve-reason"), reason);
@@ -40,13 +42,13 @@ function bodyOf(outcome, result, afterAttempt) {
 }
 
 /** Shows only what the call's leader would accept, and its reasons for the rest. */
-function offer({ choices = [], barred = [], result, action }, note) {
-  for (const radio of form.elements.outcome) {
+function offer({ choices = [], barred = [], result = null, action = "" }, note) {
+  for (const radio of fields.outcome) {
     radio.disabled = radio.parentElement.hidden = !choices.includes(radio.value);
     radio.checked &&= !radio.disabled;
   }
   needs.hidden = !result;
-  form.elements.result.placeholder = result ? JSON.stringify(result.example) : "";
+  fields.result.placeholder = result ? JSON.stringify(result.example) : "";
   show(document.getElementById("resolve-needs"), result && [
     "Give what ", el("code", action), " would have returned, since later work uses it: its ", el("code", result.type),
     " as JSON, in the form ", el("code", JSON.stringify(result.example)), "."]);
@@ -76,11 +78,11 @@ let current;
 
 function ask(row) {
   const { type, key, call } = row;
-  const use = (current = { subject: subjectOf(row), inDoubt: false });
+  const use = (current = { subject: subjectOf(row), inDoubt: false, afterAttempt: undefined });
   const showing = () => current === use && dialog.open;
   const owner = nameOf(type, key);
   form.reset();
-  form.elements.record.disabled = false;
+  fields.record.disabled = false;
   show(problem);
   show(document.getElementById("resolve-owner"), owner);
   show(document.getElementById("resolve-call"), call);
@@ -89,10 +91,10 @@ function ask(row) {
   followChoices(row, showing);
   form.onsubmit = async (event) => {
     event.preventDefault();
-    if (!form.elements.outcome.value) return show(problem, "Choose what you found.");
-    form.elements.record.disabled = true;
+    if (!fields.outcome.value) return show(problem, "Choose what you found.");
+    fields.record.disabled = true;
     try {
-      const body = bodyOf(form.elements.outcome.value, form.elements.result.value, use.afterAttempt);
+      const body = bodyOf(fields.outcome.value, fields.result.value, use.afterAttempt);
       await request("POST", ["admin", "resolve", type, key, call], {}, body, newIdempotencyKey());
       toast(`Recorded the outcome for ${owner}.`);
       if (showing()) dialog.close();
@@ -106,7 +108,7 @@ function ask(row) {
       if (showing()) show(problem, (stopped ? LOOK_AGAIN : failure.message) + earlier);
       else toast(`${owner}: ${failure.message}${earlier}`);
     } finally {
-      if (current === use) form.elements.record.disabled = false;
+      if (current === use) fields.record.disabled = false;
     }
   };
 }
