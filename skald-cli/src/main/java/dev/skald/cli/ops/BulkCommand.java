@@ -41,24 +41,6 @@ final class BulkCommand extends ClusterCommand {
   private static final int IN_FLIGHT = 32;
   private static final int PREVIEW = 20;
 
-  /** The fields of a resolution, and those of the stalled list's row that it may be made from. */
-  private static final Set<String> FIELDS =
-      Set.of(
-          "type",
-          "key",
-          "call",
-          "applied",
-          "result",
-          "repeat",
-          "newKey",
-          "afterAttempt",
-          "what",
-          "body",
-          "reason",
-          "since",
-          "failures",
-          "status",
-          "decided");
 
   private enum Verb {
     RETRY,
@@ -73,7 +55,7 @@ final class BulkCommand extends ClusterCommand {
    * @param item a refused message's id, a call's key, the step at which to cancel, or empty
    * @param outcome a resolution's body, or empty
    */
-  private record Target(String type, String key, String item, String outcome) {
+  record Target(String type, String key, String item, String outcome) {
     ObjectNode describe() {
       ObjectNode row = JsonNodeFactory.instance.objectNode().put("type", type).put("key", key);
       return item.isEmpty() ? row : row.put("item", item);
@@ -115,7 +97,7 @@ final class BulkCommand extends ClusterCommand {
   protected JsonNode ask(Transport cluster) {
     Verb verb = checkedVerb();
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
-    List<Target> targets = file != null ? resolutionsIn(file) : select(cluster, verb, answer);
+    List<Target> targets = file != null ? ResolutionsFile.read(file) : select(cluster, verb, answer);
     answer.put("selected", targets.size());
     if (confirmed) {
       List<ObjectNode> failed = run(cluster, verb, targets);
@@ -189,59 +171,7 @@ final class BulkCommand extends ClusterCommand {
         && (verb != Verb.DISMISS || row.has("refused"));
   }
 
-  /** Checks every line before anything is sent. */
-  private static List<Target> resolutionsIn(Path file) {
-    List<Target> targets = new ArrayList<>();
-    Set<String> calls = new LinkedHashSet<>();
-    List<String> lines = TextFiles.read(file).lines().toList();
-    for (int i = 0; i < lines.size(); i++) {
-      if (lines.get(i).isBlank()) {
-        continue;
-      }
-      try {
-        JsonNode line = ResolveCommand.exactTree(lines.get(i));
-        for (String name : List.of("type", "key", "call")) {
-          require(!line.path(name).stringValue("").isEmpty(), "\"" + name + "\" must be a string");
-        }
-        checkOutcome(line);
-        require(calls.add(line.get("call").asString()), "an earlier line has the same call");
-        targets.add(
-            new Target(
-                line.get("type").asString(),
-                line.get("key").asString(),
-                line.get("call").asString(),
-                ((ObjectNode) line)
-                    .deepCopy()
-                    .retain("applied", "result", "repeat", "newKey", "afterAttempt")
-                    .toString()));
-      } catch (BadJsonException | IllegalArgumentException e) {
-        throw new IllegalArgumentException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
-      }
-    }
-    return targets;
-  }
 
-  /** A misspelt field would leave another outcome, which could not be taken back. */
-  private static void checkOutcome(JsonNode line) {
-    for (String name : line.propertyNames()) {
-      require(FIELDS.contains(name), "the field \"" + name + "\" is unknown");
-    }
-    require(line.path("applied").isBoolean(), "\"applied\" must be true or false");
-    boolean applied = line.get("applied").asBoolean();
-    for (String again : List.of("repeat", "newKey")) {
-      require(
-          !line.hasNonNull(again) || line.get(again).isBoolean(),
-          "\"" + again + "\" must be true or false");
-      require(
-          !applied || !line.path(again).asBoolean(false),
-          "\"" + again + "\" is only for a call that was not applied");
-    }
-    require(
-        !line.hasNonNull("afterAttempt") || line.get("afterAttempt").isInt(),
-        "\"afterAttempt\" must be a whole number");
-    require(
-        applied || !line.hasNonNull("result"), "\"result\" is only for a call that was applied");
-  }
 
   /** Returns those that failed, each with why. One failure does not stop the rest. */
   private static List<ObjectNode> run(Transport cluster, Verb verb, List<Target> targets) {
@@ -333,7 +263,7 @@ final class BulkCommand extends ClusterCommand {
     }
   }
 
-  private static void require(boolean holds, String otherwise) {
+  static void require(boolean holds, String otherwise) {
     if (!holds) {
       throw new IllegalArgumentException(otherwise);
     }

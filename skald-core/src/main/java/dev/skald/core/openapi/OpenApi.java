@@ -1,5 +1,6 @@
 package dev.skald.core.openapi;
 
+import static dev.skald.core.openapi.Schemas.reference;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.App;
@@ -96,21 +97,21 @@ public final class OpenApi {
         .set("state", answerOf(object.stateType()))
         .set("written", described("boolean", "False if it was never written, or was deleted."))
         .set("typeHash", reference("schemas", "TypeHash"));
-    new Operation("get", path, name, "get", "Read the state")
+    operation("get", path, name, "get", "Read the state")
         .answers(200, "The state, which is the initial one if it was never written.", answer)
-        .hashes(object.stateType())
+        .hashes(types.hashOf(object.stateType()))
         .finish();
     journal(path, name);
-    new Operation("get", path + "/schedules", name, "schedules", "List the schedules")
+    operation("get", path + "/schedules", name, "schedules", "List the schedules")
         .parameters("cursor", "limit")
         .answers(200, "A page of schedules.", reference("schemas", "SchedulePage"))
         .finish();
-    new Operation(
+    operation(
             "get", path + "/collections", name, "collections", "List the collections' entries")
         .parameters("cursor", "limit")
         .answers(200, "A page of entries.", reference("schemas", "CollectionPage"))
         .finish();
-    new Operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
+    operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
         .parameters("prefix", "state", "collections", "cursor", "limit")
         .answers(200, "A page of objects, in no useful order.", pageOf(object))
         .finish();
@@ -133,7 +134,7 @@ public final class OpenApi {
           .set("typeHash", reference("schemas", "TypeHash"));
     }
     String path = "/v1/indexes/" + index.type() + "/" + index.name();
-    new Operation("get", path, index.type(), "find." + index.name(), "Look up " + index.name())
+    operation("get", path, index.type(), "find." + index.name(), "Look up " + index.name())
         .values(index.fields())
         .parameters("state", "cursor", "limit")
         .answers(200, "A page, in order of key.", page)
@@ -178,7 +179,7 @@ public final class OpenApi {
             described("array", "The cursors that replace the one given.")
                 .set("items", Schemas.typed("string")))
         .set("caughtUp", Schemas.typed("boolean"));
-    new Operation("get", "/v1/changes/" + type, type, "changes", summary)
+    operation("get", "/v1/changes/" + type, type, "changes", summary)
         .parameters("feedCursor", "limit")
         .answers(200, "One shard's next entries.", page)
         .failsAs("410", "CursorGone")
@@ -188,15 +189,15 @@ public final class OpenApi {
   private void describeHandler(String path, Handler handler) {
     String name = handler.name();
     Operation call =
-        new Operation("post", path, handler.owner(), "call." + name, "Call " + name)
-            .takes(handler.type())
+        operation("post", path, handler.owner(), "call." + name, "Call " + name)
+            .takes(schemas.of(handler.type()))
             .parameters("after", "traceparent", "tracestate")
             .fails(412, 422);
     JavaType result = handler.resultType();
     if (result == null) {
       call.answers(200, "The effect is durable.", Schemas.typed("object").put("maxProperties", 0));
     } else {
-      call.answers(200, "The handler's result.", answerOf(result)).hashes(result);
+      call.answers(200, "The handler's result.", answerOf(result)).hashes(types.hashOf(result));
       call.node
           .withObject("/responses/200/headers/Skald-Type-Hash")
           .set("schema", reference("schemas", "TypeHash"));
@@ -230,7 +231,7 @@ public final class OpenApi {
     ObjectNode calls = Schemas.typed("array").put("maxItems", 1000);
     calls.putObject("items").set("anyOf", batchEntries);
     Operation batch =
-        new Operation("post", "/v1/batch", "batch", "send", "Make calls, each object's in order")
+        operation("post", "/v1/batch", "batch", "send", "Make calls, each object's in order")
             .takes(calls)
             .parameters("traceparent", "tracestate")
             .answers(200, "An entry for each call.", reference("schemas", "BatchAnswers"));
@@ -246,8 +247,8 @@ public final class OpenApi {
     String path = "/v1/sagas/" + name + "/{id}";
     if (saga.exposed()) {
       String steps = saga.steps().stream().map(Plan.Entry::name).collect(Collectors.joining(", "));
-      new Operation("put", path, name, "start", "Start the saga, once for each id: " + steps)
-          .takes(saga.inputType())
+      operation("put", path, name, "start", "Start the saga, once for each id: " + steps)
+          .takes(schemas.of(saga.inputType()))
           .header("prefer", "Prefer: wait=10")
           .parameters("traceparent", "tracestate")
           .answers(200, "The saga has ended.", withResult("SagaStatus", saga))
@@ -257,11 +258,11 @@ public final class OpenApi {
     }
     Operation get = aboutSaga("get", path, saga, "get", "Read the saga's status");
     if (saga.resultType() != Object.class) {
-      get.hashes(saga.resultType());
+      get.hashes(types.hashOf(saga.resultType()));
     }
     get.parameters("prefer").finish();
     journal(path, name);
-    new Operation("get", "/v1/sagas/" + name, name, "list", "Scan the sagas")
+    operation("get", "/v1/sagas/" + name, name, "list", "Scan the sagas")
         .parameters("prefix", "status", "from", "to", "cursor", "limit")
         .answers(200, "A page of sagas, in no useful order.", reference("schemas", "SagaPage"))
         .finish();
@@ -273,7 +274,7 @@ public final class OpenApi {
       if (step.kind().waits()) {
         String signal = step.name();
         aboutSaga("post", path + "/signals/" + signal, saga, "signal." + signal, "Send " + signal)
-            .takes(step.signalType())
+            .takes(schemas.of(step.signalType()))
             .fails(409, 410)
             .finish();
       }
@@ -282,103 +283,21 @@ public final class OpenApi {
 
   private Operation aboutSaga(
       String method, String path, Saga<?, ?> saga, String id, String summary) {
-    return new Operation(method, path, saga.name(), id, summary)
+    return operation(method, path, saga.name(), id, summary)
         .answers(200, "The saga's status.", withResult("SagaStatus", saga))
         .fails(404, 410);
   }
 
   private void journal(String path, String type) {
-    new Operation("get", path + "/journal", type, "journal", "Page through the journal")
+    operation("get", path + "/journal", type, "journal", "Page through the journal")
         .parameters("cursor", "limit")
         .answers(200, "Entries, newest first.", reference("schemas", "JournalPage"))
         .finish();
   }
 
-  /** One operation, and the curl command that is put together beside it. */
-  private final class Operation {
-    private final ObjectNode node;
-    private final List<String> curl = new ArrayList<>();
 
-    Operation(String method, String path, String type, String id, String summary) {
-      node = document.withObjectProperty("paths").withObjectProperty(path).putObject(method);
-      node.put("operationId", type + "." + id).put("summary", summary).putArray("tags").add(type);
-      Stream.of("key", "id")
-          .filter(name -> path.contains("{" + name + "}"))
-          .forEach(this::parameters);
-      String example = path.replace("{key}", "a").replace("{id}", "a");
-      curl.add("curl -X " + method.toUpperCase(Locale.ROOT) + " \"$SKALD_URL" + example + "\"");
-      curl.add("-H \"Authorization: Bearer $SKALD_TOKEN\"");
-    }
-
-    Operation parameters(String... names) {
-      for (String name : names) {
-        node.withArrayProperty("parameters").add(reference("parameters", name));
-      }
-      return this;
-    }
-
-    /** A query parameter that is given once for each of an index's fields. */
-    Operation values(List<String> fields) {
-      if (!fields.isEmpty()) {
-        ObjectNode schema =
-            Schemas.typed("array").put("minItems", fields.size()).put("maxItems", fields.size());
-        schema.set("items", Schemas.typed("string").put("minLength", 1));
-        node.withArrayProperty("parameters")
-            .addObject()
-            .put("name", "value")
-            .put("in", "query")
-            .put("required", true)
-            .put("description", "One for each of " + fields + ", in that order.")
-            .set("schema", schema);
-        curl.add("-G" + " -d value=a".repeat(fields.size()));
-      }
-      return this;
-    }
-
-    Operation header(String parameter, String example) {
-      curl.add("-H " + quoted(example));
-      return parameters(parameter);
-    }
-
-    Operation takes(Class<?> type) {
-      return takes(schemas.of(type));
-    }
-
-    Operation takes(ObjectNode schema) {
-      JsonNode example = examples.of(schema);
-      content(node.putObject("requestBody").put("required", true), schema).set("example", example);
-      curl.add("-H 'Content-Type: application/json' -d " + quoted(example.toString()));
-      return fails(413);
-    }
-
-    /** States the hash that this build's answers carry, so that a client can tell another's. */
-    Operation hashes(Type answer) {
-      node.put("x-skald-type-hash", AnswerTypes.text(types.hashOf(answer)));
-      return this;
-    }
-
-    Operation answers(int status, String description, ObjectNode schema) {
-      ObjectNode responses = node.withObjectProperty("responses");
-      content(responses.putObject("" + status).put("description", description), schema);
-      return this;
-    }
-
-    Operation fails(int... statuses) {
-      for (int status : statuses) {
-        failsAs("" + status, "E" + status);
-      }
-      return this;
-    }
-
-    Operation failsAs(String status, String response) {
-      node.withObjectProperty("responses").set(status, reference("responses", response));
-      return this;
-    }
-
-    void finish() {
-      fails(400, 401, 403, 429, 500, 503).failsAs("default", "Error");
-      node.put("description", "```sh\n" + String.join(" \\\n  ", curl) + "\n```");
-    }
+  private Operation operation(String method, String path, String type, String id, String summary) {
+    return new Operation(document, examples, method, path, type, id, summary);
   }
 
   private static ObjectNode record(String... required) {
@@ -401,17 +320,8 @@ public final class OpenApi {
     return Schemas.typed(type).put("description", description);
   }
 
-  private static ObjectNode content(ObjectNode parent, ObjectNode schema) {
-    return parent.putObject("content").putObject("application/json").set("schema", schema);
-  }
 
-  private static ObjectNode reference(String kind, String name) {
-    return JsonNodeFactory.instance.objectNode().put("$ref", "#/components/" + kind + "/" + name);
-  }
 
-  private static String quoted(String word) {
-    return "'" + word.replace("'", "'\\''") + "'";
-  }
 
   /** The parts that are the same for every application. */
   private static ObjectNode common() {

@@ -1,5 +1,6 @@
 package dev.skald.core.openapi;
 
+import tools.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.model.json.Json;
@@ -190,4 +191,9 @@ final class Schemas {
   private static ObjectNode object() {
     return JsonNodeFactory.instance.objectNode();
   }
+
+  static ObjectNode reference(String kind, String name) {
+    return JsonNodeFactory.instance.objectNode().put("$ref", "#/components/" + kind + "/" + name);
+  }
+
 }

@@ -67,10 +67,6 @@ final class Planner {
    */
   record Piece(Branch branch, String name, byte[] body, @Nullable String callName) {}
 
-  /** Where a step is likely to go, if that is known. */
-  interface Guess {
-    @Nullable Branch of(SagaModel model, int step);
-  }
 
   private final TurnContext context;
   private final Catalog catalog;
@@ -152,7 +148,7 @@ final class Planner {
   }
 
   /** A look ahead runs the next stage's functions too, so it counts as the same work. */
-  private static byte[] stageOf(SagaRow saga) {
+  static byte[] stageOf(SagaRow saga) {
     return new byte[] {(byte) (saga.stages >> Byte.SIZE), (byte) saga.stages};
   }
 
@@ -330,84 +326,11 @@ final class Planner {
     }
   }
 
-  /**
-   * Looks ahead at the objects and services that a new saga will need, up to its first wait for a
-   * signal. {@code unknown} gives a guess, or null, for a step that needs an earlier one's result.
-   * Nothing that goes wrong here counts: it will go wrong again when its step's time comes.
-   */
-  List<Need> forecast(SagaRow saga, SagaModel model, Object input, Guess unknown) {
-    List<Need> needs = new ArrayList<>();
-    long deadline = model.terms().deadlineMillis();
-    UserCode.Code<List<Need>> lookAhead =
-        () -> {
-          addNeeds(model, input, saga.address.key(), deadline, unknown, needs);
-          return needs;
-        };
-    try {
-      return context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
-    } catch (Failure endsHere) {
-      return needs;
-    }
-  }
 
-  /** A piece of work to come, and the least of the time limits that it will be under. */
-  record Need(Branch work, long limitMillis) {}
 
-  /** A step's first child stands for the rest. */
-  private void addNeeds(
-      SagaModel model, Object input, String id, long outerLimit, Guess unknown, List<Need> needs)
-      throws Refusal {
-    Progress nothingYet = new NothingDone(id);
-    for (int step = 0; step < model.saga().steps().size(); step++) {
-      Plan.Entry<Object> entry = model.step(step);
-      if (entry.kind().waits()) {
-        break;
-      }
-      long own = entry.options().limit().toMillis();
-      long limit = own == 0 ? outerLimit : Math.min(own, outerLimit);
-      try {
-        for (Object work : entry.work().apply(model.input().copy(input), nothingYet)) {
-          if (work instanceof Children.Item first) {
-            String childId = model.saga().childId(id, entry.name(), first.name());
-            addNeeds(catalog.childOf(model, step), first.input(), childId, limit, unknown, needs);
-            break;
-          }
-          needs.add(new Need(branchFor(step, entry.stage(), work), limit));
-        }
-      } catch (RuntimeException notYetKnown) {
-        Optional.ofNullable(unknown.of(model, step))
-            .filter(usual -> usual.kind != Branch.Kind.CHILDREN)
-            .ifPresent(usual -> needs.add(new Need(usual, limit)));
-      }
-    }
-  }
 
-  private Branch branchFor(int step, int stage, Object work) {
-    FinalWork.OnObject<?> addressed = addressed(work);
-    if (addressed != null) {
-      String type = catalog.handlerOf(addressed.message()).owner();
-      return new Branch(step, stage, Branch.Kind.OBJECT, catalog.address(type, addressed.key()));
-    }
-    String service = catalog.actionOf((Action<?, ?>) work).service();
-    return new Branch(step, stage, Branch.Kind.CALL, new Address(service, ""));
-  }
 
-  /** The progress of a saga that has not begun. */
-  private record NothingDone(String id) implements Progress {
-    @Override
-    public <R> R get(Result<R> result) {
-      throw new NoResultYet();
-    }
-  }
 
-  /** It has no stack trace, since it is thrown for each start while the cluster is overloaded. */
-  private static final class NoResultYet extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    NoResultYet() {
-      super("the saga has not started", null, false, false);
-    }
-  }
 
   private static List<?> workOf(Plan.Entry<Object> step, Object input, Progress done)
       throws Failure {
@@ -427,7 +350,7 @@ final class Planner {
   }
 
   /** Null for an action. */
-  private static FinalWork.@Nullable OnObject<?> addressed(Object work) {
+  static FinalWork.@Nullable OnObject<?> addressed(Object work) {
     if (work instanceof Work.OnObject<?> step) {
       return new FinalWork.OnObject<>(step.step(), step.key());
     }

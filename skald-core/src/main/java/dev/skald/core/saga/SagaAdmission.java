@@ -29,15 +29,15 @@ final class SagaAdmission {
   }
 
   private final TurnContext context;
-  private final Planner planner;
+  private final Forecaster forecaster;
   private final Outbox outbox;
   private final CallIntake calls;
   private final IdentityHashMap<SagaModel, Habit[]> habits = new IdentityHashMap<>();
   private final Bottlenecks bottlenecks = new Bottlenecks();
 
-  SagaAdmission(TurnContext context, Planner planner, Outbox outbox, CallIntake calls) {
+  SagaAdmission(TurnContext context,  Outbox outbox, CallIntake calls) {
     this.context = context;
-    this.planner = planner;
+    forecaster = new Forecaster(context);
     this.outbox = outbox;
     this.calls = calls;
   }
@@ -56,7 +56,7 @@ final class SagaAdmission {
     long now = context.loop.millis();
     Set<Object> spared = new HashSet<>();
     Set<Object> withRoom = new HashSet<>();
-    for (Planner.Need next : planner.forecast(saga, model, input, this::usual)) {
+    for (Forecaster.Need next : forecaster.forecast(saga, model, input, this::usual)) {
       Branch need = next.work();
       Address to = need.target;
       boolean call = need.kind == Branch.Kind.CALL;

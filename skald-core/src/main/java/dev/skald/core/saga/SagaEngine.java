@@ -81,7 +81,7 @@ public final class SagaEngine {
     waiters = new Waiters(context, this::describe);
     store = new SagaStore(context, journal, redactor, waiters::takeFrom);
     planner = new Planner(context, store);
-    admission = new SagaAdmission(context, planner, outbox, calls);
+    admission = new SagaAdmission(context, outbox, calls);
     machine =
         new SagaMachine(context, store, planner, admission, outbox, calls, waiters::answerAll);
     repeats = new SagaRepeats(store, journal);

@@ -1,0 +1,142 @@
+package dev.skald.core.saga;
+
+import dev.skald.api.Action;
+import dev.skald.api.Children;
+import dev.skald.api.FinalWork;
+import dev.skald.api.Plan;
+import dev.skald.api.Planned;
+import dev.skald.api.Progress;
+import dev.skald.api.Refusal;
+import dev.skald.api.Result;
+import dev.skald.api.StepOptions;
+import dev.skald.api.Work;
+import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.port.DamagedException;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.ActionModel;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.Handler;
+import dev.skald.model.catalog.ObjectModel;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.catalog.ServiceModel;
+import dev.skald.model.catalog.UnavailableCodeException;
+import dev.skald.model.deploy.Agreement;
+import dev.skald.model.deploy.Parts;
+import dev.skald.model.json.Codec;
+import dev.skald.model.json.Json;
+import dev.skald.model.value.Immutability;
+import dev.skald.model.value.NoResult;
+import dev.skald.model.value.Stored;
+import dev.skald.model.value.UnreadableException;
+import dev.skald.model.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a plan ahead of time, to tell {@link SagaAdmission} what a new saga will need. */
+final class Forecaster {
+  /** Where a step is likely to go, if that is known. */
+  interface Guess {
+    @Nullable Branch of(SagaModel model, int step);
+  }
+
+  /** A piece of work to come, and the least of the time limits that it will be under. */
+  record Need(Branch work, long limitMillis) {}
+
+private final TurnContext context;
+private final Catalog catalog;
+
+Forecaster(TurnContext context) {
+this.context = context;
+catalog = context.catalog;
+}
+
+  /**
+   * Looks ahead at the objects and services that a new saga will need, up to its first wait for a
+   * signal. {@code unknown} gives a guess, or null, for a step that needs an earlier one's result.
+   * Nothing that goes wrong here counts: it will go wrong again when its step's time comes.
+   */
+  List<Need> forecast(SagaRow saga, SagaModel model, Object input, Guess unknown) {
+    List<Need> needs = new ArrayList<>();
+    long deadline = model.terms().deadlineMillis();
+    UserCode.Code<List<Need>> lookAhead =
+        () -> {
+          addNeeds(model, input, saga.address.key(), deadline, unknown, needs);
+          return needs;
+        };
+    try {
+      return context.user.runFirmly(saga.address, Planner.stageOf(saga), lookAhead);
+    } catch (Failure endsHere) {
+      return needs;
+    }
+  }
+
+  /** A step's first child stands for the rest. */
+  private void addNeeds(
+      SagaModel model, Object input, String id, long outerLimit, Guess unknown, List<Need> needs)
+      throws Refusal {
+    Progress nothingYet = new NothingDone(id);
+    for (int step = 0; step < model.saga().steps().size(); step++) {
+      Plan.Entry<Object> entry = model.step(step);
+      if (entry.kind().waits()) {
+        break;
+      }
+      long own = entry.options().limit().toMillis();
+      long limit = own == 0 ? outerLimit : Math.min(own, outerLimit);
+      try {
+        for (Object work : entry.work().apply(model.input().copy(input), nothingYet)) {
+          if (work instanceof Children.Item first) {
+            String childId = model.saga().childId(id, entry.name(), first.name());
+            addNeeds(catalog.childOf(model, step), first.input(), childId, limit, unknown, needs);
+            break;
+          }
+          needs.add(new Need(branchFor(step, entry.stage(), work), limit));
+        }
+      } catch (RuntimeException notYetKnown) {
+        Optional.ofNullable(unknown.of(model, step))
+            .filter(usual -> usual.kind != Branch.Kind.CHILDREN)
+            .ifPresent(usual -> needs.add(new Need(usual, limit)));
+      }
+    }
+  }
+
+  private Branch branchFor(int step, int stage, Object work) {
+    FinalWork.OnObject<?> addressed = Planner.addressed(work);
+    if (addressed != null) {
+      String type = catalog.handlerOf(addressed.message()).owner();
+      return new Branch(step, stage, Branch.Kind.OBJECT, catalog.address(type, addressed.key()));
+    }
+    String service = catalog.actionOf((Action<?, ?>) work).service();
+    return new Branch(step, stage, Branch.Kind.CALL, new Address(service, ""));
+  }
+
+  /** The progress of a saga that has not begun. */
+  private record NothingDone(String id) implements Progress {
+    @Override
+    public <R> R get(Result<R> result) {
+      throw new NoResultYet();
+    }
+  }
+
+  /** It has no stack trace, since it is thrown for each start while the cluster is overloaded. */
+  private static final class NoResultYet extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NoResultYet() {
+      super("the saga has not started", null, false, false);
+    }
+  }
+
+}
