@@ -9,8 +9,6 @@ import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
-import dev.skald.model.json.BadJsonException;
-import dev.skald.node.config.TextFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -40,7 +38,6 @@ final class BulkCommand extends ClusterCommand {
   private static final int MAX_TARGETS = 100_000;
   private static final int IN_FLIGHT = 32;
   private static final int PREVIEW = 20;
-
 
   private enum Verb {
     RETRY,
@@ -97,7 +94,8 @@ final class BulkCommand extends ClusterCommand {
   protected JsonNode ask(Transport cluster) {
     Verb verb = checkedVerb();
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
-    List<Target> targets = file != null ? ResolutionsFile.read(file) : select(cluster, verb, answer);
+    List<Target> targets =
+        file != null ? ResolutionsFile.read(file) : select(cluster, verb, answer);
     answer.put("selected", targets.size());
     if (confirmed) {
       List<ObjectNode> failed = run(cluster, verb, targets);
@@ -170,8 +168,6 @@ final class BulkCommand extends ClusterCommand {
         && (!saga || row.path("status").asString("").equals("running"))
         && (verb != Verb.DISMISS || row.has("refused"));
   }
-
-
 
   /** Returns those that failed, each with why. One failure does not stop the rest. */
   private static List<ObjectNode> run(Transport cluster, Verb verb, List<Target> targets) {

@@ -1,33 +1,16 @@
 package dev.skald.cli.ops;
 
 import static dev.skald.cli.ops.BulkCommand.require;
+
 import dev.skald.cli.ops.BulkCommand.Target;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.skald.cli.remote.ClusterCommand;
-import dev.skald.cli.remote.Screen;
-import dev.skald.cli.remote.Screen.Column;
-import dev.skald.cli.remote.Text;
-import dev.skald.client.HttpCall;
-import dev.skald.client.SkaldException;
-import dev.skald.client.Transport;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.node.config.TextFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the file of {@code skald bulk resolve}, which has a line of JSON for each call. */
@@ -51,7 +34,7 @@ final class ResolutionsFile {
           "status",
           "decided");
 
-private ResolutionsFile() {}
+  private ResolutionsFile() {}
 
   /** Checks every line before anything is sent. */
   static List<Target> read(Path file) {
@@ -106,5 +89,4 @@ private ResolutionsFile() {}
     require(
         applied || !line.hasNonNull("result"), "\"result\" is only for a call that was applied");
   }
-
 }

@@ -81,10 +81,6 @@ final class AttemptHandle implements Attempt {
     returnedLastChange = stage == lastChange;
   }
 
-  synchronized void timedOut() {
-    overload = true;
-  }
-
   /**
    * Whether the action never ran, or was one change that never left. An action that waits for
    * anything else may be using a client of its own, of which nothing is known.

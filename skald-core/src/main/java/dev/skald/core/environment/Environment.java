@@ -59,20 +59,6 @@ public record Environment(
         new VitalsBoard());
   }
 
-  /** For a leader that runs outside any cluster. */
-  public Environment(
-      int node,
-      ClusterMap clusterMap,
-      Catalog catalog,
-      Settings settings,
-      Growth growth,
-      Leaders leaders,
-      RejoinPacer rejoinPacer,
-      SlowCode slowCode,
-      Observer observer) {
-    this(node, clusterMap, catalog, settings, growth, leaders, rejoinPacer, slowCode, observer, 0);
-  }
-
   /** Its sizes are one replica's share, which shrinks as the node gains replicas. */
   public Settings settings() {
     return shares.each();

@@ -266,16 +266,13 @@ public final class Leader {
   /** As {@link #seal}, for a batch that has only outputs, and so needs no log entry. */
   public void sealUnchanged() {
     holdOutputs();
-    context.rows.sealUnchanged();
   }
 
   private void holdOutputs() {
-
     awaitingCommit = context.batch.takeOutputs();
   }
 
   public void committed() {
-
     context.rows.committed();
     context.cuts.committed();
     cutRequests.committed();

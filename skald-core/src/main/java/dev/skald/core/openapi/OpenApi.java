@@ -17,9 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,8 +104,7 @@ public final class OpenApi {
         .parameters("cursor", "limit")
         .answers(200, "A page of schedules.", reference("schemas", "SchedulePage"))
         .finish();
-    operation(
-            "get", path + "/collections", name, "collections", "List the collections' entries")
+    operation("get", path + "/collections", name, "collections", "List the collections' entries")
         .parameters("cursor", "limit")
         .answers(200, "A page of entries.", reference("schemas", "CollectionPage"))
         .finish();
@@ -295,7 +292,6 @@ public final class OpenApi {
         .finish();
   }
 
-
   private Operation operation(String method, String path, String type, String id, String summary) {
     return new Operation(document, examples, method, path, type, id, summary);
   }
@@ -319,9 +315,6 @@ public final class OpenApi {
   private static ObjectNode described(String type, String description) {
     return Schemas.typed(type).put("description", description);
   }
-
-
-
 
   /** The parts that are the same for every application. */
   private static ObjectNode common() {

@@ -1,6 +1,5 @@
 package dev.skald.core.openapi;
 
-import tools.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.model.json.Json;
@@ -195,5 +194,4 @@ final class Schemas {
   static ObjectNode reference(String kind, String name) {
     return JsonNodeFactory.instance.objectNode().put("$ref", "#/components/" + kind + "/" + name);
   }
-
 }

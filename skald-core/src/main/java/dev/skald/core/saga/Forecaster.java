@@ -4,45 +4,18 @@ import dev.skald.api.Action;
 import dev.skald.api.Children;
 import dev.skald.api.FinalWork;
 import dev.skald.api.Plan;
-import dev.skald.api.Planned;
 import dev.skald.api.Progress;
 import dev.skald.api.Refusal;
 import dev.skald.api.Result;
-import dev.skald.api.StepOptions;
-import dev.skald.api.Work;
-import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.port.DamagedException;
-import dev.skald.core.request.Request;
-import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
-import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
-import dev.skald.model.catalog.Handler;
-import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.catalog.SagaModel;
-import dev.skald.model.catalog.ServiceModel;
-import dev.skald.model.catalog.UnavailableCodeException;
-import dev.skald.model.deploy.Agreement;
-import dev.skald.model.deploy.Parts;
-import dev.skald.model.json.Codec;
-import dev.skald.model.json.Json;
-import dev.skald.model.value.Immutability;
-import dev.skald.model.value.NoResult;
-import dev.skald.model.value.Stored;
-import dev.skald.model.value.UnreadableException;
-import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan ahead of time, to tell {@link SagaAdmission} what a new saga will need. */
@@ -55,13 +28,13 @@ final class Forecaster {
   /** A piece of work to come, and the least of the time limits that it will be under. */
   record Need(Branch work, long limitMillis) {}
 
-private final TurnContext context;
-private final Catalog catalog;
+  private final TurnContext context;
+  private final Catalog catalog;
 
-Forecaster(TurnContext context) {
-this.context = context;
-catalog = context.catalog;
-}
+  Forecaster(TurnContext context) {
+    this.context = context;
+    catalog = context.catalog;
+  }
 
   /**
    * Looks ahead at the objects and services that a new saga will need, up to its first wait for a
@@ -138,5 +111,4 @@ catalog = context.catalog;
       super("the saga has not started", null, false, false);
     }
   }
-
 }

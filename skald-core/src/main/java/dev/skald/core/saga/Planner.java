@@ -67,7 +67,6 @@ final class Planner {
    */
   record Piece(Branch branch, String name, byte[] body, @Nullable String callName) {}
 
-
   private final TurnContext context;
   private final Catalog catalog;
   private final SagaStore store;
@@ -325,12 +324,6 @@ final class Planner {
       }
     }
   }
-
-
-
-
-
-
 
   private static List<?> workOf(Plan.Entry<Object> step, Object input, Progress done)
       throws Failure {

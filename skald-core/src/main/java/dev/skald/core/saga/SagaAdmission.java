@@ -35,7 +35,7 @@ final class SagaAdmission {
   private final IdentityHashMap<SagaModel, Habit[]> habits = new IdentityHashMap<>();
   private final Bottlenecks bottlenecks = new Bottlenecks();
 
-  SagaAdmission(TurnContext context,  Outbox outbox, CallIntake calls) {
+  SagaAdmission(TurnContext context, Outbox outbox, CallIntake calls) {
     this.context = context;
     forecaster = new Forecaster(context);
     this.outbox = outbox;

@@ -65,7 +65,6 @@ public final class Rows {
   private List<Slot> open = new ArrayList<>();
   private List<Slot> sealed = new ArrayList<>();
   private long batch;
-  private long seals = 1;
   private long committedBatch;
   private long weight;
   private int heaviest;
@@ -104,16 +103,6 @@ public final class Rows {
   /** The open batch's number. */
   public long batch() {
     return batch;
-  }
-
-  /** Changes whenever a batch is sealed. {@link #batch} counts only those that are logged. */
-  public long seals() {
-    return seals;
-  }
-
-  /** Closes an open batch that has no changes. It is not logged, so the next one has its number. */
-  public void sealUnchanged() {
-    seals++;
   }
 
   /** Roughly the bytes of the open batch, or 0 if it is empty. */
@@ -398,7 +387,6 @@ public final class Rows {
         committed.batches.write(header, forFollowers, this::writeChanges, this::writeRecords);
     batch++;
 
-    seals++;
     List<Slot> spare = sealed;
     sealed = open;
     open = spare;

@@ -88,7 +88,8 @@ public final class LoneShard implements Loop {
             new Leaders(map),
             new RejoinPacer(),
             new SlowCode(),
-            Observer.NONE);
+            Observer.NONE,
+            0);
     return new Context(env, shard, this, state, new ShardClock(this, shard, 0), new Counters());
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.model.json;
 
+import dev.skald.model.value.Excerpt;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,7 +71,7 @@ final class Problems {
   }
 
   static BadJsonException reading(JacksonException e) {
-    return new BadJsonException(shorten(describe(e), MAX_TEXT));
+    return new BadJsonException(Excerpt.of(describe(e), MAX_TEXT));
   }
 
   static BadJsonException writing(JacksonException e) {
@@ -142,7 +143,7 @@ final class Problems {
         path.append('[').append(step.getIndex()).append(']');
       }
     }
-    return path.isEmpty() ? "The body" : "Field \"" + shorten(path.toString(), MAX_PATH) + "\"";
+    return path.isEmpty() ? "The body" : "Field \"" + Excerpt.of(path.toString(), MAX_PATH) + "\"";
   }
 
   private static String where(JacksonException e) {
@@ -150,15 +151,5 @@ final class Problems {
     return at == null || at.getLineNr() < 1
         ? ""
         : " (line " + at.getLineNr() + ", column " + at.getColumnNr() + ")";
-  }
-
-  private static String shorten(String text, int limit) {
-    StringBuilder kept = new StringBuilder();
-    text.codePoints()
-        .limit(limit)
-        .map(
-            c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE ? '?' : c)
-        .forEach(kept::appendCodePoint);
-    return kept.length() < text.length() ? kept + "..." : kept.toString();
   }
 }

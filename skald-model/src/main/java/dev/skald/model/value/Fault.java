@@ -1,7 +1,5 @@
 package dev.skald.model.value;
 
-import org.jspecify.annotations.Nullable;
-
 /** Why a part of a value can't be written or read. It gathers its path as it rises. */
 final class Fault extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -37,19 +35,7 @@ final class Fault extends RuntimeException {
   }
 
   String sentence() {
-    String subject = path.isEmpty() ? "The value" : "Field \"" + shorten(path, MAX_PATH) + "\"";
-    return subject + " " + shorten(getMessage(), MAX_TEXT);
-  }
-
-  /** Keys and messages may be a client's text. */
-  static String shorten(@Nullable String given, int limit) {
-    String text = String.valueOf(given);
-    StringBuilder kept = new StringBuilder();
-    text.codePoints()
-        .limit(limit)
-        .map(
-            c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE ? '?' : c)
-        .forEach(kept::appendCodePoint);
-    return kept.length() < text.length() ? kept + "..." : kept.toString();
+    String subject = path.isEmpty() ? "The value" : "Field \"" + Excerpt.of(path, MAX_PATH) + "\"";
+    return subject + " " + Excerpt.of(getMessage(), MAX_TEXT);
   }
 }

@@ -20,7 +20,7 @@ public final class Leftovers {
   void requireNoneLost() {
     if (lost != null) {
       throw new UnreadableException(
-          Fault.shorten(lost, MAX_SHOWN)
+          Excerpt.of(lost, MAX_SHOWN)
               + ", which a write would erase. Deploy a build that has it, or add a migration");
     }
   }
@@ -28,11 +28,11 @@ public final class Leftovers {
   /** Stops a migration from dropping a field unseen. */
   void requireNone() {
     if (lost != null) {
-      throw new UnreadableException(Fault.shorten(lost, MAX_SHOWN));
+      throw new UnreadableException(Excerpt.of(lost, MAX_SHOWN));
     } else if (!kept.isEmpty()) {
       String first = kept.substring(0, kept.indexOf("\":") + 1);
       throw new UnreadableException(
-          "the state lacks the stored field " + Fault.shorten(first, MAX_SHOWN));
+          "the state lacks the stored field " + Excerpt.of(first, MAX_SHOWN));
     }
   }
 }

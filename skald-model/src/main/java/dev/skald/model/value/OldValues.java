@@ -91,7 +91,7 @@ final class OldValues {
     try {
       return OldReader.read(json, type, form, defaults);
     } catch (OldJsonException unreadable) {
-      throw new UnreadableException(Fault.shorten(unreadable.getMessage(), 500));
+      throw new UnreadableException(Excerpt.of(unreadable.getMessage(), 500));
     }
   }
 }

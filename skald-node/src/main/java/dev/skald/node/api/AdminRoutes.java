@@ -1,66 +1,36 @@
 package dev.skald.node.api;
 
-import dev.skald.node.http.Router.Action;
+import static dev.skald.node.api.Access.ADMIN;
+import static dev.skald.node.api.Access.INSPECT;
 import static dev.skald.node.api.Actions.ask;
 import static dev.skald.node.api.Actions.askWithBody;
-import static dev.skald.node.api.Actions.now;
 import static dev.skald.node.api.Actions.later;
-import static dev.skald.node.api.Access.ADMIN;
-import static dev.skald.node.api.Access.ANYONE;
-import static dev.skald.node.api.Access.BATCH;
-import static dev.skald.node.api.Access.CALL;
-import static dev.skald.node.api.Access.CANCEL;
-import static dev.skald.node.api.Access.CONTENTS;
-import static dev.skald.node.api.Access.INSPECT;
-import static dev.skald.node.api.Access.LIST;
-import static dev.skald.node.api.Access.METRICS;
-import static dev.skald.node.api.Access.READ;
-import static dev.skald.node.api.Access.SIGNAL;
-import static dev.skald.node.api.Access.START;
-import static dev.skald.node.api.Access.STATUS;
-import static dev.skald.node.api.Access.TOKEN;
+import static dev.skald.node.api.Actions.now;
 import static io.netty.handler.codec.http.HttpMethod.GET;
-import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
+
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Request.Pause.Verb;
-import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.MalformedException;
-import dev.skald.node.console.Console;
-import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
-import dev.skald.node.http.RequestHead;
-import dev.skald.node.http.Router;
-import dev.skald.node.http.WebSocket;
-import dev.skald.node.monitor.RequestMeters;
-import dev.skald.node.monitor.RequestMeters.Kind;
-import dev.skald.node.security.Caller;
-import dev.skald.node.security.Scope;
-import dev.skald.node.webhook.Webhooks;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.util.AsciiString;
-import java.util.ArrayList;
+import dev.skald.node.http.Router.Action;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The operator's routes, under {@code /v1/admin}. */
 record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> topology) {
-void addTo(RouteTable routes) {
-addNodes(routes);addBackups(routes);addBuilds(routes);addWork(routes);
-}
+  void addTo(RouteTable routes) {
+    addNodes(routes);
+    addBackups(routes);
+    addBuilds(routes);
+    addWork(routes);
+  }
 
-private void addNodes(RouteTable routes) {
+  private void addNodes(RouteTable routes) {
     routes.add(GET, "v1/admin/node", INSPECT, in -> later(loop, views::node));
     routes.add(GET, "v1/admin/cluster", INSPECT, this::cluster);
     routes.add(POST, "v1/admin/found", ADMIN, in -> found(""));
@@ -72,23 +42,29 @@ private void addNodes(RouteTable routes) {
     }
     routes.add(POST, "v1/admin/rebuild", ADMIN, in -> directory("rebuild", ""));
     routes.add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
-    routes.add(POST, "v1/admin/assume-lost/*", ADMIN, in -> later(loop, () -> views.assumeLost(in.segment(3))));
-}
+    routes.add(
+        POST,
+        "v1/admin/assume-lost/*",
+        ADMIN,
+        in -> later(loop, () -> views.assumeLost(in.segment(3))));
+  }
 
-private void addBackups(RouteTable routes) {
-BackupRoutes backups = new BackupRoutes(views::cuts);
+  private void addBackups(RouteTable routes) {
+    BackupRoutes backups = new BackupRoutes(views::cuts);
     routes.add(POST, "v1/admin/cuts/*/*", ADMIN, in -> ask(core, BackupRoutes.reach(in)));
     routes.add(POST, "v1/admin/holds/*/*", ADMIN, in -> ask(core, BackupRoutes.hold(in)));
     routes.add(GET, "v1/admin/cuts/*/*", ADMIN, in -> later(loop, backups.describe(in)));
     routes.add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(loop, backups.read(in)));
     routes.add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(loop, backups.release(in)));
     routes.add(PUT, "v1/admin/backups/*", ADMIN, this::backUp);
-    routes.add(POST, "v1/admin/release-calls/*", ADMIN, in -> ask(core, BackupRoutes.releaseCalls(in)));
-    routes.add(POST, "v1/admin/end-recovery/*", ADMIN, in -> ask(core, BackupRoutes.endRecovery(in)));
-}
+    routes.add(
+        POST, "v1/admin/release-calls/*", ADMIN, in -> ask(core, BackupRoutes.releaseCalls(in)));
+    routes.add(
+        POST, "v1/admin/end-recovery/*", ADMIN, in -> ask(core, BackupRoutes.endRecovery(in)));
+  }
 
-private void addBuilds(RouteTable routes) {
-routes.add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
+  private void addBuilds(RouteTable routes) {
+    routes.add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
     routes.add(PUT, "v1/admin/builds/next", ADMIN, in -> directory("announce", ""));
     routes.add(POST, "v1/admin/builds/withdraw", ADMIN, in -> directory("withdraw", ""));
     routes.add(PUT, "v1/admin/builds/routes/*", ADMIN, in -> directory("route", in.segment(4)));
@@ -98,10 +74,10 @@ routes.add(GET, "v1/admin/builds", INSPECT, in -> directory("builds", ""));
         ADMIN,
         in -> directory("clear-route", in.segment(4)));
     routes.add(GET, "v1/admin/needs", INSPECT, this::needs);
-}
+  }
 
-private void addWork(RouteTable routes) {
-Finding finding = new Finding(core, topology);
+  private void addWork(RouteTable routes) {
+    Finding finding = new Finding(core, topology);
     routes.add(
         GET,
         "v1/admin/running",
@@ -116,7 +92,10 @@ Finding finding = new Finding(core, topology);
         GET,
         "v1/admin/calls/*/*",
         INSPECT,
-        in -> ask(core, new Request.StalledCalls(in.address(3), in.parameter("cursor"), in.pageSize())));
+        in ->
+            ask(
+                core,
+                new Request.StalledCalls(in.address(3), in.parameter("cursor"), in.pageSize())));
     routes.add(
         GET,
         "v1/admin/calls/*/*/*",
@@ -134,7 +113,8 @@ Finding finding = new Finding(core, topology);
         ADMIN,
         in -> ask(core, new Request.Retry(in.address(3), in.key(Api.IDEMPOTENCY_KEY))));
     routes.add(GET, "v1/admin/paused", INSPECT, in -> pausing(Verb.LIST, "", ""));
-    routes.add(POST, "v1/admin/pause/*/*", ADMIN, in -> pausing(Verb.PAUSE, in.segment(3), in.segment(4)));
+    routes.add(
+        POST, "v1/admin/pause/*/*", ADMIN, in -> pausing(Verb.PAUSE, in.segment(3), in.segment(4)));
     routes.add(
         POST,
         "v1/admin/resume/*/*",
@@ -152,7 +132,7 @@ Finding finding = new Finding(core, topology);
         ADMIN,
         in -> ask(core, new Request.Purge(in.address(3), in.caller.name())));
     routes.add(POST, "v1/admin/resolve/*/*/*", ADMIN, this::resolve);
-}
+  }
 
   private Action resolve(Incoming in) throws Rejection {
     String key = in.key(Api.IDEMPOTENCY_KEY);
@@ -200,5 +180,4 @@ Finding finding = new Finding(core, topology);
   private Action locate(Incoming in) {
     return now(views.locate(in.address(3)));
   }
-
 }

@@ -1,16 +1,11 @@
 package dev.skald.node.api;
 
-import static dev.skald.node.api.Actions.ask;
-import static dev.skald.node.api.Actions.askWithBody;
-import static dev.skald.node.api.Actions.now;
-import static dev.skald.node.api.Actions.later;
 import static dev.skald.node.api.Access.ADMIN;
 import static dev.skald.node.api.Access.ANYONE;
 import static dev.skald.node.api.Access.BATCH;
 import static dev.skald.node.api.Access.CALL;
 import static dev.skald.node.api.Access.CANCEL;
 import static dev.skald.node.api.Access.CONTENTS;
-import static dev.skald.node.api.Access.INSPECT;
 import static dev.skald.node.api.Access.LIST;
 import static dev.skald.node.api.Access.METRICS;
 import static dev.skald.node.api.Access.READ;
@@ -18,6 +13,10 @@ import static dev.skald.node.api.Access.SIGNAL;
 import static dev.skald.node.api.Access.START;
 import static dev.skald.node.api.Access.STATUS;
 import static dev.skald.node.api.Access.TOKEN;
+import static dev.skald.node.api.Actions.ask;
+import static dev.skald.node.api.Actions.askWithBody;
+import static dev.skald.node.api.Actions.later;
+import static dev.skald.node.api.Actions.now;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -25,9 +24,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
-import dev.skald.core.request.Request.Pause.Verb;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.MalformedException;
 import dev.skald.node.console.Console;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -41,11 +38,8 @@ import dev.skald.node.security.Scope;
 import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -60,10 +54,8 @@ public final class Api implements Router {
   static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
   private static final AsciiString AFTER = AsciiString.cached("Skald-After");
 
-
-
   private final RouteTable routes = new RouteTable();
-private final RetryAfterPolicy retryAfter = new RetryAfterPolicy(System.nanoTime());
+  private final RetryAfterPolicy retryAfter = new RetryAfterPolicy(System.nanoTime());
   private final Executor loop;
   private final Core core;
   private final Views views;
@@ -82,8 +74,8 @@ private final RetryAfterPolicy retryAfter = new RetryAfterPolicy(System.nanoTime
     this.core = core;
     this.views = views;
     this.guard = guard;
-this.meters = meters;
-Finding finding = new Finding(core, topology);
+    this.meters = meters;
+    Finding finding = new Finding(core, topology);
 
     routes.add(PUT, "v1/sagas/*/*", START, Kind.START, this::start);
     routes.add(POST, "v1/objects/*/*/*", CALL, Kind.CALL, this::call);
@@ -105,7 +97,8 @@ Finding finding = new Finding(core, topology);
         "v1/sagas/*/*/cancel",
         CANCEL,
         in ->
-            ask(core, 
+            ask(
+                core,
                 new Request.Cancel(
                     in.address(2), in.caller.name(), in.caller.may(Scope.Verb.ADMIN))));
     routes.add(GET, "v1/objects/*/*/schedules", READ, finding::schedules);
@@ -119,7 +112,8 @@ Finding finding = new Finding(core, topology);
     routes.add(GET, "v1/routes", TOKEN, in -> now(views.routes(in.parameter("known"))));
 
     new HealthRoutes(views).addTo(routes);
-    routes.add(GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
+    routes.add(
+        GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
     routes.add(GET, "console", ANYONE, Api::console);
     routes.add(GET, "console/*", ANYONE, Api::console);
 
@@ -139,12 +133,15 @@ Finding finding = new Finding(core, topology);
         }
         // Only the admin scope can cancel an internal saga, and only its shard knows which it is.
         boolean asAdmin =
-            entry.access() == ADMIN || (entry.access() == CANCEL && in.caller.may(Scope.Verb.ADMIN));
+            entry.access() == ADMIN
+                || (entry.access() == CANCEL && in.caller.may(Scope.Verb.ADMIN));
         if (asAdmin && !method.equals(GET)) {
           LOG.info("{} asks: {} {}", in.caller.describe(), method, in.printablePath());
         }
         int maxBody =
-            method.equals(GET) ? 0 : entry.kind() == Kind.BATCH ? Batch.MAX_BYTES : Request.MAX_BODY;
+            method.equals(GET)
+                ? 0
+                : entry.kind() == Kind.BATCH ? Batch.MAX_BYTES : Request.MAX_BODY;
         return new Route(
             maxBody,
             entry.access() != ANYONE,
@@ -168,8 +165,6 @@ Finding finding = new Finding(core, topology);
     meters.answered(status);
   }
 
-
-
   private Action stream(Incoming in) throws Rejection {
     return WebSocket.Upgrade.of(
         in.head, socket -> new SagaStream(socket, in.head, guard, core, meters));
@@ -190,8 +185,6 @@ Finding finding = new Finding(core, topology);
           });
     };
   }
-
-
 
   /** As {@link Actions#askWithBody}, for a request that may wait for a saga. */
   private Action await(Incoming in, Function<byte[], Request> request) {
@@ -215,7 +208,8 @@ Finding finding = new Finding(core, topology);
     String idempotencyKey = in.key(IDEMPOTENCY_KEY);
     String after = in.key(AFTER);
     String trace = in.trace();
-    return askWithBody(core, 
+    return askWithBody(
+        core,
         body ->
             new Request.Call(
                 object, handler, body, idempotencyKey, after, trace, in.caller.name()));
@@ -227,8 +221,8 @@ Finding finding = new Finding(core, topology);
   }
 
   private Action signal(Incoming in) {
-    return askWithBody(core, 
-        body -> new Request.Signal(in.address(2), in.segment(5), body, in.caller.name()));
+    return askWithBody(
+        core, body -> new Request.Signal(in.address(2), in.segment(5), body, in.caller.name()));
   }
 
   private Action webhook(Webhooks webhooks, Incoming in) throws Rejection {
@@ -239,11 +233,6 @@ Finding finding = new Finding(core, topology);
             loop,
             (request, done) -> core.submit(List.of(request), all -> done.accept(all.getFirst())));
   }
-
-
-
-
-
 
   private Action journal(Incoming in) throws Rejection {
     return ask(core, new Request.Journal(in.address(2), in.parameter("cursor"), in.pageSize()));
@@ -271,19 +260,9 @@ Finding finding = new Finding(core, topology);
     return Answer.json(Map.of("name", caller.name(), "scopes", scopes));
   }
 
-
-
-
-
-
-
-
-
   private static Action console(Incoming in) throws Rejection {
     Console.File file =
         Console.find(in.path).orElseThrow(() -> new Rejection(404, "The console has no such file"));
     return now(new Answer(200, file.body(), file.headers()));
   }
-
-
 }

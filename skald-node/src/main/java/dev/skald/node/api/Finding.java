@@ -1,9 +1,7 @@
 package dev.skald.node.api;
 
 import static dev.skald.node.api.Actions.ask;
-import static dev.skald.node.api.Actions.askWithBody;
-import static dev.skald.node.api.Actions.now;
-import static dev.skald.node.api.Actions.later;
+
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.Request;
@@ -58,13 +56,15 @@ final class Finding {
     in.allowOnly("cursor", "limit");
     Address object = in.address(2);
     Search search = new Search.Collections(object.type(), object.key());
-    return ask(core, new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
+    return ask(
+        core, new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
   }
 
   Action schedules(Incoming in) throws Rejection {
     Address object = in.address(2);
     Search search = new Search.Schedules(object.type(), object.key());
-    return ask(core, new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
+    return ask(
+        core, new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
   }
 
   Action changes(Incoming in) throws Rejection {
@@ -75,7 +75,8 @@ final class Finding {
     }
     String cursor = in.parameter("cursor");
     try {
-      return ask(core, new Request.Find(FeedCursor.decode(cursor).from(), search, cursor, in.pageSize()));
+      return ask(
+          core, new Request.Find(FeedCursor.decode(cursor).from(), search, cursor, in.pageSize()));
     } catch (MalformedException notOurs) {
       throw new Rejection(400, "The cursor must be one from the \"next\" of an earlier answer");
     }
@@ -116,7 +117,6 @@ final class Finding {
     return (body, done) ->
         core.gather(List.copyOf(page.requests), parts -> page.answer(parts, in.caller), done);
   }
-
 
   private static long time(Incoming in, String name, long ifAbsent) throws Rejection {
     String text = in.parameter(name).replace(' ', '+'); // An offset's sign, if it was not escaped.

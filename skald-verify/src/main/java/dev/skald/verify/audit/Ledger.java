@@ -35,10 +35,6 @@ public final class Ledger {
     with(reference, (book, number) -> book.heldMicros.add(number, micros));
   }
 
-  public long heldMicros(Names names, int checkout) {
-    return book(names).heldMicros.get(checkout);
-  }
-
   Book book(Names names) {
     return books.computeIfAbsent(names.prefix(), unused -> new Book());
   }

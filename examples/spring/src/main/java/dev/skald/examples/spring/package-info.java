@@ -1,0 +1,2 @@
+/** A Skald application inside Spring Boot. */
+package dev.skald.examples.spring;
