@@ -58,7 +58,6 @@ public final class Api implements Router {
   private final RetryAfterPolicy retryAfter = new RetryAfterPolicy(System.nanoTime());
   private final Executor loop;
   private final Core core;
-  private final Views views;
   private final Guard guard;
   private final RequestMeters meters;
 
@@ -72,7 +71,6 @@ public final class Api implements Router {
       RequestMeters meters) {
     this.loop = loop;
     this.core = core;
-    this.views = views;
     this.guard = guard;
     this.meters = meters;
     Finding finding = new Finding(core, topology);
