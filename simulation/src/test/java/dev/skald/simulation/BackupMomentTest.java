@@ -39,7 +39,7 @@ class BackupMomentTest {
           writeInTurn(stage, tapes, 1);
           stage.time.runFor(300);
 
-          Snapshot backup = take(stage);
+          Snapshot backup = stage.backUp();
 
           Cluster restored = restore(stage, backup);
           List<Integer> marks =
@@ -82,7 +82,7 @@ class BackupMomentTest {
           stage.client.askOk(new Request.Cluster("announce", "", word));
           stage.time.runFor(3000);
 
-          Client client = new Client(restore(stage, take(stage)));
+          Client client = new Client(restore(stage, stage.backUp()));
 
           Request builds = new Request.Cluster("builds", "", new byte[0]);
           assertThat(client.askOk(builds).hasNonNull("next")).isFalse();
@@ -133,11 +133,4 @@ class BackupMomentTest {
         answer -> writeInTurn(stage, tapes, mark + 1));
   }
 
-  private static Snapshot take(Stage stage) {
-    try {
-      return new Snapshot.Taker(stage.cluster).take();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
 }

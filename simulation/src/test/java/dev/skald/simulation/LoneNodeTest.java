@@ -39,7 +39,7 @@ class LoneNodeTest {
             split(stage, shard);
           }
           Cluster lone =
-              new Cluster(stage.cluster.app(), new Layout(1, 3, 2, SETTINGS), 1, null, take(stage));
+              new Cluster(stage.cluster.app(), new Layout(1, 3, 2, SETTINGS), 1, null, stage.backUp());
           Node node = lone.node(0);
           Client client = new Client(lone);
 
@@ -104,11 +104,4 @@ class LoneNodeTest {
         });
   }
 
-  private static Snapshot take(Stage stage) {
-    try {
-      return new Snapshot.Taker(stage.cluster).take();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
 }

@@ -1,5 +1,8 @@
 package dev.skald.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import dev.skald.testkit.cluster.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.Message;
@@ -232,4 +235,13 @@ final class Stage {
         new Checkout.Address("GB"),
         null);
   }
+
+  Snapshot backUp() {
+    try {
+      return new Snapshot.Taker(cluster).take();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
 }

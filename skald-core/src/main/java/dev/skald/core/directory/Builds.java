@@ -99,7 +99,7 @@ public final class Builds {
     // Nodes may hold agreements that this shard has lost, and take only later revisions.
     long least = (long) context.lineage.era() << Integer.SIZE;
     if (agreement.revision() < least) {
-      revise(least, agreement.placements(), agreement.routes());
+      agree(agreement.revised(least, agreement.placements(), agreement.routes()));
     }
     place(history.byWholeKey());
     record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
@@ -158,23 +158,10 @@ public final class Builds {
   private void place(Placements more) {
     Placements all = agreement.placements().with(more);
     if (!all.equals(agreement.placements())) {
-      revise(agreement.revision() + 1, all, agreement.routes());
+      agree(agreement.revised(agreement.revision() + 1, all, agreement.routes()));
     }
   }
 
-  private void revise(long revision, Placements placements, PlanRoutes routes) {
-    agree(
-        new Agreement(
-            revision,
-            agreement.format(),
-            agreement.everywhere(),
-            agreement.staying(),
-            agreement.retentionMillis(),
-            agreement.keys(),
-            agreement.outdated(),
-            placements,
-            routes));
-  }
 
   BuildReport.Reply receive(int node, BuildReport report) {
     revisionByNode.put(node, report.revision());
@@ -282,30 +269,10 @@ public final class Builds {
     KeptKeys keys = agreement.keys().under(retentions.getMin(), context.now());
     Set<Integer> outdated = outdated(nodes);
     Placements placed = agreement.placements();
-    if (!agreement.equals(
-        new Agreement(
-            agreement.revision(),
-            format,
-            everywhere,
-            staying,
-            retention,
-            keys,
-            outdated,
-            placed,
-            agreement.routes()))) {
-      agree(
-          new Agreement(
-              agreement.revision() + 1,
-              format,
-              everywhere,
-              staying,
-              retention,
-              keys,
-              outdated,
-              placed,
-              agreement.routes()));
-    }
-  }
+PlanRoutes routes = agreement.routes();
+Agreement now = new Agreement(agreement.revision(), format, everywhere, staying, retention, keys, outdated, placed, routes);
+if (!now.equals(agreement)) { agree(now.revised(now.revision() + 1, placed, routes)); }
+}
 
   private Set<Integer> outdated(Set<Integer> nodes) {
     Set<Long> running = new HashSet<>(digestsOf(nodes));
@@ -391,7 +358,7 @@ public final class Builds {
 
   private void setRoutes(PlanRoutes routes) {
     if (!routes.equals(agreement.routes())) {
-      revise(agreement.revision() + 1, agreement.placements(), routes);
+      agree(agreement.revised(agreement.revision() + 1, agreement.placements(), routes));
     }
   }
 

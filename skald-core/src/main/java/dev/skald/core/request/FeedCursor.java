@@ -50,7 +50,6 @@ public record FeedCursor(
   public String encode() {
     Output out = new Output(32).varint(from).varint(to).varint(batch).varint(time);
     out.varint(retentionMillis).i64(history);
-    // Release 0.2.0 takes nothing more, and there are no marks while it runs.
     return Cursors.encode((mark == 0 ? out : out.i64(mark)).toBytes());
   }
 

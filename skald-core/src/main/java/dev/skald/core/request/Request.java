@@ -420,7 +420,7 @@ public sealed interface Request {
     }
 
     /**
-     * Before format 3, a second copy finds no such call, which would deny what the first one did.
+     * A gateway never sends it again. {@code RepeatedCommands} answers its client's repeats.
      */
     @Override
     public boolean repeatable() {

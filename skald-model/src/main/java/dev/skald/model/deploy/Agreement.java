@@ -84,6 +84,10 @@ public record Agreement(
     return routes.writeTo(placements.writeTo(out));
   }
 
+  public Agreement revised(long revision, Placements placements, PlanRoutes routes) {
+    return new Agreement(revision, format, everywhere, staying, retentionMillis, keys, outdated, placements, routes);
+  }
+
   /** For how long a node whose own retention is that must remember keys and ended sagas. */
   public long retentionOr(Duration own) {
     return Math.max(retentionMillis, own.toMillis());

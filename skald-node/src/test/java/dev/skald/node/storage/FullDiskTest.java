@@ -56,11 +56,11 @@ class FullDiskTest {
   void aDiskFullOfJournalsFreesItselfOnceTheyExpire(boolean restarted) {
     while (store.trouble() == null) {
       checkpoint();
-      runUntil(() -> saved == begun || store.trouble() != null);
+      loop.pollUntil(() -> saved == begun || store.trouble() != null);
     }
     while (log.trouble() == null) {
       log.append(new Log.Entry(log.lastIndex() + 1, 1, 1, noise(0, 200_000)), 0);
-      runUntil(() -> log.synced() == log.written() || log.trouble() != null);
+      loop.pollUntil(() -> log.synced() == log.written() || log.trouble() != null);
     }
     if (restarted) {
       storage.close();
@@ -73,11 +73,11 @@ class FullDiskTest {
     assertThat(store.get(journalKey(1, 1))).isNotNull();
 
     store.expire(EXPIRY + 1);
-    runUntil(() -> saved == begun && log.synced() == log.written());
+    loop.pollUntil(() -> saved == begun && log.synced() == log.written());
     assertThat(store.trouble()).isNull();
     assertThat(store.get(journalKey(1, 1))).isNull();
     assertThat(store.get(key(4, 1))).isEqualTo(Rows.value(1, 8));
-    runUntil(() -> disk.resolve("reserve").toFile().length() == 8 << 20);
+    loop.pollUntil(() -> disk.resolve("reserve").toFile().length() == 8 << 20);
   }
 
   private void start() {
@@ -102,16 +102,6 @@ class FullDiskTest {
     return value;
   }
 
-  /** Trouble shows without any call to the loop, so this polls. */
-  private void runUntil(BooleanSupplier condition) {
-    ErasureTest.await(
-        () -> {
-          for (Runnable task; (task = loop.tasks.poll()) != null; ) {
-            task.run();
-          }
-          return condition.getAsBoolean();
-        });
-  }
 
   private static boolean succeeds(String... command) throws InterruptedException {
     try {

@@ -89,7 +89,7 @@ class StoreDamageTest {
           rows.forEachInKeyOrder(visitor);
         };
     store.checkpoint(failsOnce, new Position(1, ++index), 0, () -> done[0] = true);
-    runUntil(() -> done[0] || store.damaged());
+    loop.pollUntil(() -> done[0] || store.damaged());
 
     assertThat(store.damaged()).isTrue();
     assertNoWrongRow();
@@ -173,7 +173,7 @@ class StoreDamageTest {
     Rows rows = nextRows();
     boolean[] done = {false};
     store.checkpoint(rows, new Position(1, ++index), 0, () -> done[0] = true);
-    runUntil(() -> done[0] || store.trouble() != null || store.damaged());
+    loop.pollUntil(() -> done[0] || store.trouble() != null || store.damaged());
 
     assertThatThrownBy(this::assertAllRows).isInstanceOf(DamagedException.class);
     assertThat(store.damaged()).isFalse();
@@ -272,13 +272,4 @@ class StoreDamageTest {
         .toList();
   }
 
-  private void runUntil(BooleanSupplier condition) {
-    ErasureTest.await(
-        () -> {
-          for (Runnable task; (task = loop.tasks.poll()) != null; ) {
-            task.run();
-          }
-          return condition.getAsBoolean();
-        });
-  }
 }

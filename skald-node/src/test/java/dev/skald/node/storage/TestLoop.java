@@ -54,4 +54,17 @@ final class TestLoop {
   private boolean isLoop(Object other) {
     return other == loop;
   }
+
+  /** For a condition that another thread may meet without any task. */
+  /** Trouble shows without any call to the loop, so this polls. */
+  void pollUntil(BooleanSupplier condition) {
+    ErasureTest.await(
+        () -> {
+          for (Runnable task; (task = tasks.poll()) != null; ) {
+            task.run();
+          }
+          return condition.getAsBoolean();
+        });
+  }
+
 }
