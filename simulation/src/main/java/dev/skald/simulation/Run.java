@@ -167,7 +167,7 @@ final class Run {
             () -> new TourLoad(client, dice, time, world.provider(), world.post()),
             () -> new BillLoad(client, dice, world.cluster(), world.provider(), world.post()));
     if (onlyCheckouts) {
-      return List.of(kinds.getFirst().get());
+      return new ArrayList<>(List.of(kinds.getFirst().get()));
     }
     int certain = random.nextInt(3);
     List<Load> loads = new ArrayList<>();

@@ -17,7 +17,6 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -132,5 +131,4 @@ class BackupMomentTest {
         stage.client.call("tape", tape, new Tape.Append(mark, false, Flaw.NONE, "")),
         answer -> writeInTurn(stage, tapes, mark + 1));
   }
-
 }

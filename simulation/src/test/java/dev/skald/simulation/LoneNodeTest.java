@@ -12,9 +12,6 @@ import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testkit.cluster.Snapshot;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +36,8 @@ class LoneNodeTest {
             split(stage, shard);
           }
           Cluster lone =
-              new Cluster(stage.cluster.app(), new Layout(1, 3, 2, SETTINGS), 1, null, stage.backUp());
+              new Cluster(
+                  stage.cluster.app(), new Layout(1, 3, 2, SETTINGS), 1, null, stage.backUp());
           Node node = lone.node(0);
           Client client = new Client(lone);
 
@@ -103,5 +101,4 @@ class LoneNodeTest {
           return stage.time.runUntil(() -> stage.cluster.topology().shards().size() > count, 500);
         });
   }
-
 }

@@ -1,8 +1,5 @@
 package dev.skald.simulation;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import dev.skald.testkit.cluster.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.Message;
@@ -31,10 +28,13 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Snapshot;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -243,5 +243,4 @@ final class Stage {
       throw new UncheckedIOException(e);
     }
   }
-
 }

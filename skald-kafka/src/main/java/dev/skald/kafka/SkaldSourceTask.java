@@ -95,7 +95,7 @@ public final class SkaldSourceTask extends SourceTask {
       boolean last = records.size() == entries.size() - 1;
       records.add(record(last ? offset : before, topic, Feed.keyOf(entry), entry.toString()));
     }
-    return records;
+    return List.copyOf(records);
   }
 
   private static Map<String, String> offsetAt(List<String> cursors) {

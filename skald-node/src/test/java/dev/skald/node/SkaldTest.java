@@ -110,6 +110,7 @@ public class SkaldTest {
         return attempt.blocking(() -> -1).thenApply(Ask::hang);
       }
 
+      @SuppressWarnings("LoopConditionChecker")
       private static Counter hang(int amount) {
         while (amount < 0) {
           Thread.interrupted();

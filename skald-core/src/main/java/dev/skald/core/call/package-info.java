@@ -1,10 +1,10 @@
 /**
  * Calls to outside services. {@link dev.skald.core.call.Calls} is the way in.
  *
- * <p>An unsettled {@code Call} is resident at first, and later a row. It is in one {@code CallQueue} of its service's {@code
- * ServiceQueue}. The service's {@code Throttle} chooses which goes next, within a {@code Window} of
- * calls in flight, what the {@code Pacer} allows after a fault, and any {@code Permits} of a
- * declared limit. An {@code InFlightCall} is one attempt. {@code Outcomes} records how it ended,
- * and {@code Resolutions} records what an operator says.
+ * <p>An unsettled {@code Call} is resident at first, and later a row. It is in one {@code
+ * CallQueue} of its service's {@code ServiceQueue}. The service's {@code Throttle} chooses which
+ * goes next, within a {@code Window} of calls in flight, what the {@code Pacer} allows after a
+ * fault, and any {@code Permits} of a declared limit. An {@code InFlightCall} is one attempt.
+ * {@code Outcomes} records how it ended, and {@code Resolutions} records what an operator says.
  */
 package dev.skald.core.call;

@@ -162,7 +162,6 @@ public final class Builds {
     }
   }
 
-
   BuildReport.Reply receive(int node, BuildReport report) {
     revisionByNode.put(node, report.revision());
     Manifest manifest = manifests.get(report.digest());
@@ -269,10 +268,22 @@ public final class Builds {
     KeptKeys keys = agreement.keys().under(retentions.getMin(), context.now());
     Set<Integer> outdated = outdated(nodes);
     Placements placed = agreement.placements();
-PlanRoutes routes = agreement.routes();
-Agreement now = new Agreement(agreement.revision(), format, everywhere, staying, retention, keys, outdated, placed, routes);
-if (!now.equals(agreement)) { agree(now.revised(now.revision() + 1, placed, routes)); }
-}
+    PlanRoutes routes = agreement.routes();
+    Agreement now =
+        new Agreement(
+            agreement.revision(),
+            format,
+            everywhere,
+            staying,
+            retention,
+            keys,
+            outdated,
+            placed,
+            routes);
+    if (!now.equals(agreement)) {
+      agree(now.revised(now.revision() + 1, placed, routes));
+    }
+  }
 
   private Set<Integer> outdated(Set<Integer> nodes) {
     Set<Long> running = new HashSet<>(digestsOf(nodes));

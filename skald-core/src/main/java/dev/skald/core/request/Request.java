@@ -419,9 +419,7 @@ public sealed interface Request {
       return OPERATOR_WAIT_MILLIS;
     }
 
-    /**
-     * A gateway never sends it again. {@code RepeatedCommands} answers its client's repeats.
-     */
+    /** A gateway never sends it again. {@code RepeatedCommands} answers its client's repeats. */
     @Override
     public boolean repeatable() {
       return false;

@@ -85,7 +85,8 @@ public record Agreement(
   }
 
   public Agreement revised(long revision, Placements placements, PlanRoutes routes) {
-    return new Agreement(revision, format, everywhere, staying, retentionMillis, keys, outdated, placements, routes);
+    return new Agreement(
+        revision, format, everywhere, staying, retentionMillis, keys, outdated, placements, routes);
   }
 
   /** For how long a node whose own retention is that must remember keys and ended sagas. */

@@ -6,6 +6,7 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Sha256;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,8 +14,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -278,17 +277,10 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   public static String hashOf(Path file) throws IOException {
-    try (DigestInputStream in = new DigestInputStream(Files.newInputStream(file), sha256())) {
+    try (DigestInputStream in =
+        new DigestInputStream(Files.newInputStream(file), Sha256.newDigest())) {
       in.transferTo(OutputStream.nullOutputStream());
       return HexFormat.of().formatHex(in.getMessageDigest().digest());
-    }
-  }
-
-  public static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JVM has SHA-256", e);
     }
   }
 

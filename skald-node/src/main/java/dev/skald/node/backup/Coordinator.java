@@ -4,6 +4,7 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.model.deploy.BuildsView;
+import dev.skald.model.wire.Sha256;
 import dev.skald.node.backup.BackupBucket.Shareable;
 import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.backup.BackupStore.Origin;
@@ -169,7 +170,7 @@ final class Coordinator {
         hash,
         cut,
         out -> {
-          DigestOutputStream sent = new DigestOutputStream(out, BackupStore.sha256());
+          DigestOutputStream sent = new DigestOutputStream(out, Sha256.newDigest());
           Files.copy(file, sent);
           if (!HexFormat.of().formatHex(sent.getMessageDigest().digest()).equals(hash)) {
             throw new IOException(file + " changed while it was copied");

@@ -5,6 +5,7 @@ import dev.skald.core.host.CutReader;
 import dev.skald.core.port.Store;
 import dev.skald.core.shard.RetainedCut;
 import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -79,13 +80,13 @@ public final class CutFiles {
       long start = Math.max(0, part.size() - TAIL_BYTES);
       return hashOfTable(part.size(), read(cut, number, start, TAIL_BYTES));
     }
-    MessageDigest digest = BackupStore.sha256();
+    MessageDigest digest = Sha256.newDigest();
     transfer(cut, number, digest::update);
     return HexFormat.of().formatHex(digest.digest());
   }
 
   public static String hashOfTable(long size, byte[] tail) {
-    MessageDigest digest = BackupStore.sha256();
+    MessageDigest digest = Sha256.newDigest();
     digest.update(new Output(8).i64(size).toBytes());
     return HexFormat.of().formatHex(digest.digest(tail));
   }

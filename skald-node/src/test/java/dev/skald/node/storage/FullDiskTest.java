@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,7 +100,6 @@ class FullDiskTest {
     Bytes.setLong(value, 0, expiry);
     return value;
   }
-
 
   private static boolean succeeds(String... command) throws InterruptedException {
     try {

@@ -55,7 +55,6 @@ final class TestLoop {
     return other == loop;
   }
 
-  /** For a condition that another thread may meet without any task. */
   /** Trouble shows without any call to the loop, so this polls. */
   void pollUntil(BooleanSupplier condition) {
     ErasureTest.await(
@@ -66,5 +65,4 @@ final class TestLoop {
           return condition.getAsBoolean();
         });
   }
-
 }
