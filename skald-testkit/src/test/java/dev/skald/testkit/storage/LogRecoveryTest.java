@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Whatever happens, each replica's log comes back as some prefix of what was written to it. */
@@ -100,6 +101,10 @@ class LogRecoveryTest {
       int term, int vote, long first, List<Log.Entry> entries, List<Long> committed) {
     long last() {
       return first + entries.size() - 1;
+    }
+
+    long firstNeeded(long released) {
+      return Math.max(first, released + 1);
     }
 
     Log.Entry at(long index) {
@@ -307,10 +312,13 @@ class LogRecoveryTest {
       time.settle();
       held.removeIf(entry -> entry == null);
       int found = model.history.size() - 1;
-      while (found >= atLeast && !matches(model.history.get(found), model, held)) {
+      long released = atLeast == found ? model.trimmed : model.mostReleased;
+      Predicate<State> fits =
+          state -> matches(state, model, held) && (flipped || first <= state.firstNeeded(released));
+      while (found >= atLeast && !fits.test(model.history.get(found))) {
         found--;
       }
-      assertThat(found).as("a state that was written").isGreaterThanOrEqualTo(atLeast);
+      assertThat(found).as("a state that was written, of which nothing unreleased is trimmed").isGreaterThanOrEqualTo(atLeast);
       State state = model.history.get(found);
       List<Long> committed =
           model.history.subList(atLeast, found + 1).stream()
@@ -319,9 +327,7 @@ class LogRecoveryTest {
               .distinct()
               .toList();
       if (!flipped) {
-        long trimmed = atLeast == model.history.size() - 1 ? model.trimmed : model.mostReleased;
-        long needed = Math.max(state.first(), trimmed + 1);
-        assertThat(first).as("nothing unreleased is trimmed").isLessThanOrEqualTo(needed);
+        long needed = state.firstNeeded(released);
         assertThat(held.stream().filter(entry -> entry.index() >= needed).count())
             .isEqualTo(Math.max(0, state.last() - needed + 1));
       }
