@@ -504,3 +504,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`PoisonTest` needed a stall to end before an election](poison-test-races.md)
 - [The simulated disk flipped one bit twice, and so mended it](bit-flipped-back.md)
 - [A late handler's retry was lost with its leader](late-retry-lost-with-leader.md)
+- [The audit took a former leader's permit for a leak](audit-before-attempt-ends.md)

@@ -318,7 +318,9 @@ class LogRecoveryTest {
       while (found >= atLeast && !fits.test(model.history.get(found))) {
         found--;
       }
-      assertThat(found).as("a state that was written, of which nothing unreleased is trimmed").isGreaterThanOrEqualTo(atLeast);
+      assertThat(found)
+          .as("a state that was written, of which nothing unreleased is trimmed")
+          .isGreaterThanOrEqualTo(atLeast);
       State state = model.history.get(found);
       List<Long> committed =
           model.history.subList(atLeast, found + 1).stream()
