@@ -66,6 +66,7 @@ public final class Outbox {
 
   private final Output frameHead = new Output(128);
   private final Map<Address, Long> congestedObjects = new HashMap<>();
+  private final HoldUp holdUp;
   private long backlogBytes;
   private long bulkBytes;
   private long silenceMillis;
@@ -81,6 +82,7 @@ public final class Outbox {
     this.leaders = leaders;
     this.topology = topology;
     this.context = context;
+    holdUp = new HoldUp(context.loop.millis());
     backlogs = context.resident(Resident.Kind.CHANNELS, Backlogs::new);
     for (Backlog backlog : backlogs.all()) {
       if (backlog.spec.source() != context.shard.id()) {
@@ -244,7 +246,9 @@ public final class Outbox {
     if (receipt.end() < channel.end()) {
       divide(channel, receipt.end());
     }
+    long unconfirmed = channel.backlog.bytes;
     channel.receive(receipt, node);
+    holdUp.confirmed(channel.carriesEvents() ? 0 : unconfirmed - channel.backlog.bytes);
     noteIfDue(channel);
     if (receipt.holdMillis() > 0) {
       heldUntil = Math.max(heldUntil, context.loop.millis() + receipt.holdMillis());
@@ -388,14 +392,15 @@ public final class Outbox {
     return backlogBytes;
   }
 
-  /** The longest that a step, an undo or a reply had been owed a receipt, as of the last tick. */
+  /** How long silent shards had {@linkplain HoldUp held up} sagas, as of the last tick. */
   public long silenceMillis() {
-    return silenceMillis;
+    return holdUp.millis();
   }
 
   public void tick() {
     long now = context.loop.millis();
     backlogBytes = bulkBytes = silenceMillis = 0;
+    long silentBytes = 0;
     anyHeld = now < heldUntil;
     for (Channel channel : busy) {
       channel.tick(now);
@@ -405,11 +410,13 @@ public final class Outbox {
       }
       backlogBytes += channel.backlog.bytes;
       bulkBytes += channel.bulkBytes();
-      if (!channel.carriesEvents()) {
+      if (!channel.carriesEvents() && channel.silenceMillis(now) > HoldUp.SILENT_MILLIS) {
         silenceMillis = Math.max(silenceMillis, channel.silenceMillis(now));
+        silentBytes += channel.backlog.bytes;
       }
       channel.busy = channel.backlog.bytes > 0;
     }
+    holdUp.tick(silenceMillis, silentBytes, now);
     busy.removeIf(channel -> !channel.busy);
     if (!congestedObjects.isEmpty()) {
       congestedObjects.values().removeIf(until -> until <= now);
