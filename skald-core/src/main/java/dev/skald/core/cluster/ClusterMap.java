@@ -54,6 +54,10 @@ public final class ClusterMap {
     return List.copyOf(nodes.values());
   }
 
+  public int nodeCount() {
+    return nodes.size();
+  }
+
   public @Nullable NodeSpec node(int id) {
     return nodes.get(id);
   }

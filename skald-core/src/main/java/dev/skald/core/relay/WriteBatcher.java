@@ -15,8 +15,8 @@ import java.util.function.UnaryOperator;
  * time.
  */
 final class WriteBatcher {
-  /** The budget: one write in this time, which is about four times what a write takes. */
-  static final long NANOS_A_WRITE = 400_000;
+  /** The budget: one write in this time. See journal/scale-on-separate-machines.md. */
+  static final long NANOS_A_WRITE = 800_000;
 
   /** How many writes a quiet spell saves up. A client's batch may need one for each call. */
   static final int BURST = 256;

@@ -4,6 +4,7 @@ import dev.skald.core.port.DamagedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,14 @@ public final class Scheduler {
    */
   private static final int PARTS_OF_THE_GAP = 16;
 
+  /**
+   * Up to this much of that time for each peer is put down to the peer's socket, and turns get
+   * twice as long. Otherwise a loop with many peers would spend most of its time on small writes.
+   */
+  private static final long GAP_NANOS_A_PEER = 250_000;
+
+  private static final int MOST_PEERS = 16;
+
   /** Bulk work gets at least one part for every so many that live work takes. */
   private static final int LIVE_PARTS = 19;
 
@@ -42,6 +51,7 @@ public final class Scheduler {
   }
 
   private final LongSupplier clock;
+  private final IntSupplier peers;
 
   /** Reused from round to round. The first {@code offered} are this round's. */
   private final List<Entry> entries = new ArrayList<>();
@@ -54,9 +64,10 @@ public final class Scheduler {
   private long endedAt;
   private boolean workLeft;
 
-  /** {@code clock} gives monotonic nanoseconds. */
-  public Scheduler(LongSupplier clock) {
+  /** {@code clock} gives monotonic nanoseconds, and {@code peers} the number of other nodes. */
+  public Scheduler(LongSupplier clock, IntSupplier peers) {
     this.clock = clock;
+    this.peers = peers;
   }
 
   /** Forgets the last round's tasks, even if that round was abandoned half-way. */
@@ -100,7 +111,7 @@ public final class Scheduler {
     }
     long now = clock.getAsLong();
     // With nothing left the loop may have slept, and that gap is no measure of its speed.
-    roundNanos = Math.max(ROUND_NANOS, workLeft ? (now - endedAt) / PARTS_OF_THE_GAP : 0);
+    roundNanos = Math.max(ROUND_NANOS, workLeft ? earnedBy(now - endedAt) : 0);
     long end = now + roundNanos;
     workLeft = false;
     for (Entry next; (next = choose()) != null; ) {
@@ -112,6 +123,11 @@ public final class Scheduler {
     }
     endedAt = now;
     return workLeft;
+  }
+
+  private long earnedBy(long gap) {
+    long onPeers = Math.min(gap, GAP_NANOS_A_PEER * Math.min(peers.getAsInt(), MOST_PEERS));
+    return Math.max(2 * onPeers, gap / PARTS_OF_THE_GAP);
   }
 
   /** The ready task that is owed the most time. Of equals, it is the one of the earliest class. */

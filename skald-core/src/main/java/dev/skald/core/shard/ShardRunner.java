@@ -55,7 +55,7 @@ public final class ShardRunner {
     this.loop = loop;
     secondBeganAt = loop.millis();
     replicas = new Replicas(env, loop, storage, ownsSlot, saved, childReceiver);
-    scheduler = new Scheduler(loop::nanos);
+    scheduler = new Scheduler(loop::nanos, () -> env.clusterMap().nodeCount() - 1);
   }
 
   /** Opens, regroups and drops replicas to match the saved map. */

@@ -26,22 +26,22 @@ class WriteBatcherTest {
   @Test
   void theBudgetHoldsHoweverManyPeersWait() {
     add(0, 1000, Priority.IN_TURN);
-    assertThat(writtenIn(100, 1)).hasSize(250).isSorted();
+    assertThat(writtenIn(200, 1)).hasSize(250).isSorted();
     assertThat(loop.timers).hasSize(1);
-    assertThat(writtenIn(300, 1)).hasSize(750).isSorted();
+    assertThat(writtenIn(600, 1)).hasSize(750).isSorted();
   }
 
   @Test
   void aLoopWithLongRoundsWritesAboutHalfAsOften() {
     add(0, 1000, Priority.IN_TURN);
-    assertThat(writtenIn(10, 10)).hasSizeBetween(125, 150);
+    assertThat(writtenIn(20, 10)).hasSizeBetween(125, 150);
   }
 
   @Test
   void urgentPeersGetEverySecondWriteAndTakeTheirOtherFramesAlong() {
     add(0, 100, Priority.IN_TURN);
     add(50, 100, Priority.URGENT);
-    assertThat(writtenIn(2, 1)).containsExactly(50, 50, 0, 51, 51, 1, 52, 52);
+    assertThat(writtenIn(4, 1)).containsExactly(50, 50, 0, 51, 51, 1, 52, 52);
   }
 
   @Test
@@ -49,7 +49,7 @@ class WriteBatcherTest {
     add(0, 100, Priority.IN_TURN);
     add(100, 200, Priority.URGENT);
     add(200, 202, Priority.GRID);
-    assertThat(writtenIn(2, 1)).containsExactly(200, 100, 0, 201, 101);
+    assertThat(writtenIn(4, 1)).containsExactly(200, 100, 0, 201, 101);
   }
 
   @Test

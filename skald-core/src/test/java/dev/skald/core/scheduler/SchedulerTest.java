@@ -7,10 +7,13 @@ import dev.skald.core.port.DamagedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SchedulerTest {
   private long nanos;
-  private final Scheduler scheduler = new Scheduler(() -> nanos);
+  private int peers = 2;
+  private final Scheduler scheduler = new Scheduler(() -> nanos, () -> peers);
 
   /** So many turns, of one cost each. */
   private class Turns extends Task {
@@ -94,6 +97,18 @@ class SchedulerTest {
     rounds(1, endless(WorkClass.BULK, 10_000));
 
     assertThat(nanos - usual).isLessThan(usual / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2000, 1000", "11, 100, 1000", "11, 2000, 4000", "599, 20000, 8000"})
+  void aFullLoopGivesTurnsTwiceWhatItsPeersTake(int count, int gapMicros, int turnsMicros) {
+    peers = count;
+    rounds(1, endless(WorkClass.NEW, 10_000));
+    nanos += gapMicros * 1000L;
+    Turns starts = endless(WorkClass.NEW, 10_000);
+    rounds(1, starts);
+
+    assertThat(starts.spent).isEqualTo(turnsMicros * 1000L);
   }
 
   @Test
