@@ -11,15 +11,15 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
-/** Follows one type's changes on all shards, and reads a bounded number of pages ahead. */
+/** Follows one type's changes on all shards, and reads a bounded number of pages ahead. It does so while Connect writes the last ones, since each read may cost a transaction. */
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final int MAX_PAGES = 16;
@@ -30,7 +30,20 @@ final class Feed {
   /** {@code object} is a hint: the key of one that its shard had, by which to find the leader. */
   private record Cursor(String text, String object, long dueNanos) {}
 
-  private record Page(Cursor cursor, Future<JsonNode> answer) {}
+  /** {@code key} is its object's, or its saga's id. */
+  record Entry(String key, String json) {
+    static Entry of(JsonNode entry) {
+      return new Entry(entry.required(entry.has("object") ? "object" : "id").asString(), entry.toString());
+    }
+  }
+
+  private record Answer(List<Entry> entries, List<String> next, boolean caughtUp) {
+    static Answer of(JsonNode page) {
+      return new Answer(page.required("entries").valueStream().map(Entry::of).toList(), Feed.next(page), page.path("caughtUp").asBoolean(false));
+    }
+  }
+
+  private record Page(Cursor cursor, CompletableFuture<Answer> answer) {}
 
   private final Transport transport;
   private final String type;
@@ -38,11 +51,12 @@ final class Feed {
   private final Queue<Cursor> resting =
       new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
   private final BlockingQueue<Page> arrived = new LinkedBlockingQueue<>();
-  private int asked;
+  private final Semaphore room = new Semaphore(MAX_PAGES);
 
   Feed(Transport transport, String type, List<String> cursors) {
     this.transport = transport;
     this.type = type;
+    place.addAll(cursors);
     cursors.forEach(cursor -> follow(cursor, "", 0));
   }
 
@@ -56,63 +70,67 @@ final class Feed {
     }
   }
 
-  /** The key of an entry's object, or its saga's id. */
-  static String keyOf(JsonNode entry) {
-    return entry.required(entry.has("object") ? "object" : "id").asString();
-  }
-
   /** The cursors just after all the entries that {@link #read} has returned. */
   List<String> place() {
     return List.copyOf(place);
   }
 
   /** Waits briefly, and returns the entries of whichever pages have come. */
-  List<JsonNode> read() throws InterruptedException {
+  List<Entry> read() throws InterruptedException {
     ask();
-    List<JsonNode> entries = new ArrayList<>();
-    for (Page page = arrived.poll(IDLE_MILLIS / 2, TimeUnit.MILLISECONDS);
-        page != null;
-        page = arrived.poll()) {
-      asked--;
+    List<Page> pages = new ArrayList<>();
+    Page first = arrived.poll(IDLE_MILLIS / 2, TimeUnit.MILLISECONDS);
+    if (first != null) {
+      pages.add(first);
+      arrived.drainTo(pages);
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (Page page : pages) {
       take(page, entries);
     }
+    room.release(pages.size());
     ask();
     return entries;
   }
 
-  private void ask() {
-    while (asked < MAX_PAGES
-        && !resting.isEmpty()
-        && System.nanoTime() - resting.element().dueNanos >= 0) {
+  private synchronized void ask() {
+    while (!resting.isEmpty()
+        && System.nanoTime() - resting.element().dueNanos >= 0
+        && room.tryAcquire()) {
       Cursor cursor = resting.remove();
       HttpCall call = HttpCall.of("GET", "v1", "changes", type).page(cursor.text, PAGE_SIZE);
-      CompletableFuture<JsonNode> answer =
-          transport.send(cursor.object.isEmpty() ? call : call.near(type, cursor.object));
-      answer.whenComplete((body, failure) -> arrived.add(new Page(cursor, answer)));
-      asked++;
+      CompletableFuture<Answer> answer =
+          transport.send(cursor.object.isEmpty() ? call : call.near(type, cursor.object)).thenApplyAsync(Answer::of);
+      answer.whenComplete((body, failure) -> arrive(new Page(cursor, answer)));
     }
   }
 
-  private void take(Page page, List<JsonNode> entries) throws InterruptedException {
-    String object = page.cursor.object;
+  /** A page is queued before its successors are asked for, which keeps each shard's order. */
+  private void arrive(Page page) {
+    arrived.add(page);
+    if (!page.answer.isCompletedExceptionally()) {
+      Answer answer = page.answer.join();
+      String object = answer.entries.isEmpty() ? page.cursor.object : answer.entries.getLast().key;
+      for (String cursor : answer.next) {
+        follow(cursor, object, answer.caughtUp ? IDLE_MILLIS : 0);
+      }
+      ask();
+    }
+  }
+
+  private void take(Page page, List<Entry> entries) throws InterruptedException {
     try {
-      JsonNode answer = page.answer.get();
-      for (JsonNode entry : answer.required("entries")) {
-        entries.add(entry);
-        object = keyOf(entry);
-      }
+      Answer answer = page.answer.get();
+      entries.addAll(answer.entries);
       place.remove(page.cursor.text);
-      for (String cursor : next(answer)) {
-        follow(cursor, object, answer.path("caughtUp").asBoolean(false) ? IDLE_MILLIS : 0);
-      }
+      place.addAll(answer.next);
     } catch (ExecutionException failure) {
       failUnlessPassing(type, Outcome.of(failure));
-      follow(page.cursor.text, object, RETRY_MILLIS);
+      follow(page.cursor.text, page.cursor.object, RETRY_MILLIS);
     }
   }
 
-  private void follow(String cursor, String object, long afterMillis) {
-    place.add(cursor);
+  private synchronized void follow(String cursor, String object, long afterMillis) {
     resting.add(
         new Cursor(cursor, object, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(afterMillis)));
   }

@@ -12,7 +12,6 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** Turns a {@link Feed} into records, whose offset is the whole set of its cursors. */
 @SuppressWarnings("NullAway.Init") // Connect calls start first.
@@ -79,7 +78,7 @@ public final class SkaldSourceTask extends SourceTask {
   }
 
   private List<SourceRecord> follow(Feed changes) throws InterruptedException {
-    List<JsonNode> entries = changes.read();
+    List<Feed.Entry> entries = changes.read();
     if (entries.isEmpty() && System.nanoTime() - heartbeatAt < 0) {
       return List.of();
     }
@@ -90,10 +89,10 @@ public final class SkaldSourceTask extends SourceTask {
     }
     String topic = config.getString(SourceConfig.TOPIC);
     List<SourceRecord> records = new ArrayList<>(entries.size());
-    for (JsonNode entry : entries) {
+    for (Feed.Entry entry : entries) {
       // No cursor points inside a page, so only the last record may move the offset.
       boolean last = records.size() == entries.size() - 1;
-      records.add(record(last ? offset : before, topic, Feed.keyOf(entry), entry.toString()));
+      records.add(record(last ? offset : before, topic, entry.key(), entry.json()));
     }
     return List.copyOf(records);
   }

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster, a broker and a worker, which a class's tests share. A failure keeps their logs. */
 abstract class Rig {
+  private static final int KAFKAS_BATCH_SIZE = 16_384;
+
   static Programs programs;
   static Nodes nodes;
   static Broker broker;
@@ -60,7 +62,7 @@ abstract class Rig {
         SkaldSourceConnector.class,
         "skald.object=tape",
         "topic=" + topic,
-        "producer.override.batch.size=262144");
+        "producer.override.batch.size=" + Integer.getInteger("batch.size", KAFKAS_BATCH_SIZE));
   }
 
   private static Map<String, String> connector(Class<?> type, String... more) {

@@ -64,6 +64,29 @@ class ThroughputBenchmark extends Rig {
     }
   }
 
+  @Test
+  void startSagas() throws Exception {
+    for (int round = 0; round < ROUNDS; round++) {
+      String in = "starts" + round;
+      broker.create(in, in + "-dead");
+      Traffic traffic = new Traffic(in + "-", TAPES);
+      for (int i = 0; i < RECORDS; i++) {
+        broker.send(in, in + "-" + i, "{\"tape\":\"" + traffic.next().key() + "\",\"by\":1}");
+      }
+      broker.flush();
+      long starts =
+          rate(
+              () -> {
+                worker.configure(in, sink(in, "skald.saga=splice", "tasks.max=2"));
+                eventually("the sink", () -> broker.committed(in) == RECORDS);
+              });
+      worker.stop(in);
+      eventually("the sagas' steps", () -> traffic.hasReached(nodes));
+      traffic.audit(nodes);
+      System.out.printf("sagas' starts a second: %d%n", starts);
+    }
+  }
+
   private static long rate(Work work) throws Exception {
     long start = System.nanoTime();
     work.run();

@@ -36,6 +36,11 @@ final class Traffic {
     broker.flush();
   }
 
+  boolean hasReached(Nodes nodes) {
+    return lengths.entrySet().parallelStream()
+        .allMatch(each -> nodes.tape(each.getKey()).length() >= each.getValue());
+  }
+
   /** Each tape must have had each of its numbers once, in order. */
   void audit(Nodes nodes) {
     lengths.entrySet().parallelStream()
