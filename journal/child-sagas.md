@@ -38,6 +38,19 @@ None of the rejected options was built.
 - **The simulation's first check was wrong.** It demanded that no child go forward after any has begun to undo, and failed on seed 8. Siblings run in parallel, so that holds only between the parent's stages.
 - **An upgrade that removes an action** can find one child holding that action's result while a sibling waits for the upgrade. The upgrade should then time out and be refused. We left that, since letting trees use a leaving action could strand them.
 
+## Wide steps share a window
+
+With a window for each step, 100 children of 1,000 each had 25,600 sagas at work. Every queue was long, and admission refused other sagas' starts.
+
+| option | outcome |
+| --- | --- |
+| A parent divides its window among its children | Not built. One wide child among 255 small ones would get a single place, and 100 separate roots would be as bad as before. |
+| Narrow the window while the outbox is behind | Not built. That is the signal on which starts are refused, so it comes too late. |
+| The wide steps on a shard divide 256 places, and each gets at least four | Chosen, in `ChildWindow`. It stores nothing, and a step that is alone is as quick as before. |
+
+`wide-tree-shuts-out-others` ran twice for each version, side by side on four cores each. Of the single sagas, 77% and 78% were refused before, and 3% and 5% with the shared window. The tree took 15 s in place of 13.
+On cores that other work crowded, the check's limit of 10% was still exceeded in three runs of five, as it was by one flat step of 20,000.
+
 ## Wide final stages
 
 Work that depends on a final step's result can't be refused, and stalled above 10,000 pieces. `FinalPages` stores such a stage at once and runs it 1,000 pieces at a time. Asking the plan again for each page would need

@@ -33,7 +33,9 @@ Each owner confirms its row before a look-up gives it. That is one more round tr
 
 A node could ask every shard once and remember, but would not hear when an older build led a shard for a moment. Instead a shard tells every other which indexes it has
 whole, on the channel that carries its entries. Its word can't overtake them, both halves of a split inherit it, and a backup holds it. That costs one message for each pair of shards
-whenever the set of indexes changes. We tried it with at most about 50 shards.
+whenever the set of indexes changes.
+`IndexFaultsTest` with `-Dshards=512` adds, changes and removes an index on 32 simulated nodes, and its look-ups and counts are right. Adding it took 0.4 s of virtual time, restarts included, as on 64 shards, but virtual time leaves out CPU.
+The simulation's heap, which holds every node's memory and disk, went from 45 MB to 788 MB, and to 1,540 MB after the change. That is about 3 KB for each pair of shards and change. We did not find out how much of it a real node would keep in memory.
 
 Giving a node up can lose commits at either end of a channel. So a new history fills everything again, and entries stamped with an older one are swept. Our first test of that sweep
 passed without it, because all its shards lost the same writes. A planted bug showed that, and the test now loses one shard's.
@@ -63,5 +65,13 @@ For Tidewell's index of checkouts by customer, a simulated cluster of three node
 | Bytes of replication for each follower | 967 | 1,102 |
 | CPU µs, simulator included, best of six rounds in each of three runs | 308; 264; 318 | 311; 289; 348 |
 
-That leaves out RocksDB's work on three more rows, and their removal when the saga expires. Real nodes with the index could not keep up with 2,000 checkouts a second on those
-two cores, and we did not run them without it, so we have no figure from real nodes.
+That leaves out RocksDB's work on three more rows, and their removal when the saga expires.
+
+Three real nodes of two cores each then ran the standard mix at 8,000 a second, for 25 s after 20 s of warming up, alternately. The machine's other cores were busy.
+
+| | without | with |
+| --- | --- | --- |
+| CPU µs for each checkout | 461; 480; 485 | 473; 499; 492 |
+| p99, ms | 63; 109; 102 | 116; 70; 78 |
+
+The pairs differ by 7 to 19 µs, which is less than the spread between runs. No saga expired in that time. An earlier attempt, on cores that other work crowded, gave waits of seconds and no usable figure.

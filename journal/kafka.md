@@ -69,8 +69,21 @@ whose load was 22 to 40 on 32 cores. The connectors' times include their start, 
 | Kafka's default | 60, 117, 162, 169 | 68, 97, 88, 109 | 50, 73, 68, 100 |
 | 256 KiB | 62, 140, 184, 174, 168 | 68, 88, 97, 97, 97 | 81, 96, 106, 139, 128 |
 
-The aim was half of `/v1/batch` each way. The sink's worst round had 53%. The source's had 42% with Kafka's default, and 58% with the larger batches, which the manual's example therefore sets.
-Sagas' starts were not timed.
+The aim was half of `/v1/batch` each way. The sink's worst round had 53%. The source's had 42% with Kafka's default, and 58% with the larger batches.
+
+The source asked for a shard's next page only when Connect polled, so with three shards a transaction held at most three pages. It now reads on while Connect writes, up to the same 16 pages.
+Both versions read the same million changes in each round, on a machine whose load was about 100. The last row is from a later run.
+
+| version | `/v1/batch` | source | share in the warm rounds |
+| --- | --- | --- | --- |
+| A page for each shard and poll | 47, 113, 173, 147, 107 | 28, 52, 77, 69, 39 | 37% to 47% |
+| Reading ahead | the same | 64, 65, 85, 85, 57 | 49% to 58% |
+| That, with batches of 256 KiB | the same | 60, 94, 113, 80, 50 | 46% to 83% |
+| Reading ahead, and writing each entry's JSON off the task's thread | 71, 139, 146, 154, 146 | 64, 78, 96, 93, 120 | 56% to 82% |
+
+We kept the last. We nearly dropped reading ahead, since its first run gave 28% to 61% against the old code's 33% to 53%. Those were separate runs, beside a load that kept changing.
+
+The sink started 30, 48 and 55 thousand sagas of one step a second. Our time limit cut off a fourth round.
 
 `checks/kafka faults` passed with a million records, five splits, five kills of nodes, five kills of workers and five pauses of workers beyond their sessions.
 Its small version, which the build runs, fails if the worker's process id is put in the idempotency key.

@@ -19,7 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
-/** Follows one type's changes on all shards, and reads a bounded number of pages ahead. It does so while Connect writes the last ones, since each read may cost a transaction. */
+/**
+ * Follows one type's changes on all shards, and reads a bounded number of pages ahead. It does so
+ * while Connect writes the last ones, since each read may cost a transaction.
+ */
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final int MAX_PAGES = 16;
@@ -33,13 +36,17 @@ final class Feed {
   /** {@code key} is its object's, or its saga's id. */
   record Entry(String key, String json) {
     static Entry of(JsonNode entry) {
-      return new Entry(entry.required(entry.has("object") ? "object" : "id").asString(), entry.toString());
+      return new Entry(
+          entry.required(entry.has("object") ? "object" : "id").asString(), entry.toString());
     }
   }
 
   private record Answer(List<Entry> entries, List<String> next, boolean caughtUp) {
     static Answer of(JsonNode page) {
-      return new Answer(page.required("entries").valueStream().map(Entry::of).toList(), Feed.next(page), page.path("caughtUp").asBoolean(false));
+      return new Answer(
+          page.required("entries").valueStream().map(Entry::of).toList(),
+          Feed.next(page),
+          page.path("caughtUp").asBoolean(false));
     }
   }
 
@@ -100,7 +107,9 @@ final class Feed {
       Cursor cursor = resting.remove();
       HttpCall call = HttpCall.of("GET", "v1", "changes", type).page(cursor.text, PAGE_SIZE);
       CompletableFuture<Answer> answer =
-          transport.send(cursor.object.isEmpty() ? call : call.near(type, cursor.object)).thenApplyAsync(Answer::of);
+          transport
+              .send(cursor.object.isEmpty() ? call : call.near(type, cursor.object))
+              .thenApplyAsync(Answer::of);
       answer.whenComplete((body, failure) -> arrive(new Page(cursor, answer)));
     }
   }
