@@ -7,7 +7,7 @@ The property tests only ever used seed 1. And `PoisonTest` had traded its exact 
 
 ## Planted bugs in CI
 
-`plant-bugs` copied the tree and ran Maven for each of 143 patches. One such build takes about 30 s of CPU, before any test.
+`plant-bugs` copied the tree and ran Maven for each of 131 patches. One such build takes about 30 s of CPU, before any test.
 
 | Option | Verdict |
 | --- | --- |
@@ -20,7 +20,7 @@ The property tests only ever used seed 1. And `PoisonTest` had traded its exact 
 A missing class or a broken test would count as a catch, so whatever fails is run again without the patch.
 It runs after the Java suite and not beside it, since it takes every core and the tests of real nodes need theirs.
 
-The first run caught 142. **A parcel that leaves before its commit got past 150 seeds, and past `ChannelTest`,** which commits by hand and so never meets the leader's order.
+The first run caught 130. **A parcel that leaves before its commit got past 150 seeds, and past `ChannelTest`,** which commits by hand and so never meets the leader's order.
 We then ran those that simulate a cluster on shifts 1 and 2 too. Each named test caught its bug every time. Nine bugs that were left to seeds were slow or rare, and now name a test.
 
 | Bug | First failing seed, on shifts 0, 1 and 2 | Its test |
