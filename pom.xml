@@ -253,8 +253,9 @@
       <build>
         <plugins>
           <plugin>
+            <!-- Later versions need Maven 3.9. -->
             <artifactId>maven-source-plugin</artifactId>
-            <version>3.5.0</version>
+            <version>3.4.0</version>
             <executions>
               <execution>
                 <goals>
