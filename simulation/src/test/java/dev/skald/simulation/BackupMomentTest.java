@@ -1,6 +1,7 @@
 package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.backup.Backup;
@@ -17,6 +18,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -71,6 +73,42 @@ class BackupMomentTest {
   }
 
   @Test
+  void aCutTakesFewRoundTripsHoweverManyShardsThereAre() {
+    Stage.play(
+        60,
+        stage -> {
+          List<Request> rounds = new ArrayList<>();
+          Backup backup = backupThatTells(stage, rounds::add);
+
+          assertThatCode(() -> assertThat(backup.cut()).hasSize(60)).doesNotThrowAnyException();
+          assertThat(rounds).hasSizeLessThan(12);
+        });
+  }
+
+  @Test
+  void aLeaderPutsOffAHandOverUntilTheCutThatItExpects() {
+    Stage.play(
+        2,
+        stage -> {
+          Node leader = stage.leader(1);
+          Backup backup =
+              backupThatTells(
+                  stage,
+                  first -> {
+                    if (first instanceof Request.Cut && first.number() > 0) {
+                      stage.client.askOk(
+                          new Request.Cluster("lead-nothing", leader.toString(), new byte[0]));
+                      stage.time.runFor(3000);
+                    }
+                  });
+
+          assertThatCode(backup::cut).doesNotThrowAnyException();
+          stage.time.runFor(1000);
+          assertThat(stage.leader(1)).isNotSameAs(leader);
+        });
+  }
+
+  @Test
   void aDeployThatWasUnderWayIsNotInTheRestoredCluster() {
     Stage.play(
         1,
@@ -97,15 +135,27 @@ class BackupMomentTest {
 
   /** {@code meanwhile} is given a tape on the shard that has cut. */
   private static void assertSpoiltAfterTheFirstCut(Stage stage, Consumer<String> meanwhile) {
+    Backup interrupted =
+        backupThatTells(
+            stage,
+            first -> {
+              if (first instanceof Request.Cut && first.number() > 0) {
+                stage.client.askOk(first);
+                meanwhile.accept(stage.keyOn(0, "tape"));
+              }
+            });
+    assertThatThrownBy(interrupted::cut).hasMessageContaining("Shard 0 went on before");
+    stage.finish();
+  }
+
+  /** {@code before} is given the first request of each round. */
+  private static Backup backupThatTells(Stage stage, Consumer<Request.OfCut> before) {
     Snapshot.Taker taker = new Snapshot.Taker(stage.cluster);
-    Backup.Cluster interrupted =
+    return new Backup(
         new Backup.Cluster() {
           @Override
           public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
-            if (requests.getFirst() instanceof Request.Cut first && first.number() > 0) {
-              taker.ask(List.of(first));
-              meanwhile.accept(stage.keyOn(0, "tape"));
-            }
+            before.accept(requests.getFirst());
             return taker.ask(requests);
           }
 
@@ -118,10 +168,7 @@ class BackupMomentTest {
           public void sleep(long millis) {
             taker.sleep(millis);
           }
-        };
-    assertThatThrownBy(() -> new Backup(interrupted).cut())
-        .hasMessageContaining("Shard 0 went on before");
-    stage.finish();
+        });
   }
 
   /** Each mark is sent once the one before has been answered, and to the shard before. */

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -192,22 +187,17 @@ public final class BackupCommand extends FolderCommand {
   }
 
   private List<BackupStore.Shard> copy(TimedCut cut, CutClient client, BackupFolder folder)
-      throws IOException, InterruptedException {
-    List<BackupStore.Shard> shards = new ArrayList<>();
-    try (StoreCheck check = new StoreCheck(folder.root());
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<List<BackupStore.Shard>>> copies = new ArrayList<>();
-      for (List<ShardCut> its : cut.byNode()) {
-        CutFiles files = new CutFiles(client, its, rate);
-        copies.add(threads.submit(new CutCopier(files, folder, check, this::say, copied)::copyAll));
-      }
-      for (Future<List<BackupStore.Shard>> copy : copies) {
-        shards.addAll(copy.get());
-      }
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+      throws IOException {
+    try (StoreCheck check = new StoreCheck(folder.root())) {
+      List<CutCopier> copiers =
+          cut.byNode().stream()
+              .map(its -> new CutFiles(client, its, rate))
+              .map(files -> new CutCopier(files, folder, check, this::say, copied))
+              .toList();
+      return Attempts.atOnce(copiers, CutCopier::copyAll).stream()
+          .flatMap(List::stream)
+          .sorted(Comparator.comparingInt(shard -> shard.cut().shard()))
+          .toList();
     }
-    shards.sort(Comparator.comparingInt(shard -> shard.cut().shard()));
-    return shards;
   }
 }

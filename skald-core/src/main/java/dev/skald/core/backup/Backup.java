@@ -5,7 +5,9 @@ import dev.skald.core.request.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 
 /** Has every shard take the same cut. {@code skald backup} and the simulation both run this. */
@@ -30,6 +32,20 @@ public final class Backup {
     Optional<ShardCut> describe(int node, int shard, long number) throws IOException;
 
     void sleep(long millis) throws IOException;
+
+    /** Gives each leader's cut, in order. It may wait for all of them at once. */
+    default List<ShardCut> awaitEach(List<Reached> leaders, Wait wait) throws IOException {
+      List<ShardCut> cuts = new ArrayList<>();
+      for (Reached leader : leaders) {
+        cuts.add(wait.forCutOf(leader));
+      }
+      return cuts;
+    }
+  }
+
+  /** Waits until a leader has saved its cut. */
+  public interface Wait {
+    ShardCut forCutOf(Reached leader) throws IOException;
   }
 
   private final Cluster cluster;
@@ -45,10 +61,7 @@ public final class Backup {
    * @throws IOException if a leader changed or a shard split meanwhile; another attempt may succeed
    */
   public List<ShardCut> cut() throws IOException {
-    List<Reached> shards = new ArrayList<>();
-    for (int hash = 0; hash < Topology.HASHES; hash = shards.getLast().end()) {
-      shards.add(lookAt(hash));
-    }
+    List<Reached> shards = findShards();
     long number = shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
     askEach(shards, shard -> new Request.Hold(shard, 0));
     List<Reached> leaders = askEach(shards, shard -> new Request.Cut(shard, number));
@@ -68,20 +81,36 @@ public final class Backup {
         throw new IOException("Shard " + leader.shard() + " went on before all the others had cut");
       }
     }
-    List<ShardCut> cuts = new ArrayList<>();
-    for (Reached leader : leaders) {
-      ShardCut cut = awaitSaved(leader);
-      // News of a split carries no stamp, so another shard's cut may know of one that follows this.
-      if (cut.end() != leader.end() || lookAt(cut.shard()).end() != cut.end()) {
+    List<ShardCut> cuts = cluster.awaitEach(leaders, this::awaitSaved);
+    // News of a split carries no stamp, so another shard's cut may know of one that follows this.
+    List<Reached> later = askEach(leaders, shard -> new Request.Cut(shard, 0));
+    for (int i = 0; i < cuts.size(); i++) {
+      ShardCut cut = cuts.get(i);
+      if (cut.end() != leaders.get(i).end() || cut.end() != later.get(i).end()) {
         throw new IOException("Shard " + cut.shard() + " has split meanwhile");
       }
-      cuts.add(cut);
     }
     return cuts;
   }
 
-  private Reached lookAt(int hash) throws IOException {
-    return cluster.ask(List.of(new Request.Cut(hash, 0))).getFirst();
+  /** Each round asks about the middle of every gap, so a thousand shards take about ten. */
+  private List<Reached> findShards() throws IOException {
+    NavigableMap<Integer, Reached> found = new TreeMap<>();
+    while (true) {
+      List<Request.OfCut> middles = new ArrayList<>();
+      for (int from = 0; from < Topology.HASHES; ) {
+        var next = found.ceilingEntry(from);
+        int to = next == null ? Topology.HASHES : next.getKey();
+        if (from < to) {
+          middles.add(new Request.Cut(from + (to - from) / 2, 0));
+        }
+        from = next == null ? to : next.getValue().end();
+      }
+      if (middles.isEmpty()) {
+        return List.copyOf(found.values());
+      }
+      cluster.ask(middles).forEach(shard -> found.put(shard.shard(), shard));
+    }
   }
 
   private List<Reached> askEach(List<Reached> shards, IntFunction<Request.OfCut> request)

@@ -19,6 +19,7 @@ import java.util.List;
  */
 final class CutRequests {
   private static final long LONGEST_HOLD_MILLIS = 2000;
+  private static final long LONGEST_NOTICE_MILLIS = 5000;
   private static final long NOT_ARMED = Long.MAX_VALUE;
 
   private final Context context;
@@ -27,6 +28,8 @@ final class CutRequests {
 
   /** The first cut after this one is to be held. */
   private long armedAfter = NOT_ARMED;
+
+  private long armedAt;
 
   // The cut that is being held, and the last that was held until the backup ended that. Or 0.
   private long held;
@@ -43,6 +46,7 @@ final class CutRequests {
       case Request.Cut cut -> reach(caller, cut.number());
       case Request.Hold hold when hold.number() == 0 -> {
         armedAfter = context.cuts.reach(0);
+        armedAt = context.loop.millis();
         context.afterCommit(answer(caller, armedAfter));
       }
       case Request.Hold hold -> {
@@ -75,6 +79,11 @@ final class CutRequests {
       unanswered.remove(caller);
       caller.answer(context.loop, List.of(Response.ok(Json.write(reached))));
     };
+  }
+
+  /** Whether a backup has just given notice of a cut. */
+  boolean expecting() {
+    return armedAfter != NOT_ARMED && context.loop.millis() - armedAt < LONGEST_NOTICE_MILLIS;
   }
 
   /** Whether the open batch must not be sealed. */

@@ -233,6 +233,11 @@ public final class Leader {
     return false;
   }
 
+  /** Whether a hand-over now would spoil a backup's attempt. */
+  public boolean expectsCut() {
+    return cutRequests.expecting();
+  }
+
   /** Whether nothing may be committed or answered, until other shards have taken a backup's cut. */
   public boolean holdsForBackup() {
     return cutRequests.holding();

@@ -466,7 +466,10 @@ final class Shard implements Replica.Owner {
 
   private int chooseSuccessor(Willingness willingness) {
     boolean failing = checkpoints.backlogged() && store.trouble() != null;
-    return placement.successor(spec, replica, failing ? Willingness.LEAVING : willingness);
+    Willingness own = failing ? Willingness.LEAVING : willingness;
+    Speculation current = speculation();
+    boolean stays = own != Willingness.LEAVING && current != null && current.leader().expectsCut();
+    return stays ? Replica.NOBODY : placement.successor(spec, replica, own);
   }
 
   /** Call it at each tick, on a voting member. */

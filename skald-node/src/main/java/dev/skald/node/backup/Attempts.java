@@ -2,7 +2,12 @@ package dev.skald.node.backup;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -21,7 +26,28 @@ public final class Attempts {
     T make() throws IOException, InterruptedException;
   }
 
+  /** One node's or one shard's part of an attempt. */
+  public interface Part<S, T> {
+    T make(S subject) throws IOException;
+  }
+
   private Attempts() {}
+
+  /** Makes each subject's part on a thread of its own, and gives the results in order. */
+  public static <S, T> List<T> atOnce(Collection<S> subjects, Part<S, T> part) throws IOException {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<T> results = new ArrayList<>();
+      for (Future<T> made :
+          subjects.stream().map(each -> threads.submit(() -> part.make(each))).toList()) {
+        results.add(made.get());
+      }
+      return results;
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
 
   /** The files that a failed attempt has copied stay, so the next has less to do. */
   public static <T> T untilWhole(Attempt<T> attempt, Consumer<String> say)

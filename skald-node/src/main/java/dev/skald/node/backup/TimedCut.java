@@ -72,5 +72,11 @@ public record TimedCut(List<ShardCut> shards, long pauseMillis) {
     public void sleep(long millis) throws IOException {
       cluster.sleep(millis);
     }
+
+    @Override
+    public List<ShardCut> awaitEach(List<Backup.Reached> leaders, Backup.Wait wait)
+        throws IOException {
+      return Attempts.atOnce(leaders, wait::forCutOf);
+    }
   }
 }
