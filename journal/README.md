@@ -113,6 +113,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Resident calls](resident-calls.md) | One record for a call that succeeds at once, and a path with no stages for an `HttpAction`. |
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [Tuning the engine](tuning-the-engine.md) | Dead slabs caused a marking cycle every ten seconds, and no other setting gained more than 6%. |
+| [Waiting for cores](waiting-for-cores.md) | A short time slice for the log's writer, and why pinning and the idle class were refused. |
 | [Overlapping cache misses](overlapping-cache-misses.md) | Reading ahead for the next few messages helps a little, and misses were not most of what a shard loop costs. |
 | [Common HTTP and plain JSON](common-http.md) | A short path should decline, never refuse, and a fuzzer may never reach it without a seed. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
