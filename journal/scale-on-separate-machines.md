@@ -14,3 +14,58 @@ Each was written down before any machine was borrowed for it.
 | 3. Do 600 one-core hosts carry the peak, with a flash sale and a declared limit, through a host's death, the directory's failover, a backup and one wave of a restart? | 180,000 connections, their handshakes and the directory's load exist only at that size. | Those 600, a client for every 50, and a provider, after whatever the first question finds has been mended. |
 | 4. The first runs of question 1 were no faster than 0.1.0. Which of the write budget, the length of a round, the queues' target and the length of a hold is to blame? | A write through these machines' network costs many times what it does on loopback, and their speeds differ. | 64 hosts, which is enough for two-hop routes, two clusters of 12, and the hosts of question 2. The settings change every 15 s. |
 | 5. Can a one-core host carry its share of question 3 at all, and does the run find anything that is cheaper to mend first? | A write through this network may cost more than such a host can spare. | 100 one-core hosts at a sixth of the load, with the same faults. |
+| 6. Question 2 again, since a client's machine failed in the last five minutes of the first run. | As for question 2. | The same, and a few more machines, so that the slowest can be left out. Question 3 also leaves out its slowest twentieth. |
+
+## The first runs were no faster than 0.1.0
+
+The machines were AMD EPYC guests, 2 to 3 ms apart. Under load about a tenth of their time was stolen, and a few lost half. Their traffic goes through tunnels that run on
+their own cores at a high priority: a host that made 2,800 small writes a second used a third of a core in the node, and two thirds outside it. The method is in [Sizing](../docs/sizing.md).
+These first runs, of bd39e769, kept 500 checkouts under way for each host, and each was made once.
+
+| for each host | checkouts a second | writes a second | 429s a second | shards that paced calls |
+| --- | --- | --- | --- | --- |
+| 0.1.0, among 12 | 2,280 | 1,540 | 6 | A tenth |
+| The new engine, among 12 | 1,940 | 2,440 | 163 | None |
+| 0.1.0, among 100 | 1,060 | 2,220 | 91 | From none to all, by the minute |
+| The new engine, among 100 | 1,200 | 2,750 | 159 | **All, throughout** |
+
+Our script stopped the nodes too soon, so 0.1.0's run among 100 has no audit, nor has one of 25 clients in the last row or one of 24 in the second. The other audits passed.
+
+### One silent shard paced every other
+
+Among 100 busy hosts, some shard has always been silent for 250 ms. Each such silence began a recovery on every shard that had a step waiting there. No second was ever calm, so the
+normal rate stayed where it had been on the cold cluster, and calls waited for up to 15 s beside an idle provider. 0.1.0 once had [the same fault](separate-machines.md#a-hundred-hosts) by another path.
+
+Silence now counts only once it has kept back a twentieth of the steps and replies that the shard sent meanwhile (`core.channel.HoldUp`). We first thought of weighing it by the silent shard's
+share of the keys. That is simpler, but would ignore the one shard that holds a flash sale's item. Afterwards under a twentieth of the shards were pacing at any look.
+
+### A full loop spent its time on sockets
+
+On the hosts that set the pace, a round took over 3 ms, and turns got 1 ms of it. The same hosts made under half as many rounds with 0.1.0. So one warm cluster of 64 and two of 12 changed their settings every
+15 s, with 750 checkouts under way for each host. These runs were not audited. Each figure is one period of 10 s, in checkouts a second for each host.
+
+| settings | among 12, two clusters | among 64 |
+| --- | --- | --- |
+| As they were | 2,630, 3,330; 2,500, 3,660 | 1,760, 2,190 |
+| Gateways hold refusals for up to 5 ms longer for each node | 3,140, 2,940; 3,080, 3,830 | 1,810, 1,960 |
+| Queues are held to 200 ms, and not 50 | 3,600, 3,460; 3,580, 4,000 | 1,760, 2,100 |
+| A write every 0.8 ms, and not 0.4 | 3,360, 3,280; 4,410, 4,810 | 2,030, 2,300 |
+| Long rounds: turns get twice the time between rounds, up to 8 ms, and batches fill for 20 ms | 4,110, 4,280; 4,490, 4,640 | 2,110, 2,500 |
+| **Long rounds, and a write every 0.8 ms** | **4,460, 4,520; 4,830, 5,210** | **2,820, 2,210** |
+| The same, with queues of 200 ms | 4,510, 4,430; 5,190, 4,850 | 2,860, 3,230 |
+| The same, with a write every 1.6 ms | 4,490, 4,530; 4,710, 4,830 | 2,970, 2,910 |
+
+Our first guess was the holds, since a slow host had refused 7,000 starts a second while it served 30. They halved the refusals that reached leaders, and gained nothing.
+
+We took the bold row, with two changes that leave three nodes as they were. [Long rounds had once delayed undos there](scheduler.md), so only 0.25 ms of the gap counts for each peer. And batches still fill
+for 10 ms. Longer queues may gain a fifth among 64, but every accepted request would wait for them in any overload. The smaller budget cost nothing that we could see at Tidewell's peak on 12 hosts, where
+a start took 462 to 489 ms on average with it, and 469 to 495 without, the provider included.
+
+### A backup asked one shard after another
+
+Among 100 one-core hosts, a backup spent 30 s on finding the shards, at one round trip and one commit each. Its attempt then failed because one shard went on too soon, and it began the walk again.
+At 600 hosts each walk would take three minutes. Shards are now found by asking about the middle of every gap at once, and their saved cuts are awaited together. Slow hosts handed over a shard about every
+three seconds in that cluster, and any hand-over between the notice and the cut spoils an attempt, so a leader now puts one off for up to 5 s after the notice. We did not learn whether that was this attempt's cause.
+
+That run answered question 5: the hosts carried their share, at 70% busy with 16% stolen. It has no audit, because our script killed the directory's new leader as well as its old one, and that shard
+then rightly stopped.
