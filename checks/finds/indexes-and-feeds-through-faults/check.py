@@ -1,6 +1,7 @@
 """Under edits, deletions and sagas, indexes are deployed, partly rolled back and deployed again by killing nodes, while
 shards split. A backup from that load is then restored. It fails if an index differs from a scan or misses an order that
-never changed, a feed skips or repeats a state or an outcome, an export lacks an entry, or a route is not followed."""
+never changed, a feed skips or repeats a state or an outcome, an export lacks an entry, or a route is not followed.
+DISKS=1 also cuts nodes off, and gives them empty and old disks."""
 import collections
 import json
 import random
@@ -8,6 +9,7 @@ import time
 from harness import Cluster, Offer, build, need, until, verdict
 from operating import QUICK_JVM, errors
 from restoring import back_up, lose_and_restore, operate
+from upsets import DISKS, Upsets
 from works import pause, split_any
 
 SEEDED, BUSY, NOTES = 30_000, 1000, {f"notes{n}": n for n in (1, 99, 100, 101, 1100, 1101, 5000)}
@@ -115,7 +117,8 @@ def judge_route(when):
 
 
 builds = {number: build("Orders.java", number) for number in (1, 2)}
-c = Cluster("Orders", builds[1], jvm=QUICK_JVM)
+c = Cluster("Orders", builds[1], jvm=QUICK_JVM, start=not DISKS)
+upsets = DISKS and Upsets(c)
 cursors = {type: c.ask("GET", "/v1/changes/" + type)[1]["next"] for type in ("order", "sale")}
 for first in range(0, SEEDED, 500):
     need(c.call("order/seeder/seed", {"first": first})[0] == 200, "no orders were made")
@@ -130,6 +133,8 @@ for node, number in [(0, 2), (1, 2), (2, 2), (1, 1), (1, 2)]:
     split_any(c)
     c.wait_healthy(30)
     time.sleep(3)
+if upsets:
+    upsets.run()
 backup = back_up(c)
 pause(c, 0, 3)
 split_any(c)
@@ -139,6 +144,8 @@ judge_route("deployed")
 audit("deployed")
 wrong += judge_feeds()
 print(*errors(c)[:5], sep="\n")
+if upsets:
+    upsets.free_ports()
 lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1, "--classpath", builds[2])
 judge_route("restored")
 audit("restored")

@@ -1,7 +1,8 @@
 """Sagas with time limits, rounds, fallbacks and a choosy wait run, some as children, against a bank that declines, is
 slow, loses answers and refuses without looking at keys. Nodes are killed and paused, and shards split. With RESTORE=1 a
 backup is restored instead. It fails if a step is charged twice, a round comes early, the wrong try is undone or given
-as the result, or a signal that fails its condition is taken."""
+as the result, or a signal that fails its condition is taken.
+DISKS=1 first cuts nodes off, and gives them empty and old disks."""
 import collections
 import os
 import random
@@ -10,6 +11,7 @@ import time
 from harness import BASE, Cluster, Offer, javac, serve, until, verdict
 from operating import QUICK_JVM, errors
 from restoring import back_up, lose_and_restore, operate
+from upsets import DISKS, Upsets
 from works import pause, restart, split_any
 
 RESTORE = bool(os.environ.get("RESTORE"))
@@ -74,8 +76,12 @@ def judge(id):
 
 
 serve(bank)
-c = Cluster("Dunning", javac("Dunning.java"), options=["--provider", f"http://127.0.0.1:{BASE}"], jvm=QUICK_JVM)
+options = ["--provider", f"http://127.0.0.1:{BASE}"]
+c = Cluster("Dunning", javac("Dunning.java"), options=options, jvm=QUICK_JVM, start=not DISKS)
+upsets = DISKS and Upsets(c)
 load = Offer(50, buy)
+if upsets:
+    upsets.run()
 for nodes in ([0], [0, 1, 2], [2]):
     time.sleep(4)
     split_any(c)
