@@ -42,7 +42,7 @@ final class JsonMappers {
                       .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
-          .addModule(new SimpleModule("items").setDeserializerModifier(new OwnItems()))
+          .addModule(new SimpleModule("items").setDeserializerModifier(new NullItems()))
           .addModule(new SimpleModule("records").setDeserializerModifier(new StrictRecords()))
           .addModule(QuotedNumbers.module())
           .addModule(StrictScalars.module())

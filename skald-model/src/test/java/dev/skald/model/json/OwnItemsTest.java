@@ -53,6 +53,6 @@ class OwnItemsTest {
     check(new TypeReference<Map<String, City>>() {}, "{\"a\":%s}");
     check(new TypeReference<Map<String, List<City[]>>>() {}, "{\"a\":[[%s]]}");
     check(new TypeReference<Optional<List<City>>>() {}, "[%s]");
-    check(new TypeReference<List<Optional<City>>>() {}, "[%s]");
+    check(new TypeReference<List<Optional<List<City>>>>() {}, "[null,[%s]]");
   }
 }
