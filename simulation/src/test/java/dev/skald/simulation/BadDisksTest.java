@@ -121,7 +121,7 @@ class BadDisksTest {
           for (Node node : stage.cluster.nodes()) {
             Response refusal = stage.cluster.ask(node, write);
             assertThat(refusal.status()).isIn(429, 503);
-            assertThat(new String(refusal.body(), UTF_8)).contains("No space left");
+            assertThat(new String(refusal.body(), UTF_8)).contains("the simulated disk is full");
           }
 
           stage.cluster.nodes().forEach(node -> node.disk().setFull(false));

@@ -178,7 +178,7 @@ final class MemoryDisk implements Disk {
         } else {
           revert(unsynced);
         }
-        throw new IOException("No space left on device");
+        throw new IOException("the simulated disk is full");
       }
       unsynced.forEach(write -> onlyCached.forEach(lost -> spare(write, lost)));
       unsynced.clear();
@@ -209,7 +209,7 @@ final class MemoryDisk implements Disk {
     public void fill(long wanted) throws IOException {
       beforeChange.run();
       if (full) {
-        throw new IOException("No space left on device");
+        throw new IOException("the simulated disk is full");
       }
       if (wanted > bytes.length) {
         bytes = Arrays.copyOf(bytes, Math.max((int) wanted, 2 * bytes.length));

@@ -226,7 +226,7 @@ final class MemoryStore implements Store {
 
   @Override
   public @Nullable String trouble() {
-    return stalled ? "the store can't be written: No space left on device" : null;
+    return stalled ? "the store can't be written: the simulated disk is full" : null;
   }
 
   /** What has just been written is in a cache, however cold the rest is. */

@@ -158,7 +158,7 @@ class SharedLogTest {
     long before = busy.synced();
     append(busy, 50);
     assertThat(busy.synced()).isEqualTo(before);
-    assertThat(busy.trouble()).contains("No space left");
+    assertThat(busy.trouble()).contains("the simulated disk is full");
     disk.setFull(false);
     time.settle();
     assertThat(busy.trouble()).isNull();
@@ -175,7 +175,7 @@ class SharedLogTest {
     int[] changes = {0};
     disk.logDisk().beforeChange = () -> disk.setFull(++changes[0] > 1); // The write, then its sync.
     time.settle();
-    assertThat(busy.trouble()).contains("No space left");
+    assertThat(busy.trouble()).contains("the simulated disk is full");
     disk.logDisk().beforeChange = () -> {};
     disk.setFull(false);
 
