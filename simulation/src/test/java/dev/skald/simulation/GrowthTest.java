@@ -39,7 +39,8 @@ class GrowthTest {
           Overview after = settled(operator);
 
           assertThat(after.nodes()).allMatch(node -> node.replicas() == 6);
-          assertThat(after.nodes()).allMatch(node -> node.leads() >= 1 && node.leads() <= 3);
+          stage.time.runFor(10_000); // A new node takes its shards over one at a time.
+ assertThat(settled(operator).nodes()).allMatch(node -> node.leads() >= 1 && node.leads() <= 3);
           assertThat(load.audit()).isEqualTo(CHECKOUTS);
           stage.finish();
         });
@@ -118,6 +119,26 @@ class GrowthTest {
           stage.world.awaitHealth();
           assertThat(settled(operator).nodes()).allMatch(node -> node.replicas() >= 5);
           stage.finish();
+        });
+  }
+
+  @Test
+  void aDeadNodesShardsAreShownWithTheirNewLeaders() {
+    play(
+        3,
+        9,
+        0,
+        (stage, operator) -> {
+          settled(operator);
+          stage.cluster.node(2).losePower();
+          stage.time.runFor(REBUILD_MILLIS - 2500);
+
+          List<Overview.Node> nodes = operator.look().orElseThrow().nodes();
+
+          assertThat(nodes.get(2).alive()).isFalse();
+          assertThat(nodes.get(2).leads()).isZero();
+          assertThat(nodes.get(2).load()).isZero();
+          assertThat(nodes.get(0).leads() + nodes.get(1).leads()).isEqualTo(9);
         });
   }
 

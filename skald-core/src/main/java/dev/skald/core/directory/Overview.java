@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The directory's answer to an operator.
@@ -31,10 +34,10 @@ public record Overview(
   /**
    * One node, in order of id.
    *
-   * @param leads how many shards prefer it as their leader
+   * @param leads how many shards it has just reported that it leads
    * @param passedOver whether a copy to it has lately got nowhere
    * @param share the fraction of all hashes of which it holds a copy
-   * @param load the work of the shards that prefer it, as a multiple of the mean
+   * @param load the work that it is meant to lead, as a multiple of the mean, or 0 if it is silent
    * @param waitsFor why it can't be emptied or removed just now, as a sentence, or ""
    */
   public record Node(
@@ -59,8 +62,7 @@ public record Overview(
 
   static Overview of(
       ClusterState state,
-      List<Order> orders,
-      Rebalancer rebalancer,
+      IntUnaryOperator leaderOf, List<Order> orders, Rebalancer rebalancer,
       Weights measured,
       boolean planning) {
     List<ShardSpec> shards = state.topology().shards();
@@ -68,6 +70,8 @@ public record Overview(
     state.nodes().forEach(node -> held.add(new ArrayList<>()));
     shards.forEach(shard -> shard.nodes().forEach(node -> held.get(node).add(shard)));
     double[] loads = state.leading(measured);
+    Map<Integer, Integer> leads = new HashMap<>();
+    state.led().forEach(shard -> leads.merge(leaderOf.applyAsInt(shard), 1, Integer::sum));
     int movesLeft = rebalancer.copiesLeft(state.topology());
     boolean settled =
         rebalancer.hasPlanned(state)
@@ -83,12 +87,13 @@ public record Overview(
         (int) shards.stream().filter(shard -> state.clashes(shard.nodes()) > 0).count(),
         movesLeft,
         rebalancer.splitsLeft(),
-        state.nodes().stream().map(n -> describe(n, state, held.get(n.id()), loads)).toList(),
+        state.nodes().stream().map(n -> describe(n, state, held.get(n.id()), leads, loads)).toList(),
         orders);
   }
 
   private static Node describe(
-      NodeSpec node, ClusterState state, List<ShardSpec> held, double[] loads) {
+      NodeSpec node, ClusterState state, List<ShardSpec> held, Map<Integer, Integer> leads, double[] loads) {
+ boolean alive = state.live().contains(node.id());
     return new Node(
         node.id(),
         node.name(),
@@ -98,13 +103,11 @@ public record Overview(
         node.zone(),
         node.rack(),
         node.state().name().toLowerCase(Locale.ROOT),
-        state.live().contains(node.id()),
-        held.size(),
-        (int) held.stream().filter(shard -> shard.nodes().getFirst() == node.id()).count(),
+        alive, held.size(), leads.getOrDefault(node.id(), 0),
         node.leadsNothing(),
         state.passedOver().contains(node.id()),
         held.stream().mapToDouble(ShardSpec::share).sum(),
-        loads[node.id()],
+        alive ? loads[node.id()] : 0,
         EMPTYING.contains(node.state()) ? waitsFor(node, state, held) : "");
   }
 

@@ -156,7 +156,8 @@ final class PaperCluster {
   }
 
   Overview overview() {
-    return Overview.of(state(), List.of(), rebalancer, loads.measured(), true);
+    ClusterState state = state();
+ return Overview.of(state, shard -> state.topology().shardOf(shard).nodes().getFirst(), List.of(), rebalancer, loads.measured(), true);
   }
 
   ClusterState state() {
