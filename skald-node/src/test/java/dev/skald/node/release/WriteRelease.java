@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Writes a folder for {@link ReleasesTest}. It runs only when named, as docs/storage.md shows. */
+/** Writes a folder for {@link ReleasesTest}. It runs only when named: see docs/compatibility.md. */
 class WriteRelease {
   @Test
   @Timeout(300)
