@@ -40,7 +40,8 @@ class GrowthTest {
 
           assertThat(after.nodes()).allMatch(node -> node.replicas() == 6);
           stage.time.runFor(10_000); // A new node takes its shards over one at a time.
- assertThat(settled(operator).nodes()).allMatch(node -> node.leads() >= 1 && node.leads() <= 3);
+          assertThat(settled(operator).nodes())
+              .allMatch(node -> node.leads() >= 1 && node.leads() <= 3);
           assertThat(load.audit()).isEqualTo(CHECKOUTS);
           stage.finish();
         });

@@ -191,7 +191,9 @@ public final class Directory {
     plan(state);
     List<Order> underWay = List.copyOf(orders.values());
     return Response.ok(
-        Json.write(Overview.of(state, census::leaderOf, underWay, rebalancer, loads.measured(), census.ready())));
+        Json.write(
+            Overview.of(
+                state, census::leaderOf, underWay, rebalancer, loads.measured(), census.ready())));
   }
 
   private Response runOnBuilds(Request.Cluster request) throws Failure {

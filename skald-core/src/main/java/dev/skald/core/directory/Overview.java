@@ -4,11 +4,11 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.Map;
-import java.util.HashMap;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -62,7 +62,9 @@ public record Overview(
 
   static Overview of(
       ClusterState state,
-      IntUnaryOperator leaderOf, List<Order> orders, Rebalancer rebalancer,
+      IntUnaryOperator leaderOf,
+      List<Order> orders,
+      Rebalancer rebalancer,
       Weights measured,
       boolean planning) {
     List<ShardSpec> shards = state.topology().shards();
@@ -87,13 +89,19 @@ public record Overview(
         (int) shards.stream().filter(shard -> state.clashes(shard.nodes()) > 0).count(),
         movesLeft,
         rebalancer.splitsLeft(),
-        state.nodes().stream().map(n -> describe(n, state, held.get(n.id()), leads, loads)).toList(),
+        state.nodes().stream()
+            .map(n -> describe(n, state, held.get(n.id()), leads, loads))
+            .toList(),
         orders);
   }
 
   private static Node describe(
-      NodeSpec node, ClusterState state, List<ShardSpec> held, Map<Integer, Integer> leads, double[] loads) {
- boolean alive = state.live().contains(node.id());
+      NodeSpec node,
+      ClusterState state,
+      List<ShardSpec> held,
+      Map<Integer, Integer> leads,
+      double[] loads) {
+    boolean alive = state.live().contains(node.id());
     return new Node(
         node.id(),
         node.name(),
@@ -103,7 +111,9 @@ public record Overview(
         node.zone(),
         node.rack(),
         node.state().name().toLowerCase(Locale.ROOT),
-        alive, held.size(), leads.getOrDefault(node.id(), 0),
+        alive,
+        held.size(),
+        leads.getOrDefault(node.id(), 0),
         node.leadsNothing(),
         state.passedOver().contains(node.id()),
         held.stream().mapToDouble(ShardSpec::share).sum(),

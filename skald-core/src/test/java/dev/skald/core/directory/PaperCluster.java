@@ -157,7 +157,13 @@ final class PaperCluster {
 
   Overview overview() {
     ClusterState state = state();
- return Overview.of(state, shard -> state.topology().shardOf(shard).nodes().getFirst(), List.of(), rebalancer, loads.measured(), true);
+    return Overview.of(
+        state,
+        shard -> state.topology().shardOf(shard).nodes().getFirst(),
+        List.of(),
+        rebalancer,
+        loads.measured(),
+        true);
   }
 
   ClusterState state() {

@@ -51,10 +51,15 @@ final class NullItems extends ValueDeserializerModifier {
     return readerOf(type, standard);
   }
 
-    /** Primitives are never null, and Jackson needs its own readers for the containers in an {@code Object}. */
+  /**
+   * Primitives are never null, and Jackson needs its own readers for the containers in an {@code
+   * Object}.
+   */
   private static ValueDeserializer<?> readerOf(JavaType type, ValueDeserializer<?> standard) {
     JavaType items = type.getContentType();
-    return items.isPrimitive() || items.isJavaLangObject() ? standard : new Unplaced(type, standard);
+    return items.isPrimitive() || items.isJavaLangObject()
+        ? standard
+        : new Unplaced(type, standard);
   }
 
   /** The same as the declared property, if there is one, but for allowing null items. */
@@ -73,8 +78,6 @@ final class NullItems extends ValueDeserializerModifier {
       this.declared = declared;
     }
   }
-
-
 
   /** Makes way for the standard reader once it is told where that is used. */
   private static final class Unplaced extends DelegatingDeserializer {
@@ -97,16 +100,23 @@ final class NullItems extends ValueDeserializerModifier {
       return _delegatee.createContextual(context, propertyFor(context, declared));
     }
 
-    private @Nullable BeanProperty propertyFor(DeserializationContext context, @Nullable BeanProperty declared) {
+    private @Nullable BeanProperty propertyFor(
+        DeserializationContext context, @Nullable BeanProperty declared) {
       JavaType items = type.getContentType();
       if (items.hasRawClass(Optional.class)) {
         return new AllowingNulls(type, declared);
       }
-      // With no property, Jackson asks the items' reader for its type, which an application's own need not give.
+      // With no property, Jackson asks the items' reader for its type, which an application's own
+      // need not give.
       if (declared == null
           && !Annotations.isJdk(items.getRawClass())
           && context.findNonContextualValueDeserializer(items).handledType() == null) {
-        return new BeanProperty.Std(PropertyName.construct("items"), type, null, null, PropertyMetadata.STD_OPTIONAL.withNulls(null, Nulls.FAIL));
+        return new BeanProperty.Std(
+            PropertyName.construct("items"),
+            type,
+            null,
+            null,
+            PropertyMetadata.STD_OPTIONAL.withNulls(null, Nulls.FAIL));
       }
       return declared;
     }
