@@ -129,6 +129,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Routing in the client](client-routing.md) | Going straight to the leader helps batched events, but not checkouts. |
 | [Streaming and silence](streaming-and-silence.md) | Waiting sagas should share a connection, and a client must notice a host that has gone silent. |
 | [Start-up and memory](start-up-and-memory.md) | The memory setting should bound the whole process, since that is the number that an operator has. |
+| [Dealing connections](dealing-connections.md) | A death at the peak was slow because the busiest loops also served clients. We had blamed the compiler. |
 | [Cold nodes](cold-nodes.md) | A power cut is a race for the quick compiler, and a returning node must run the real code before it leads. |
 | [Warm start](warm-start.md) | A made-up application trains the JVM well enough, but the JVM must be made to check its cache. |
 

@@ -87,3 +87,5 @@ The training can't warm the application's own code, and we suppose that C2 compi
 The last runs, of 110f8ae2, were on a host whose other tenants kept our cores waiting for 333 s, against about 20 in quiet runs. `power-cut` passed again, with 6.4 s and 34 ms.
 `restart-at-peak` had p99s of 5.6 s and 114 ms. `slow-host` failed too, with a gap of 1.08 s and p99s of 241 ms before the fault, 134 during it and 68 after.
 We did not find out whether the host or the day's changes caused that.
+
+`restart-at-peak` later passed, once [the loops with shards served fewer clients](dealing-connections.md).

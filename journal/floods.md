@@ -18,6 +18,8 @@ A stress test of 0.3.0 found that five times the capacity left 49% of it for che
 The driver has 8,000 connections, which three nodes with a core each can simply keep busy, so that row shows nothing. **The fourth row is a miss.** There a round of the loop lasts 25 ms, as long as a hold, and we did not mend it.
 In the first and fourth rows, the first figure is a node's first flood.
 
+Two later runs on one node gave 84% and 74%. With three on one core they gave 392% and 136%, since the capacity was measured while the nodes were still warming up. So those say nothing.
+
 ## Refusing sooner
 
 A leader that refuses a request tells its gateway for how long to refuse the like: until the queue has drained to half of its target. We first planned a window of open requests at each gateway, but a start

@@ -94,6 +94,8 @@ Pacing may add to that, since a held-back call becomes a row, and a commit of 20
 | `clientsThatWaitedOutAnOutage…` | Too little allowance for the rate's error, we think. | Three standard errors, where there were two. Its limit is now 2, as for every outage. |
 | `aSagaIsNotStartedWhileAShard…` | Half of its load was cut off from the start, so the normal rate left it out, and it was paced. | It has four calm seconds first. Its limits are unchanged. |
 
+That last case is now mended too: a shard with no normal rate learns none while another shard is silent. The price is that such a load has no ceiling on its return.
+
 A later sweep of ten shifts found three more failures. A new leader trusted a rate of three seconds as one of eight. Refusals during a burst passed, we think, for the service's fault. And a quiet shard's
 new calls still needed more tokens in hand. Each was mended in the rule. Ten shifts can't show a failure of one in fifty.
 
