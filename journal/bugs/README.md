@@ -129,6 +129,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A number before a type's tag came back as another class](number-before-tag-changes-class.md)
 - [A result declared as a view showed every field of the record behind it](view-result-shows-whole-record.md)
 - [A query that returned an `Iterator`, a lazy `Iterable` or a large `Stream` got 500](one-shot-result-gets-500.md)
+- [A null in a list of `Optional`s got 400](null-optional-item-refused.md)
 
 ## Migrations and added fields
 
@@ -492,6 +493,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Commands exited with 0 though their output was lost](unwritten-output-exits-with-zero.md)
 - [`skald down` reported success, and left a renamed cluster's nodes running](down-misses-renamed-cluster.md)
 - [After an interrupted `remove-node`, `up` and `upgrade` timed out](interrupted-remove-node-breaks-up.md)
+- [`skald nodes` showed a dead node as leading shards](dead-node-shown-as-leading.md)
 
 ## The test kit and the simulation
 
@@ -505,3 +507,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The simulated disk flipped one bit twice, and so mended it](bit-flipped-back.md)
 - [A late handler's retry was lost with its leader](late-retry-lost-with-leader.md)
 - [The audit took a former leader's permit for a leak](audit-before-attempt-ends.md)
+- [A passing test logged "No space left on device"](simulated-full-disk-looks-real.md)
