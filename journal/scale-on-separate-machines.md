@@ -15,6 +15,7 @@ Each was written down before any machine was borrowed for it.
 | 4. The first runs of question 1 were no faster than 0.1.0. Which of the write budget, the length of a round, the queues' target and the length of a hold is to blame? | A write through these machines' network costs many times what it does on loopback, and their speeds differ. | 64 hosts, which is enough for two-hop routes, two clusters of 12, and the hosts of question 2. The settings change every 15 s. |
 | 5. Can a one-core host carry its share of question 3 at all, and does the run find anything that is cheaper to mend first? | A write through this network may cost more than such a host can spare. | 100 one-core hosts at a sixth of the load, with the same faults. |
 | 6. Question 2 again, since a client's machine failed in the last five minutes of the first run. | As for question 2. | The same, and a few more machines, so that the slowest can be left out. Question 3 also leaves out its slowest twentieth. |
+| 7. No cluster of more than 500 machines was to be had, so question 3 stays open. Do 450 one-core hosts carry the whole peak, with the same sale, limit and faults? | As for question 3. | The largest that fits, beside the machines of question 6. |
 
 ## The first runs were no faster than 0.1.0
 
