@@ -138,8 +138,10 @@ final class Run {
    */
   private void releaseQuarantines() {
     operator.leave();
+    FinalState.awaitRest(world.cluster());
     for (int round = 0; round < 3 && FinalState.has(world.cluster(), Table.QUARANTINE); round++) {
       operator.freeQuarantined();
+      FinalState.awaitRest(world.cluster());
     }
   }
 

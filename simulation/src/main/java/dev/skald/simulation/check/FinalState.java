@@ -78,8 +78,8 @@ public final class FinalState {
 
   private FinalState() {}
 
-  /** Checks that replicas agree, and that nothing is left behind. */
-  public static void check(Cluster cluster) {
+  /** Gives what rightly outlasts the work its time to go. */
+  public static void awaitRest(Cluster cluster) {
     if (has(cluster, Table.PERMITS)) {
       cluster.time().runFor(PERMIT_MILLIS);
       awaitCheckpoints(cluster);
@@ -87,8 +87,13 @@ public final class FinalState {
     if (!residentWork(cluster).isEmpty()) {
       cluster.time().runFor(IMAGE_MILLIS);
       awaitCheckpoints(cluster);
-      Invariant.NOTHING_LEFT_BEHIND.requireEqual("Resident work", residentWork(cluster), List.of());
     }
+  }
+
+  /** Checks that replicas agree, and that nothing is left behind. */
+  public static void check(Cluster cluster) {
+    awaitRest(cluster);
+    Invariant.NOTHING_LEFT_BEHIND.requireEqual("Resident work", residentWork(cluster), List.of());
     for (ShardSpec shard : cluster.topology().shards()) {
       Node first = cluster.node(shard.nodes().getFirst());
       for (int index : shard.nodes()) {

@@ -16,6 +16,8 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Indexes;
 import dev.skald.simulation.lab.Indexes.Probe;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Pace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +67,9 @@ public final class IndexLoad implements Load {
 
   @Override
   public void audit() {
+    // Another load's audit may have run a saga, whose entries are still on their way.
+    Invariant.EVERYTHING_ENDS.require(
+        new Pace(cluster).deliver(Duration.ofMinutes(1)), () -> "Messages are left: " + cluster.describe());
     long found = 0;
     Map<String, List<JsonNode>> scans = new HashMap<>();
     for (Probe probe : Indexes.PROBES) {

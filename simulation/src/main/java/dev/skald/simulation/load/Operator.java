@@ -19,7 +19,7 @@ public final class Operator {
 
   /** The request that lists a shard's stalled work. */
   public static Request listStalled(ShardSpec shard) {
-    return new Request.ListStalled(shard.id(), "", 100);
+    return new Request.ListStalled(shard.id(), "", 1000);
   }
 
   /** Makes a round every second, until {@link #leave}. */
