@@ -136,6 +136,30 @@ class IndexFaultsTest {
     cluster.time().runFor(2000);
     cluster.node(1).crash();
     behind.open();
+    giveUpTheFirstNode();
+    assertWhole();
+  }
+
+  @Test
+  void itThenKeepsAnEndedSagaWhoseInputHasExpired() {
+    Duration wait = Duration.ofMinutes(90);
+    Saga<String, String> saga =
+        Saga.of("wait", String.class, plan -> plan.awaitSignal("go", String.class, wait));
+    App app = PLAIN.saga(saga).index(Index.of(saga, "it").by("input"));
+    start(app, 3, 1);
+    client.askOk(Request.start("wait", "long", Json.write("ada"), 0));
+    new Pace(cluster).advance(wait.plusMinutes(45));
+
+    cluster.node(1).crash();
+    giveUpTheFirstNode();
+
+    Lookup.Question ada = new Lookup.Question("wait", "it", List.of("ada"), false, "", 10);
+    assertThat(Json.tree(lookUp(new Catalog(app), ada).body()).findValuesAsString("id"))
+        .containsExactly("long");
+  }
+
+  /** The second node must be down. */
+  private void giveUpTheFirstNode() {
     cluster.node(0).losePower();
     cluster.node(2).losePower();
     cluster.node(2).disk().wipe();
@@ -144,7 +168,6 @@ class IndexFaultsTest {
     cluster.assumeLost(cluster.node(0), left);
     cluster.node(0).start();
     finish();
-    assertWhole();
   }
 
   /** Each change costs a message for each pair of shards. -Dshards sets their number. */
@@ -288,12 +311,12 @@ class IndexFaultsTest {
   }
 
   private Response lookUp(int colour) {
+    return lookUp(CATALOG, question(colour));
+  }
+
+  private Response lookUp(Catalog catalog, Lookup.Question question) {
     List<Response> page = new ArrayList<>();
-    Lookup.run(
-        CATALOG,
-        question(colour),
-        (requests, done) -> done.accept(client.ask(requests)),
-        page::add);
+    Lookup.run(catalog, question, (requests, done) -> done.accept(client.ask(requests)), page::add);
     return page.getFirst();
   }
 

@@ -69,7 +69,8 @@ public final class IndexLoad implements Load {
   public void audit() {
     // Another load's audit may have run a saga, whose entries are still on their way.
     Invariant.EVERYTHING_ENDS.require(
-        new Pace(cluster).deliver(Duration.ofMinutes(1)), () -> "Messages are left: " + cluster.describe());
+        new Pace(cluster).deliver(Duration.ofMinutes(1)),
+        () -> "Messages are left: " + cluster.describe());
     long found = 0;
     Map<String, List<JsonNode>> scans = new HashMap<>();
     for (Probe probe : Indexes.PROBES) {

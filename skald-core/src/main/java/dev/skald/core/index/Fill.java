@@ -158,7 +158,7 @@ final class Fill {
     }
     Address owner = Address.read(key.from(Table.OWNER_AT));
     if (table == Table.INDEX_POSTED) {
-      postings.keepOnly(owner, state.whole());
+      postings.prepareFill(owner, state.whole(), declared);
       return true;
     }
     return !anyNew(index -> index.type().equals(owner.type())) || refresh.test(owner);

@@ -36,6 +36,11 @@ public final class Postings {
       return new Posted(in.list(Term::read), in.i64(), in.varint());
     }
 
+    /** Only an ended saga expires. */
+    boolean isFinal() {
+      return dueAt != Owners.NEVER && failures == 0;
+    }
+
     @Override
     public void writeTo(Output out) {
       out.varint(terms.size());
@@ -92,13 +97,20 @@ public final class Postings {
         owner, StalledWork.Kind.INDEX, "", cause.reason(), failures, Bytes.EMPTY);
   }
 
-  /** Takes back the owner's entries in all but those indexes. */
-  void keepOnly(Address owner, List<Long> indexes) {
+  /**
+   * Takes back the owner's entries in the indexes that are not whole. An ended saga's can't be out
+   * of date, and its input may be gone, so it posts those of the declared indexes again instead.
+   */
+  void prepareFill(Address owner, List<Long> whole, List<Long> declared) {
     Posted posted = of(owner);
+    List<Long> indexes = posted.isFinal() ? declared : whole;
     List<Term> kept =
         posted.terms().stream().filter(term -> indexes.contains(term.index())).toList();
     boolean gone = kept.isEmpty() && posted.failures() == 0;
     replace(owner, gone ? Posted.NONE : new Posted(kept, posted.dueAt(), posted.failures()));
+    kept.stream()
+        .filter(term -> !whole.contains(term.index()))
+        .forEach(term -> post(owner, term, true));
   }
 
   Posted of(Address owner) {
@@ -133,10 +145,13 @@ public final class Postings {
   private void postDifference(Address owner, Posted these, Posted less, boolean present) {
     for (Term term : these.terms()) {
       if (!less.terms().contains(term)) {
-        outbox.post(
-            new Envelope.IndexEntry(term.hashFor(owner), term, owner.key(), present, history));
+        post(owner, term, present);
       }
     }
+  }
+
+  private void post(Address owner, Term term, boolean present) {
+    outbox.post(new Envelope.IndexEntry(term.hashFor(owner), term, owner.key(), present, history));
   }
 
   @Nullable Address firstDue() {
