@@ -164,7 +164,7 @@ class TokenCommandsTest {
     List<Overview.Node> nodes = new ArrayList<>();
     for (int id = 0; id < 4; id++) {
       String node =
-          "{'id':%d,'name':'n%d','peer':'127.0.0.1:%d','http':'http://127.0.0.1:%d'}"
+          "{'id':%d,'name':'n%d','zone':'','peer':'127.0.0.1:%d','http':'http://127.0.0.1:%d'}"
               .formatted(id, id + 1, 100 + id, 200 + id);
       nodes.add(Json.mapper().treeToValue(RealCluster.json(node), Overview.Node.class));
     }
