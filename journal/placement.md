@@ -68,6 +68,8 @@ The cheap trade changes nothing until a loop is crowded. Growing from 3 nodes to
 What is left comes from splits for load. Each puts half a shard on the next loop, so that loop has more than its share across the whole cluster, and no placement is even.
 The cure is for the directory to choose a new half's slot. That was not built, since nodes work the slot out for themselves.
 
+On real machines, trades and weighings later [moved shards without end](bugs/rebalancing-empties-a-node.md), and both were narrowed. This page's figures are from before that.
+
 ## Founding
 
 The founding placement follows from the configuration, and no log holds it. Deriving it from the labels would have frozen the planner for ever, and an edited zone would have made nodes disagree on who holds a shard.

@@ -508,3 +508,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A late handler's retry was lost with its leader](late-retry-lost-with-leader.md)
 - [The audit took a former leader's permit for a leak](audit-before-attempt-ends.md)
 - [A passing test logged "No space left on device"](simulated-full-disk-looks-real.md)
+- [After one death, rebalancing emptied a live node and did not end](rebalancing-empties-a-node.md)

@@ -42,9 +42,9 @@ record ClusterState(
   private static final int SAME_RACK = 4;
   private static final int SAME_ZONE = 1;
 
-  /** The same, but for where the shards are. */
-  ClusterState with(Topology other) {
-    return new ClusterState(other, nodes, live, dead, led, weights, cutOff, givenUp, passedOver);
+  /** The same, but for where the shards are and what they weigh. */
+  ClusterState with(Topology other, Weights weighed) {
+    return new ClusterState(other, nodes, live, dead, led, weighed, cutOff, givenUp, passedOver);
   }
 
   /** Whether {@code node} may be given replicas. */

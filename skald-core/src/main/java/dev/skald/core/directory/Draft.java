@@ -19,6 +19,10 @@ final class Draft {
   private static final double PRICE_OF_COPY = 0.01;
   private static final double PRICE_OF_NEW_PAIR = 0.01;
 
+  // The least and the most data that a move leaves on a node, as multiples of the mean.
+  private static final double EMPTIEST = 0.5;
+  private static final double FULLEST = 1.5;
+
   /**
    * Weights are multiples of this, so that sums are exact, and an undone change leaves no trace.
    */
@@ -57,16 +61,26 @@ final class Draft {
   private final double[] holding;
   private final double[][] leadingByLoop;
 
-  Draft(ClusterState state, int loops) {
+  // By node, the least and the most of all hashes that it holds on the way to this draft, in
+  // whatever order the moves are made.
+  private final double[] least;
+  private final double[] most;
+  private final double meanShare;
+
+  Draft(ClusterState state, int members, int loops) {
     this.state = state;
     state.nodes().forEach(node -> byNode.add(new ArrayList<>()));
     leading = new double[byNode.size()];
     holding = new double[byNode.size()];
     leadingByLoop = new double[byNode.size()][loops];
+    least = new double[byNode.size()];
+    most = new double[byNode.size()];
+    meanShare = (double) Trios.SIZE / members;
   }
 
   void add(ShardSpec spec, double weight, boolean movable, List<Integer> nodes) {
     shards.add(new Shard(spec, Math.ceil(weight / GRAIN) * GRAIN, movable, nodes));
+    spec.nodes().forEach(node -> most[node] += spec.share());
     enter(shards.getLast());
   }
 
@@ -87,9 +101,10 @@ final class Draft {
     return leading[node];
   }
 
-  /** What the node leads on the loop that runs this shard, where 1 is the mean of all loops. */
-  double leadingOnLoopOf(Shard shard, int node) {
-    return leadingByLoop[node][loopOf(shard)] * leadingByLoop[node].length;
+  /** What the shard's loop leads if this node leads the shard, where 1 is the mean of loops. */
+  double leadingOnLoopWith(Shard shard, int node) {
+    double added = shard.nodes.getFirst() == node ? 0 : shard.weight;
+    return (leadingByLoop[node][loopOf(shard)] + added) * leadingByLoop[node].length;
   }
 
   /** A third of the weight that it holds, which has the same mean. */
@@ -97,22 +112,41 @@ final class Draft {
     return holding[node];
   }
 
+  /** Whether the shard can go there without draining a node or piling data on one. */
+  boolean fits(Shard shard, List<Integer> nodes) {
+    ShardSpec spec = shard.spec;
+    return without(shard.nodes, nodes).stream()
+            .allMatch(n -> !spec.isOn(n) || least[n] - spec.share() >= EMPTIEST * meanShare)
+        && without(nodes, shard.nodes).stream().allMatch(node -> hasRoom(node, shard));
+  }
+
+  /** An empty node has room for a shard of any size. */
+  boolean hasRoom(int node, Shard shard) {
+    double share = shard.spec.share();
+    return shard.spec.isOn(node) || most[node] + share <= Math.max(share, FULLEST * meanShare);
+  }
+
   void place(Shard shard, List<Integer> nodes) {
-    weigh(shard, -shard.weight);
+    count(shard, -1);
     shard.nodes.forEach(node -> on(node).remove(shard));
     shard.nodes = nodes;
     enter(shard);
   }
 
   private void enter(Shard shard) {
-    weigh(shard, shard.weight);
+    count(shard, 1);
     shard.nodes.forEach(node -> on(node).add(shard));
   }
 
-  private void weigh(Shard shard, double weight) {
+  private void count(Shard shard, int sign) {
+    double weight = sign * shard.weight;
     leading[shard.nodes.getFirst()] += weight;
     leadingByLoop[shard.nodes.getFirst()][loopOf(shard)] += weight;
-    shard.nodes.forEach(node -> holding[node] += weight / Trios.SIZE);
+    for (int node : shard.nodes) {
+      holding[node] += weight / Trios.SIZE;
+      double[] bound = shard.spec.isOn(node) ? least : most;
+      bound[node] += sign * shard.spec.share();
+    }
   }
 
   private int loopOf(Shard shard) {
@@ -122,12 +156,12 @@ final class Draft {
   /** The shard on these nodes, under the best of those that may lead, or else under the first. */
   Change bestLed(Shard shard, List<Integer> nodes) {
     int best = 0;
-    double least = Double.MAX_VALUE;
+    double cheapest = Double.MAX_VALUE;
     for (int i = 0; i < nodes.size(); i++) {
       double cost = costOfLeader(shard, nodes.get(i), shard.disruption());
-      if (cost < least && state.mayLead(nodes.get(i))) {
+      if (cost < cheapest && state.mayLead(nodes.get(i))) {
         best = i;
-        least = cost;
+        cheapest = cost;
       }
     }
     return led(shard, nodes, nodes.get(best));

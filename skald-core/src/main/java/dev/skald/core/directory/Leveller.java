@@ -119,7 +119,8 @@ final class Leveller {
         if (!next.isEmpty() && Draft.without(next, shard.nodes).stream().allMatch(this::hasRoom)) {
           Change change = draft.bestLed(shard, next);
           if (change.cost() < (best == null ? 0 : best.cost())
-              && state.mayLead(change.nodes().getFirst())) {
+              && state.mayLead(change.nodes().getFirst())
+              && draft.fits(shard, next)) {
             best = change;
           }
         }
@@ -133,15 +134,21 @@ final class Leveller {
 
   /**
    * Has a shard on a crowded loop change places with one of another loop. A shard keeps its loop
-   * wherever it goes, so once the nodes are even, no single move can help.
+   * wherever it goes, so once the nodes are even, no single move can help. The loop that takes it
+   * must not be crowded in turn, since with more shards than loops some loop always is.
    */
   private boolean trade(int node) {
     for (Shard shard : draft.ledBy(node)) {
-      if (draft.leadingOnLoopOf(shard, node) <= CROWDED_LOOP || !mayTrade(shard)) {
+      if (draft.leadingOnLoopWith(shard, node) <= CROWDED_LOOP || !mayTrade(shard)) {
         continue;
       }
       List<Integer> before = shard.nodes;
       for (Shard other : partnersFor(shard)) {
+        if (!draft.fits(shard, other.nodes)
+            || !draft.fits(other, before)
+            || draft.leadingOnLoopWith(shard, other.nodes.getFirst()) > CROWDED_LOOP) {
+          continue;
+        }
         Change there = draft.traded(shard, other.nodes);
         draft.place(shard, there.nodes());
         Change back = draft.traded(other, before);
@@ -160,15 +167,18 @@ final class Leveller {
   private List<Shard> partnersFor(Shard shard) {
     return members.stream()
         .filter(node -> !node.equals(shard.nodes.getFirst()) && state.mayLead(node))
-        .sorted(Comparator.comparingDouble(node -> draft.leadingOnLoopOf(shard, node)))
+        .sorted(Comparator.comparingDouble(node -> draft.leadingOnLoopWith(shard, node)))
         .limit(TRIED)
         .flatMap(node -> draft.ledBy(node).stream())
         .filter(this::mayTrade)
         .toList();
   }
 
+  /** Half a trade does harm, and moving the directory's shard cuts a plan short. */
   private boolean mayTrade(Shard shard) {
-    return shard.movable && shard.nodes.stream().allMatch(n -> state.proven(n) && state.mayLead(n));
+    return shard.movable
+        && shard.spec.id() != Directory.SHARD
+        && shard.nodes.stream().allMatch(n -> state.proven(n) && state.mayLead(n));
   }
 
   /**

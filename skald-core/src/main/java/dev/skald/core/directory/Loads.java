@@ -4,6 +4,7 @@ import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
@@ -23,6 +24,9 @@ final class Loads {
 
   /** A node is deserted when it leads less than this part of what was planned for it. */
   private static final double DESERTED = 0.7;
+
+  /** A change in a shard's load of less than this part is a small one. */
+  private static final double DRIFT = 0.15;
 
   /** So few turns a second burden no node, and every shard counts for its part of them. */
   private static final double LEAST_TURNS_A_NODE = 200;
@@ -65,6 +69,7 @@ final class Loads {
     if (now - windowStart < WINDOW_MILLIS) {
       return false;
     }
+    streaks = Arrays.copyOf(streaks, state.nodes().size());
     if (reports.keySet().containsAll(state.topology().shards())) {
       weigh(state);
     }
@@ -74,10 +79,24 @@ final class Loads {
     if (Arrays.stream(streaks).allMatch(streak -> streak < LASTING_WINDOWS)) {
       return false;
     }
+    double[] expected = state.leading(planned);
+    planned = Weights.measure(state.topology(), shard -> revised(shard, expected));
     Arrays.fill(streaks, 0);
-    planned =
-        Weights.measure(state.topology(), s -> windows.stream().mapToDouble(w -> w.of(s)).sum());
     return true;
+  }
+
+  /**
+   * A shard keeps its weight unless it has changed by more than the windows differ. A node may stay
+   * overloaded for good, so small changes count only where the plan is wrong about an overload.
+   */
+  private double revised(ShardSpec shard, double[] expected) {
+    DoubleSummaryStatistics found =
+        windows.stream().mapToDouble(window -> window.of(shard)).summaryStatistics();
+    int leader = shard.nodes().getFirst();
+    boolean foreseen = (streaks[leader] >= LASTING_WINDOWS) == (expected[leader] > OVERLOAD);
+    double before = planned.of(shard);
+    double noise = found.getMax() - found.getMin() + (foreseen ? DRIFT * before : 0);
+    return Math.abs(found.getAverage() - before) > noise ? found.getAverage() : before;
   }
 
   private void weigh(ClusterState state) {
@@ -90,7 +109,6 @@ final class Loads {
     }
     double[] found = state.leading(measured());
     double[] expected = state.leading(planned);
-    streaks = Arrays.copyOf(streaks, found.length);
     for (int node = 0; node < found.length; node++) {
       boolean wrong = found[node] > OVERLOAD || found[node] < DESERTED * expected[node];
       streaks[node] = total >= least && wrong ? streaks[node] + 1 : 0;

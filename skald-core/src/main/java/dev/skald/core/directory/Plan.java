@@ -89,7 +89,7 @@ final class Plan {
     leaders = (int) members.stream().filter(n -> !state.nodes().get(n).leadsNothing()).count();
     trios = new Trios(state, earlier.trios());
     // A node is meant to have a loop for each shard that it leads.
-    draft = new Draft(state, Math.max(1, shardsPerNode));
+    draft = new Draft(state, members.size(), Math.max(1, shardsPerNode));
     splitsOn = new int[state.nodes().size()];
 
     once(this::weigh);
@@ -199,8 +199,11 @@ final class Plan {
         shard.movable = state.live().containsAll(shard.nodes);
       }
     }
-    if (shard.movable && !rebuildsHeld && !trios.suit(shard.nodes)) {
-      gather(shard);
+    if (shard.movable && !rebuildsHeld) {
+      resume(shard);
+      if (!trios.suit(shard.nodes)) {
+        gather(shard);
+      }
     }
     if (shard.movable && !state.mayLead(shard.nodes.getFirst())) {
       draft.place(shard, draft.bestLed(shard, shard.nodes).nodes());
@@ -215,24 +218,43 @@ final class Plan {
       if (state.takes(node) && !shard.nodes.contains(node) && !state.failed(shard.spec, node)) {
         List<Integer> next = Draft.replacing(shard.nodes, leaver, node);
         int unproven = state.proven(node) ? 0 : 1;
-        choice.offer(shard, next, unproven, trios.crowding(next), trios.straddle(next) ? 1 : 0);
+        int full = draft.hasRoom(node, shard) ? 0 : 1;
+        int astride = trios.straddle(next) ? 1 : 0;
+        choice.offer(shard, next, unproven, trios.crowding(next), full, astride);
       }
     }
     choice.make();
   }
 
-  /** Brings the shard into the trio that it was on its way to, or else the nearest. */
-  private void gather(Shard shard) {
-    Choice choice = new Choice();
+  /** Goes on with a move of several copies that has begun, since half of one gains nothing. */
+  private void resume(Shard shard) {
     List<Integer> destination = earlier.destinations().getOrDefault(shard.spec.id(), List.of());
-    for (List<Integer> trio : trios.all()) {
-      List<Integer> newcomers = Draft.without(trio, shard.nodes);
-      if (newcomers.stream().allMatch(n -> state.proven(n) && !state.failed(shard.spec, n))) {
-        boolean begun = newcomers.size() < Trios.SIZE && destination.containsAll(trio);
-        choice.offer(shard, trio, begun ? 0 : newcomers.size());
+    int left = Draft.without(destination, shard.nodes).size();
+    if (left > 0 && left < Trios.SIZE && trios.suit(destination) && mayTake(destination, shard)) {
+      draft.place(shard, destination);
+    }
+  }
+
+  /**
+   * Brings the shard to the nearest place that suits and fits it. Unless its copies are too close
+   * together, it waits for one that fits, and for its own trios to be whole.
+   */
+  private void gather(Shard shard) {
+    boolean urgent = trios.crowding(shard.nodes) > 0;
+    boolean whole = shard.nodes.stream().flatMap(n -> trios.of(n).stream()).allMatch(state::proven);
+    Choice choice = new Choice();
+    for (List<Integer> place : trios.placesFor(shard.nodes)) {
+      List<Integer> newcomers = Draft.without(place, shard.nodes);
+      boolean fits = draft.fits(shard, place);
+      if (mayTake(newcomers, shard) && (urgent || (whole && fits))) {
+        choice.offer(shard, place, fits ? 0 : 1, newcomers.size());
       }
     }
     choice.make();
+  }
+
+  private boolean mayTake(List<Integer> nodes, Shard shard) {
+    return nodes.stream().allMatch(node -> state.proven(node) && !state.failed(shard.spec, node));
   }
 
   /** Keeps the place with the least faults, which are compared in order, and then the cheapest. */

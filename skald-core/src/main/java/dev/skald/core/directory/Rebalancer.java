@@ -38,7 +38,10 @@ final class Rebalancer {
 
   /** The orders to give now. Those {@code underWay} are by shard, and must all still be allowed. */
   List<Order> next(ClusterState state, Map<Integer, Order> underWay) {
-    boolean outdated = plan == null || !plan.state().with(state.topology()).equals(state);
+    // New weights wait for the plan to end. They come faster than copies are made, and a part of a
+    // plan may leave things worse than they were.
+    boolean outdated =
+        plan == null || !plan.state().with(state.topology(), state.weights()).equals(state);
     if (!outdated && unfinished == null) {
       List<Order> orders = pursue(state, underWay);
       if (!orders.isEmpty() || !underWay.isEmpty()) {

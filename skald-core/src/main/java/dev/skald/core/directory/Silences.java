@@ -16,7 +16,7 @@ import java.util.Map;
  * restart of all the others. It counts no time in which the directory was down.
  */
 final class Silences {
-  /** A silence is stored each time that it has grown by this part of the wait. */
+  /** A silence is stored each time that it has grown by this part of the wait, and at its end. */
   private static final int STEPS = 16;
 
   private final BatchContext context;
@@ -35,18 +35,19 @@ final class Silences {
   }
 
   void record(Collection<NodeSpec> nodes) {
-
     long wait = census.rebuildAfter();
     long step = wait / STEPS;
     for (NodeSpec node : nodes) {
       long silence = node.state() == NodeSpec.State.REMOVED ? 0 : census.silence(node.id());
+      long counted = Math.min(silence, wait);
+      long change = Math.abs(counted - stored.getOrDefault(node.id(), 0L));
       if (silence < Census.SILENCE_MILLIS) {
         if (stored.remove(node.id()) != null) {
           context.rows.delete(key(node.id()));
         }
-      } else if (Math.abs(Math.min(silence, wait) - stored.getOrDefault(node.id(), 0L)) >= step) {
-        stored.put(node.id(), Math.min(silence, wait));
-        byte[] millis = new Output(10).varint(Math.min(silence, wait)).toBytes();
+      } else if (change >= step || (change > 0 && counted == wait)) {
+        stored.put(node.id(), counted);
+        byte[] millis = new Output(10).varint(counted).toBytes();
         context.rows.put(key(node.id()), new Row.Raw(millis));
       }
     }

@@ -158,6 +158,19 @@ final class Trios {
     return trioOf[node] == NONE ? List.of() : all.get(trioOf[node]);
   }
 
+  /** Where a shard on these nodes could go: to any trio, or by one copy if it keeps a spare. */
+  List<List<Integer>> placesFor(List<Integer> nodes) {
+    List<List<Integer>> places = new ArrayList<>(all);
+    if (nodes.stream().anyMatch(spares::contains)) {
+      all.stream()
+          .flatMap(trio -> Draft.without(trio, nodes).stream())
+          .flatMap(taker -> nodes.stream().map(leaver -> Draft.replacing(nodes, leaver, taker)))
+          .filter(this::suit)
+          .forEach(places::add);
+    }
+    return places;
+  }
+
   /** How much more fate these nodes share than a trio may. */
   int crowding(List<Integer> nodes) {
     return Math.max(0, state.clashes(nodes) - tolerance);

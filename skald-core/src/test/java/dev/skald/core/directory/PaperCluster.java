@@ -20,8 +20,6 @@ import java.util.function.ToDoubleFunction;
 
 /** A cluster that is only its map, and carries out each round of the planner's orders at once. */
 final class PaperCluster {
-  static final int SHARDS_A_NODE = 3;
-
   /** Where a node stands. */
   record Site(String zone, String rack, String machine) {
     static Site unlabelled(int node) {
@@ -38,21 +36,28 @@ final class PaperCluster {
   final Set<Integer> dead = new HashSet<>();
   final Set<Integer> saturated = new HashSet<>();
   Topology topology;
-  Rebalancer rebalancer = new Rebalancer(SHARDS_A_NODE, Intent.NONE, () -> 0);
+  Rebalancer rebalancer;
   int copies;
   int orders;
 
   /** The most shards that have had two replicas together, after any round. */
   long mostCrowded;
 
+  private final int shardsANode;
   private final IntFunction<Site> sites;
   private Loads loads = new Loads(Weights.EVEN, 0);
   private long now;
 
   PaperCluster(int size, IntFunction<Site> sites) {
+    this(size, 3, sites);
+  }
+
+  PaperCluster(int size, int shardsANode, IntFunction<Site> sites) {
+    this.shardsANode = shardsANode;
     this.sites = sites;
+    rebalancer = new Rebalancer(shardsANode, Intent.NONE, () -> 0);
     growTo(size);
-    topology = FirstPlacement.of(List.copyOf(nodes), SHARDS_A_NODE * size);
+    topology = FirstPlacement.of(List.copyOf(nodes), shardsANode * size);
   }
 
   void growTo(int size) {
@@ -68,7 +73,7 @@ final class PaperCluster {
 
   /** A new leader of the directory remembers only what is stored. */
   void failOver() {
-    rebalancer = new Rebalancer(SHARDS_A_NODE, Intent.read(stored(rebalancer.intent())), () -> 0);
+    rebalancer = new Rebalancer(shardsANode, Intent.read(stored(rebalancer.intent())), () -> 0);
     loads = new Loads(Weights.read(stored(loads.planned())), now);
   }
 
@@ -111,15 +116,20 @@ final class PaperCluster {
   int work(int seconds, ToDoubleFunction<ShardSpec> turns) {
     int before = orders;
     for (int i = 0; i < seconds; i += (int) (Loads.WINDOW_MILLIS / 1000)) {
-      for (ShardSpec shard : topology.shards()) {
-        boolean refusing = saturated.contains(shard.nodes().getFirst());
-        loads.report(shard, (long) turns.applyAsDouble(shard), refusing);
-      }
-      now += Loads.WINDOW_MILLIS;
-      loads.review(state(), now);
+      report(turns);
       settle();
     }
     return orders - before;
+  }
+
+  /** Lets one window of measurement pass. */
+  void report(ToDoubleFunction<ShardSpec> turns) {
+    for (ShardSpec shard : topology.shards()) {
+      boolean refusing = saturated.contains(shard.nodes().getFirst());
+      loads.report(shard, (long) turns.applyAsDouble(shard), refusing);
+    }
+    now += Loads.WINDOW_MILLIS;
+    loads.review(state(), now);
   }
 
   /** What the busiest node leads, as a multiple of the mean. */
@@ -129,10 +139,9 @@ final class PaperCluster {
 
   /** What the busiest event loop leads under even load, as a multiple of the mean. */
   double busiestLoop() {
-    double[] loops = new double[SHARDS_A_NODE * nodes.size()];
+    double[] loops = new double[shardsANode * nodes.size()];
     for (ShardSpec shard : topology.shards()) {
-      loops[SHARDS_A_NODE * shard.nodes().getFirst() + shard.slot() % SHARDS_A_NODE] +=
-          shard.share();
+      loops[shardsANode * shard.nodes().getFirst() + shard.slot() % shardsANode] += shard.share();
     }
     return Arrays.stream(loops).max().orElseThrow() * loops.length;
   }
