@@ -118,7 +118,7 @@ def judge_route(when):
 
 builds = {number: build("Orders.java", number) for number in (1, 2)}
 c = Cluster("Orders", builds[1], jvm=QUICK_JVM, start=not DISKS)
-upsets = DISKS and Upsets(c)
+upsets = DISKS and Upsets(c, builds[2])
 cursors = {type: c.ask("GET", "/v1/changes/" + type)[1]["next"] for type in ("order", "sale")}
 for first in range(0, SEEDED, 500):
     need(c.call("order/seeder/seed", {"first": first})[0] == 200, "no orders were made")
