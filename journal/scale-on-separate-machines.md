@@ -70,3 +70,42 @@ three seconds in that cluster, and any hand-over between the notice and the cut 
 
 That run answered question 5: the hosts carried their share, at 70% busy with 16% stolen. It has no audit, because our script killed the directory's new leader as well as its old one, and that shard
 then rightly stopped.
+
+## Question 1: does the rate hold?
+
+This build was main of a quarter of an hour before 73b1015b, with that commit and 74ca386d. Three rounds ran on the same 100 machines, with 750 checkouts under way for each host.
+
+| checkouts a second for each host | the three rounds | median |
+| --- | --- | --- |
+| The new engine, among 100 | 2,060; 1,950; **830** | 1,950 |
+| 0.1.0, among 100 | 1,120; 990; **1,830** | 1,120 |
+| The new engine, among 12 | 2,680; 2,920; 2,890 | 2,890 |
+| 0.1.0, among 12 | 2,210; 2,320; 2,170 | 2,210 |
+
+**Both targets are missed: 67% against 80%, and 1.7 times 0.1.0 against 2. The third round went the other way.** Every client's audit passed, with one object in 500 read back. One machine was lost late in the
+third round, so the last figure is for seven clusters.
+
+Among 100, the worst machine of the minute decides more than the build does. In the bad round, the three hosts of one trio lost 18%, 28% and 47% of their time. They passed their shards around, and two of them each refused 15,000 starts a second.
+A refusal costs a leader two frames, and a hold of some tens of milliseconds filters little when it is spread over 100 gateways. The better rounds had 10 to 20% of the hosts marked as slow at any time. Moving a shard out of a slow trio,
+and holds that grow with what a leader refuses, are what we would try next.
+
+## Question 2: the peak on twelve hosts of 4 cores
+
+Trials of 60 to 110 s came first, on bd39e769, over a million wallets.
+
+| loops and shards | checkouts' p50, ms | p99 for each 10 s once warm, ms |
+| --- | --- | --- |
+| 3 and 36 | 147 to 182 | 307 to 489 |
+| **2 and 24** | 125 to 145 | 221 to 287 |
+| 3 and 36, with the Java client and HTTP/2 to the provider, while one host lost 38% of its time | 146 to 172 | 1,442 to 4,653 |
+| 2 and 24, with prefixes, in the last 30 s | 80 to 91 | 154 to 188 |
+| 2 and 48, with a node killed later | It fell behind while the load was still climbing. | |
+
+In the last, one host had 9,000 calls in flight over HTTP/1.1, and the provider could open only 20,000 files, so the rig may be to blame. Later runs used HTTP/2. That audit ended with
+"the cluster never answered 1 reads", which counts as a broken promise. We had left the killed node among those that it read through, and it gives up after six tries at random nodes, which explains it but does not prove it.
+
+The first long run used question 1's build, and every promise held. For seven minutes the p50 was 156 to 218 ms and the p99 mostly 320 to 650. The last reminder fired after 35 s. A host's death left a gap of 1.5 s, and then p99s of 279 to 1,122 ms.
+From 700 s on, the two clients of one machine fell far behind while the other two did not. That machine had lost 1,950 CPU-seconds to its neighbours. In all, 1.08 of 23.7 million checkouts were not accepted.
+
+**The rebuild did far too much.** Six replicas were lost. In the ten minutes after `rebuildAfter`, the directory made 33 copies of about 2 GB, moved one shard five times, and was still going with no load. It had then emptied one of the dead
+host's partners, and filled another host with 20 GB where the mean was 12. cceb426d mends that, and has not run on separate machines.
