@@ -202,6 +202,29 @@ class RebalancerTest {
     assertThat(cluster.copies).isZero();
   }
 
+  /** Each move of the directory's own shard begins a new leadership, and so a new plan. */
+  @Test
+  void aShardOnItsWayToASpareGetsThereThoughEachMoveHasANewPlan() {
+    PaperCluster cluster = new PaperCluster(3, Site::unlabelled);
+    cluster.topology = FirstPlacement.of(List.copyOf(cluster.nodes), 2);
+    cluster.growTo(7);
+    ShardSpec first = cluster.topology.shards().getFirst();
+    cluster.topology =
+        cluster.topology.with(
+            List.of(
+                first.lowerHalf().movedTo(List.of(0, 1, 2)),
+                first.upperHalf().movedTo(List.of(3, 4, 5)),
+                cluster.topology.shards().getLast().movedTo(List.of(1, 0, 2))));
+
+    for (int move = 0; move < 6; move++) {
+      cluster.rebalancer = new Rebalancer(0, cluster.rebalancer.intent(), () -> 0);
+      cluster.carryOutARound();
+    }
+
+    assertThat(cluster.topology.shardOf(0).nodes()).contains(6);
+    assertThat(cluster.copies).isEqualTo(3);
+  }
+
   @Test
   void noNodeTakesMoreThanTwoCopiesAtOnce() {
     PaperCluster cluster = new PaperCluster(21, Site::unlabelled);
