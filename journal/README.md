@@ -156,7 +156,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [The final checks](final-check.md) | Safety held in both releases, but service was slow to return after some faults. |
 | [Tests that passed by luck](lucky-tests.md) | A test with one seed shows little until it has been run on others. |
 | [Tests that can fail](tests-that-can-fail.md) | Compile only what a planted bug changes, and name a test wherever seeds catch it rarely. |
-| [Sweeping seeds for 0.2.0](seed-sweep.md) | One seed in 270,000 showed that a shard must resend even to itself. |
+| [Sweeping seeds](seed-sweep.md) | One seed in 270,000 showed that a shard must resend even to itself. |
 | [A stranger's reading](a-strangers-reading.md) | The manual stated every rule, but never followed one request through them. |
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
 | [Packages, and the search for code to delete](packages.md) | Large packages could be cut along layers, but almost no code was dead or copied. |

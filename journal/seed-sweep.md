@@ -57,3 +57,36 @@ These ran on crowded cores, at 200 to 230 ms of CPU for each seed.
   The audit is right, and is unchanged.
 
 Seeds 31064298 and 31024707 pass with the fix of 6f556397, though they are no longer the same runs.
+
+## Sweeps for 0.4.0
+
+These ran on crowded cores, at 144 to 258 ms of CPU for each seed. Three sweeps that were stopped early are not counted, and had shown no failure.
+
+| commit | first seeds | seeds | failed |
+| --- | --- | --- | --- |
+| bd39e769 | 440,400,000 | 3,535 | 1 |
+| c83437e0 | 440,600,000 | 2,408 | none |
+| bb76d2ba | 440,800,000, 445,000,000, 445,200,000 and 446,000,000 | 63,607 | 15 |
+| 50d73dfd | 441,000,000, 445,400,000 and 446,200,000 | 36,174 | 4 |
+| f20920c0 | 445,600,000, 446,400,000 and 446,600,000 | 53,515 | 7 |
+| cceb426d, which has every fix | 447,200,000 | 44,286 | none |
+
+The goal was 100,000 on the final code, and time ran out. Three of the six causes showed only once or twice in 159,239 seeds, so the last sweep could have missed others as rare.
+
+| seeds | for example | whose mistake | cause |
+| --- | --- | --- | --- |
+| 2 | 445400490 | Skald's | [A filling dropped an ended saga from its indexes](bugs/refill-drops-ended-saga.md). |
+| 6 | 446209626 | Skald's | The directory's own shard moved to and fro for ever. Each of its moves begins a new plan, which forgot a destination that included a spare. |
+| 12 | 440403035 | The audit's | [It took a former leader's permit for a leak](bugs/audit-before-attempt-ends.md). |
+| 5 | 446004842 | The audit's | It freed the quarantines before its last waits, in which a replica that had seen a hang could come to lead. It now waits first. |
+| 1 | 446215710 | The audit's | It looked up an index 14 ms after another load's audit had ended a saga. It now lets the entries arrive. |
+| 1 | 445402848 | The simulated operator's | It retried only a shard's first 100 stalled items, and the quarantine that they waited for came after them. It now reads 1,000. |
+
+Each of the 27 passes on its own commit with the fixes put ahead of its classes. For the six moves, that was a small fix which we then dropped, since
+[a wider one](bugs/rebalancing-empties-a-node.md) had the same rule. `RebalancerTest` has their case, which failed before either and passes with each.
+We first blamed the evening out of event loops, which was new. A print of each planned change showed that it took no part.
+
+### A seed could not be made much cheaper
+
+The profile is flat. No method has 2% of the samples, the nodes' loops have 73%, and the audit of the disks has 7%.
+Huge pages, compact headers and a fixed heap gave 317 ms a seed against 323, over the first 800 seeds of a starved JVM. Nothing was changed.

@@ -35,7 +35,7 @@ We then ran those that simulate a cluster on shifts 1 and 2 too. Each named test
 | lost-parcels-awaited | 10 | existing |
 | release-never-leaves | 1, after 151 s | existing |
 
-The slowest of the rest took 33 seeds, against a limit of 2,000.
+The slowest of the rest took 33 seeds, against a limit of 2,000. With three new patches, all 134 were caught on 2ac00a7c, in 16 minutes of CPU and 3.3 minutes on ten shared cores.
 
 ## Open bugs
 
@@ -48,7 +48,7 @@ Writing a symptom down showed at once that `AdmissionTest`'s was not the one tha
 
 `bin/properties` runs every test that uses `Cases`. Eight more classes, which had seeds of their own, now follow it.
 
-It found one mistake, in `LogRecoveryTest`'s model. The log was cleared at 7, entry 7 was written again and not synced, and a restart lost it. That is allowed, but the model
+In 20 runs, three failed from one mistake, in `LogRecoveryTest`'s model. The log was cleared at 7, entry 7 was written again and not synced, and a restart lost it. That is allowed, but the model
 took the empty log for the later state with its entry trimmed. The rule about trimming now helps to choose the state. 75,000 fresh cases then passed.
 
 ## `PoisonTest`
