@@ -60,7 +60,7 @@ Seeds 31064298 and 31024707 pass with the fix of 6f556397, though they are no lo
 
 ## Sweeps for 0.4.0
 
-These ran on crowded cores, at 144 to 258 ms of CPU for each seed. Three sweeps that were stopped early are not counted, and had shown no failure.
+These ran on crowded cores, at 144 to 258 ms of CPU for each seed. Three sweeps that were stopped early are not counted.
 
 | commit | first seeds | seeds | failed |
 | --- | --- | --- | --- |
