@@ -109,3 +109,17 @@ From 700 s on, the two clients of one machine fell far behind while the other tw
 
 **The rebuild did far too much.** Six replicas were lost. In the ten minutes after `rebuildAfter`, the directory made 33 copies of about 2 GB, moved one shard five times, and was still going with no load. It had then emptied one of the dead
 host's partners, and filled another host with 20 GB where the mean was 12. cceb426d mends that, and has not run on separate machines.
+
+## Question 7: 450 one-core hosts
+
+At de2d89ee, on the fastest 450 of 469 machines. [Sizing](../docs/sizing.md#450-hosts-of-one-core) has the figures. Ten clients had shops of their own, and all ten audits passed, with one object in 100 read back. No node logged an error.
+**The rate was kept, and the target of 250 ms was missed a hundredfold.** The wave was 45 nodes of different trios, which our script restarted. `skald restart` did not choose it.
+
+- The p99 was about 200 ms at 450 checkouts a second, and already 20 s at 2,000, while hosts were only half busy. We did not find out why. On a network of this size, these machines delay a packet to a peer that has had none for half a minute, sometimes by seconds,
+  and that is the load at which every pair begins to talk. The logs hold over 83,000 warnings that a peer does not answer.
+- At the peak, the average host made 1,250 writes a second, and was 74% busy with 20% stolen. The worst made 3 to 36 rounds a second, and refused up to 10,000 requests a second. That is the collapse of question 1's bad round, on several trios at once.
+- The directory split 55 shards under that load. The hot item's host ran 6,000 turns a second and refused almost nothing, so the sale was not the limit.
+- The backup never got as far as its cut. Its faster search for shards is therefore untested at this size.
+- The provider counted 69,215 calls in one second, against the declared 40,000. Its own collector had just paused it for 3.0 s, in which it counted none. No other second passed the limit, and no two seconds averaged over 34,607.
+
+A slow leader that spends its time on refusals is the first thing to mend. Gateways should send it less the more it refuses.
