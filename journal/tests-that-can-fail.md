@@ -53,11 +53,13 @@ took the empty log for the later state with its entry trimmed. The rule about tr
 
 ## `PoisonTest`
 
-Only an election makes its counts vary, so they are exact on a lone node. Three nodes keep the bound by terms, for the handlers that never return.
-Those that return late left that test: they must get a core within three time-outs, and [once had no retry](bugs/late-retry-lost-with-leader.md). `LateHandlerTest` has them across a hand-over, in virtual time.
+Only an election makes its counts vary, so they are exact on a lone node. Three nodes keep the bound by terms.
+Handlers that return late must get a core within three time-outs, and [once had no retry](bugs/late-retry-lost-with-leader.md). `LateHandlerTest` has them across a hand-over, in virtual time.
 
 The handler that fills the heap at full speed [races the watchdog](application-mistakes.md#poison-messages), and a node that is short of CPU is known to lose. So that test asserted a speed.
-It left its shard without a leader in one CI run on a crowded machine, and now runs only with `-Dskald.idleMachine=true`. In its place, a handler takes a third of the heap at full speed and then slows down.
-It is stopped by the same code, and must cost no node. **CI no longer shows that the watchdog is quick enough.**
+It left its shard without a leader in one CI run on a crowded machine, and now runs only with `-Dskald.idleMachine=true`. Beside it, a handler takes a third of the heap at full speed and then slows down.
+It is stopped by the same code, and must cost no node.
+
+At first CI then skipped the race, and the late handlers ran only on the lone node. An independent tester judged that less strict. So they run on three nodes again, and CI runs the race last, when the machine is idle.
 
 The whole class, race included, then passed 12 runs of 12, three at a time on four crowded cores. So we did not reproduce either failure.

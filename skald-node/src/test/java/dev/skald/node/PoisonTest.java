@@ -192,15 +192,24 @@ public class PoisonTest {
   @Test
   void badHandlersAreQuarantinedWhereTheyFirstRunAndStopNoNode() throws Exception {
     start(3, "500ms");
+    serve(Poison.IS_SLOW_ONCE);
+    eventually(() -> assertThat(tastes(Poison.IS_SLOW_ONCE)).isEqualTo(1));
     long firstTerm = term();
-    serveUntilQuarantined(Poison.HANGS, Poison.ASKS_FOR_TOO_MUCH);
-    Thread.sleep(3000); // Time for a retry, which must not come.
+    serveUntilQuarantined(Poison.HANGS, Poison.ASKS_FOR_TOO_MUCH, Poison.IS_ALWAYS_SLOW);
+    eventually(() -> assertThat(runs(Poison.IS_ALWAYS_SLOW)).isGreaterThanOrEqualTo(2));
+    Thread.sleep(3000); // Time for a second automatic retry, which must not come.
+
+    eventually(
+        () ->
+            assertThat(quarantined()).containsOnly("HANGS", "ASKS_FOR_TOO_MUCH", "IS_ALWAYS_SLOW"));
 
     long hangs = runs(Poison.HANGS);
     long asks = runs(Poison.ASKS_FOR_TOO_MUCH);
+    long slow = runs(Poison.IS_ALWAYS_SLOW);
     long terms = 1 + term() - firstTerm;
     assertThat(hangs).isBetween(1L, Math.min(terms, 3));
     assertThat(asks).isBetween(1L, Math.min(terms, 3));
+    assertThat(slow).isBetween(2L, 2 * terms);
     assertThat(processes).allMatch(Process::isAlive);
   }
 
