@@ -2,7 +2,7 @@
 
 ## 0.4.0
 
-A tester, a model that did not write the code, listed the promises and checked them on real processes. The first pass was on **2a283918**, and the scripts ran on **89f1aeda**.
+A tester, a model that did not write the code, listed the promises and checked them on real processes. The first pass was on **2a283918**, the scripts ran on **89f1aeda**, and [the last pass](#the-last-pass) was on **c6484568**, after the last change to the runtime.
 
 **No promise about safety was broken. On crowded cores, the promise of a new leader within 2 s and [some other targets for time](#misses) were missed.**
 
@@ -62,6 +62,22 @@ Four scripts first lacked SeaweedFS or the npm registry, and passed once they ha
 | Missed occurrences fire as one | Those that only waited each fire, as the manual says. It fails with no fault, and on 0.3.0. | `outage-merges-occurrences`, which judges due times. |
 | Its planted random key must reach the service | The runtime now stalls such a retry. | Nothing. It reported the other nine planted faults. |
 
+### The last pass
+
+Faults were run again on c6484568, and on b780fba6, which builds from the same sources. The two whole sets of scripts were not, so they did not meet the last fixes, among them those to rebalancing and to indexes after `assume-lost`.
+
+| run | seed | size | safety | time |
+| --- | --- | --- | --- | --- |
+| `skald verify`, 11 faults | 775873419 | 53,942 checkouts | Held | **One of nine gaps missed its 2 s:** 2.8 s at a wipe, 6 s into the load. |
+| `single3` | 54355219 | 1,681,709 checks | Held | Ten takeovers' gaps were at most 2.1 s. The checker allows 2.6, for its probes' spacing. |
+| `chaos3` | 586377040 | 970,278 | Held | |
+| `power3` | 67027776 | 428,492 | Held | |
+| `single3`, on b780fba6 | 156990136 | 1,765,496 | Held | At most 2.4 s. |
+| `grow3`: nodes added and removed, on b780fba6 | 528214268 | 2,550,605 | Held | |
+| `churn5`: the same under constant faults, on b780fba6 | 1614040 | 1,642,739 | Held | |
+| Trees, fallbacks and indexes, with `DISKS=1` | | 912 trees; 3,242 sagas; 30,000 objects | Held | |
+| Six more checks: mixed work through faults and through moves, the Java client, webhooks, lost files and merged occurrences | | | Held | |
+
 ### Misses
 
 **Gaps in service** are in the table. They include refusals, and [starved nodes are a known issue](../docs/known-issues.md#after-a-failure). Gaps with no target were 13.5 s after `kill-all`, and 20.7 s around `short-history`.
@@ -87,7 +103,7 @@ Side by side on quieter cores, with the same seed, b780fba6 had 490 and 2.0 s, a
 | test | finding |
 | --- | --- |
 | `leased-permits-through-faults` | It passed, but can fail falsely. The promise is about departures, and its slack of a fifth on arrivals is none for a limit of 2. In `rates-bound-departures`, which allows no extra attempt, 3 and 109 requests arrived in a second in runs where at most 2 and 97 began. |
-| `PoisonTest`, e89e3f3c | Its counts are stricter, but **it covers less**. The handler that fills the heap at full speed runs only with a switch that nothing sets, and late handlers are tried only on one node. |
+| `PoisonTest`, e89e3f3c | Its counts were stricter, but it covered less: nothing ran the handler that fills the heap at full speed, and late handlers met only one node. By a reading, e4f3d20b brings both back, the first in CI. |
 | The simulation's last audit, a8d10c29 | As strict about what is left behind. It waits 15 s more if a permit is. |
 | `GrowthTest`, f025dafc | As strict. It waits 10 s more, but counts real leaders in place of preferred ones. |
 | `OwnItemsTest`, a145e747 | It follows an intended change: an `Optional` item may be null. |
