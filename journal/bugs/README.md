@@ -509,3 +509,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The audit took a former leader's permit for a leak](audit-before-attempt-ends.md)
 - [A passing test logged "No space left on device"](simulated-full-disk-looks-real.md)
 - [After one death, rebalancing emptied a live node and did not end](rebalancing-empties-a-node.md)
+- [Slow steps and schedules wait for spare time](slow-step-waits-for-bulk.md)
