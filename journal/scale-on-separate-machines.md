@@ -110,6 +110,21 @@ From 700 s on, the two clients of one machine fell far behind while the other tw
 **The rebuild did far too much.** Six replicas were lost. In the ten minutes after `rebuildAfter`, the directory made 33 copies of about 2 GB, moved one shard five times, and was still going with no load. It had then emptied one of the dead
 host's partners, and filled another host with 20 GB where the mean was 12. cceb426d mends that, and has not run on separate machines.
 
+### The two long runs
+
+These are the first run's periods:
+
+| period | checkouts' p50, ms | p99 for each 10 s, ms |
+| --- | --- | --- |
+| Twelve hosts, for seven minutes | 156 to 218 | 319 to 651, and four times 1,360 to 1,876 |
+| The reminders fire, the last after 35 s | 241 to 377 | 668 to 778 |
+| A host dies, with a gap in service of 1.5 s | 206 | 1,696 |
+| Eleven hosts, for three and a half minutes | 141 to 248 | 279 to 1,122 |
+
+Every checkout finished until then. In the last five minutes one client machine lost most of its CPU, and a fifth of the checkouts were not accepted, so they say nothing sure about the cluster.
+
+The second, which [the manual](../docs/sizing.md#the-peak) gives, ran to its end. Its build came before [the planner was mended](bugs/rebalancing-empties-a-node.md), and that fix has not run on separate machines.
+
 ## Question 7: 450 one-core hosts
 
 At de2d89ee, on the fastest 450 of 469 machines. [Sizing](../docs/sizing.md#450-hosts-of-one-core) has the figures. Ten clients had shops of their own, and all ten audits passed, with one object in 100 read back. No node logged an error.

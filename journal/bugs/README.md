@@ -510,3 +510,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A passing test logged "No space left on device"](simulated-full-disk-looks-real.md)
 - [After one death, rebalancing emptied a live node and did not end](rebalancing-empties-a-node.md)
 - [Slow steps and schedules wait for spare time](slow-step-waits-for-bulk.md)
+- [A filling dropped an ended saga from its indexes](refill-drops-ended-saga.md)

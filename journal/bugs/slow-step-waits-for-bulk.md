@@ -29,3 +29,5 @@ Now they are [bulk work](../bulk-work.md):
 - One channel with over 1 KiB of unconfirmed bulk can hold a shard's schedules to one slice a tick, and a message to that channel can end the slice. A silent receiver does so for 4 s, so a fault every 5 s leaves little time to catch up.
 
 A window for each kind of work, or holding back only what sends to the full channel, would narrow the rule. Neither was built, since each needs the floods measured again.
+
+The tester later ran both releases side by side on quieter cores. The latest schedule was then 2.0 s late against 1.2, and 490 sagas missed their deadlines against 442.
