@@ -64,6 +64,19 @@ Nodes of one cluster had different flags, on two cores each. `C2` is the optimis
 
 We had guessed that the depth was the cheap part, since tiny methods show in the profile. It gains nothing. With the JVM's own limits, a power cut's gap was 7.1 s and a restart at the peak left a p99 of 1.8 s, so ours stay.
 
+## The gain
+
+Searches for the highest rate took turns on one quiet machine:
+
+| | checkouts a second | CPU-µs at that rate |
+| --- | --- | --- |
+| 0.3.0 | 17,492; 19,075; 17,492 | 558; 522; 555 |
+| Before (bd39e769) | 41,602; 45,367; 43,444 | 218; 192; 201 |
+| With the writer's slice and [the new dealing of connections](dealing-connections.md) (0c97b06d) | 43,444; 47,376; 45,367 | 209; 195; 201 |
+
+Each pair gained one step of the search, or 4%, which is within the spread between pairs. The latencies above had led us to expect three or four times that.
+Two searches on another machine gave 38,149 and 47,376. The first lost 17 CPU-seconds to its neighbours.
+
 ## The trap above the top rate
 
 Three runs climbed to 44,000 a second within 26 s of a cold start. All fell behind on the way, and none caught up. Once the driver's connections are crowded it polls, and each checkout becomes several requests.
