@@ -45,7 +45,7 @@ public sealed interface Envelope {
     }
     int epoch = 0;
     if (kind == 15) {
-      epoch = in.varint() - 1;
+      epoch = Epochs.read(in);
       kind = in.u8();
     }
     return switch (kind) {
@@ -111,7 +111,7 @@ public sealed interface Envelope {
 
   /** Writes a message's kind, after its epoch if that is not 0, as it is until a restore. */
   private static Output begin(Output out, int kind, int epoch) {
-    return (epoch == 0 ? out : out.u8(15).varint(epoch + 1L)).u8(kind);
+    return (epoch == 0 ? out : Epochs.write(epoch, out.u8(15))).u8(kind);
   }
 
   /** A message for one of an object's handlers, which can be parked there until its turn. */

@@ -26,7 +26,7 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
     return switch (kind) {
       case 0 -> null;
       case OF_FIRST_EPOCH -> new ReplyTo(Address.read(in), in.name(), in.bytes(), 0);
-      case WITH_EPOCH -> new ReplyTo(Address.read(in), in.name(), in.bytes(), in.varint() - 1);
+      case WITH_EPOCH -> new ReplyTo(Address.read(in), in.name(), in.bytes(), Epochs.read(in));
       default -> throw new MalformedException("unknown kind of callback " + kind);
     };
   }
@@ -39,7 +39,7 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
     out.u8(replyTo.epoch == 0 ? OF_FIRST_EPOCH : WITH_EPOCH);
     replyTo.object.writeTo(out).string(replyTo.handler).bytes(replyTo.body);
     if (replyTo.epoch != 0) {
-      out.varint(replyTo.epoch + 1L);
+      Epochs.write(replyTo.epoch, out);
     }
   }
 
