@@ -2,7 +2,7 @@ package dev.skald.model.wire;
 
 /**
  * The versions of the encoding of everything that nodes store and send each other. Release 0.1.0
- * has version 1, 0.2.0 has version 2, 0.3.0 has version 3 and 0.4.0 has version 4. {@code
+ * has version 1, 0.2.0 has version 2, and so on up to 0.5.0, which has version 5. {@code
  * docs/compatibility.md} has the policy.
  *
  * <p>A node writes the version that its cluster has agreed on, which may be below {@link #newest}.
@@ -29,7 +29,7 @@ public final class Format {
 
   /** The newest version that this release reads and writes. */
   public static int newest() {
-    return 4;
+    return 5;
   }
 
   public static boolean isReadable(int version) {
