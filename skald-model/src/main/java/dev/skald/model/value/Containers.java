@@ -79,6 +79,13 @@ final class Containers {
         || SortedMap.class.isAssignableFrom(declared);
   }
 
+  static boolean refusesNulls(Class<?> declared) {
+    return declared == ArrayDeque.class
+        || declared == EnumSet.class
+        || ConcurrentMap.class.isAssignableFrom(declared)
+        || (sorts(declared) && isCollection(declared));
+  }
+
   static boolean isMap(Class<?> declared) {
     return declared == EnumMap.class || MAPS.containsKey(declared);
   }

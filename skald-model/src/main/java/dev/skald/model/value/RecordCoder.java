@@ -229,6 +229,13 @@ final class RecordCoder extends Coder {
         return coders.get(i).change(field.of(value), field.of(back)).in(field.name());
       }
     }
+    for (Field field : struct.ignored) {
+      if (!new RecordHandles.Ignored(field).same(value, back)) {
+        return new Fault(
+                "can't be stored: it has @JsonIgnore, so it would not come back equal. Remove that annotation, or make the component a method")
+            .in(field.name());
+      }
+    }
     return null;
   }
 }

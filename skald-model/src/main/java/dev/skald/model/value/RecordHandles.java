@@ -20,7 +20,11 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +35,26 @@ import org.jspecify.annotations.Nullable;
  * @param write {@code (ValueWriter, Object) void}: its fields, with commas between them, and then
  *     its {@link Check}
  * @param read {@code (ValueReader) Object}: exactly what {@code write} wrote
- * @param same {@code (Object, Object) boolean}: compares their stored fields
+ * @param same {@code (Object, Object) boolean}: compares their components
  * @param make {@code (Object[]) Object}: its constructor
  */
 record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, MethodHandle make) {
   /** The classes of field that are never boxed, by the suffix of their methods below. */
   private static final Map<Class<?>, String> UNBOXED =
       Map.of(long.class, "Long", int.class, "Int", boolean.class, "Boolean");
+
+  private static final Map<Class<?>, Object> BLANKS =
+      Map.of(
+          Unknown.class,
+          Unknown.NONE,
+          Optional.class,
+          Optional.empty(),
+          OptionalInt.class,
+          OptionalInt.empty(),
+          OptionalLong.class,
+          OptionalLong.empty(),
+          OptionalDouble.class,
+          OptionalDouble.empty());
 
   static RecordHandles of(Struct struct, List<Coder> coders) {
     MethodHandle constructor = constructorOf(struct.type());
@@ -79,6 +96,9 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
       Slot slot = new Slot("", Literal.of(new byte[0]), RawCoder.ANY);
       sames.add(filterArguments(slot.handle("sameUnknown"), 0, get, get));
     }
+    for (Field field : struct.ignored) {
+      sames.add(bound(new Ignored(field), "same"));
+    }
     MethodHandle no = answer(false);
     MethodHandle same =
         join(
@@ -112,7 +132,7 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
     if (type.isPrimitive()) {
       return Array.get(Array.newInstance(type, 1), 0);
     }
-    return type == Unknown.class ? Unknown.NONE : type == Optional.class ? Optional.empty() : null;
+    return BLANKS.get(type);
   }
 
   private static MethodHandle constructorOf(Class<?> record) {
@@ -182,6 +202,18 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
         // That proves nothing, since a constructor may sort in place a list that is only lent.
         out.doubtful = true;
       }
+    }
+  }
+
+  /** A component that is not stored, and so may be of any class. */
+  record Ignored(Field field) {
+    boolean same(Object a, Object b) {
+      return Objects.deepEquals(valueIn(a), valueIn(b));
+    }
+
+    private @Nullable Object valueIn(Object record) {
+      Object value = field.of(record);
+      return value != null ? value : blank(field.type().type());
     }
   }
 

@@ -22,6 +22,16 @@ public sealed interface StoredType {
   /** The declared class, which may be primitive. */
   Class<?> type();
 
+  /** Whether it is a container that goes by its members' natural order. */
+  default boolean sorts() {
+    return Containers.sorts(type());
+  }
+
+  /** Whether it is a container that can't hold a null. */
+  default boolean refusesNulls() {
+    return Containers.refusesNulls(type());
+  }
+
   /** The types directly inside it. */
   default List<StoredType> parts() {
     return switch (this) {
@@ -128,6 +138,10 @@ public sealed interface StoredType {
   final class Struct implements StoredType {
     private final Class<?> type;
     final List<Field> fields = new ArrayList<>();
+
+    /** Its components that have {@code @JsonIgnore}. They are compared, but not stored. */
+    final List<Field> ignored = new ArrayList<>();
+
     @Nullable Field unknown;
 
     Struct(Class<?> type) {

@@ -179,6 +179,9 @@ public final class TypeResolver {
         throw refusal(
             place,
             "@JsonIgnore would drop it, though the record's own JSON form may rely on it. Remove that annotation, or declare the record with app.storeAs");
+      } else {
+        struct.ignored.add(
+            field(component.getName(), i, new Raw(component.getType()), component, place));
       }
     }
     return struct;

@@ -37,6 +37,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -339,6 +340,23 @@ class ValueCodecTest {
     assertRefused(new Book(new ArrayDeque<>(), Set.of(1L), null), "\"any\"");
     assertRefused(new Book(null, null, new ConcurrentSkipListMap<>()), "\"levels\"");
     assertThat(roundTrip(new Heap(new PriorityQueue<>(List.of(3L, 1L)))).queue.peek()).isEqualTo(1);
+  }
+
+  @Test
+  void anIgnoredComponentIsRefusedUnlessItComesBackEqual() {
+    record Card(int loads, @JsonIgnore long cents, @JsonIgnore OptionalLong limit) {}
+    record Purse(List<Card> cards) {}
+    record Name(String text, @JsonIgnore int length) {
+      Name {
+        length = text.length();
+      }
+    }
+    Card blank = new Card(1, 0, OptionalLong.empty());
+
+    assertRefused(new Card(1, 500, OptionalLong.empty()), "\"cents\"", "@JsonIgnore");
+    assertRefused(new Purse(List.of(blank, new Card(1, 0, OptionalLong.of(5)))), "cards[1].limit");
+    assertThat(roundTrip(blank)).isEqualTo(blank);
+    assertThat(roundTrip(new Name("ada", 0)).length()).isEqualTo(3);
   }
 
   @Test
