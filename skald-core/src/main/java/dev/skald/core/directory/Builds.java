@@ -238,7 +238,7 @@ public final class Builds {
       Schema deployed = next.build().schema();
       if (next.forced() && !history.unreadableBy(deployed).isEmpty()) {
         // The operator is not asked about the same data again.
-        setHistory(Schema.empty().union(deployed));
+        setHistory(history.overruledBy(deployed));
       } else if (next.firm() && !history.commandsUnreadableBy(deployed).isEmpty()) {
         setHistory(history.withResultsOf(deployed)); // The sagas that held the old ones have ended.
       }

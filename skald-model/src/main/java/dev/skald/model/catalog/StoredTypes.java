@@ -24,7 +24,7 @@ record StoredTypes(Schema schema) {
         .forEach(
             (name, collection) ->
                 add(
-                    "the values of collection " + object.name() + "." + name,
+                    Schema.valuesOf(object.name(), name),
                     Use.ENTRY,
                     entryCodecs.apply(collection.valueType())));
   }

@@ -74,6 +74,10 @@ public record Schema(
     return "the state of " + objectType;
   }
 
+  public static String valuesOf(String objectType, String collection) {
+    return "the values of collection " + objectType + "." + collection;
+  }
+
   /** The object types that have a state here, as placed before there were prefixes. */
   public Placements byWholeKey() {
     SortedMap<String, Boolean> byPrefix = new TreeMap<>();
@@ -144,6 +148,24 @@ public record Schema(
     return rest.union(build);
   }
 
+  /** This history, without just those values for which {@code build} had to be forced. */
+  public Schema overruledBy(Schema build) {
+    Schema rest = union(empty());
+    build.values.forEach(
+        (what, next) -> {
+          if (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty()) {
+            rest.values.remove(what);
+          }
+        });
+    migrated.forEach(
+        (name, record) -> {
+          if (build.migrationsOf(name, record.storedNames) < record.migrations) {
+            rest.migrated.remove(name);
+          }
+        });
+    return rest.union(build);
+  }
+
   /** The commands whose results, in some form that they have had, {@code build} could not read. */
   public List<String> commandsUnreadableBy(Schema build) {
     List<String> commands = new ArrayList<>();
@@ -180,7 +202,27 @@ public record Schema(
             reasons.addFirst(lacksMigration(what, written(what).size() - 1));
           }
         });
+    for (String lacked : collectionsReplacedBy(build)) {
+      reasons.add(
+          "It lacks %s and adds another collection, which may be a rename. Keep the old one's Keyed."
+              .formatted(lacked));
+    }
     return reasons;
+  }
+
+  /** The collections that {@code build} lacks, of the object types to which it adds one. */
+  private List<String> collectionsReplacedBy(Schema build) {
+    return build.byWholeKey().byPrefix().keySet().stream()
+        .filter(type -> !build.collectionsLackedBy(this, type).isEmpty())
+        .flatMap(type -> collectionsLackedBy(build, type).stream())
+        .toList();
+  }
+
+  private List<String> collectionsLackedBy(Schema other, String objectType) {
+    return values.keySet().stream()
+        .filter(
+            what -> what.startsWith(valuesOf(objectType, "")) && !other.values.containsKey(what))
+        .toList();
   }
 
   private List<SortedSet<String>> written(String what) {

@@ -11,12 +11,19 @@ import java.util.SortedSet;
  *     an earlier release recorded the shape, since those told only the kind.
  * @param parts the ids of what it holds: a record's fields by name, a choice's members by tag, and
  *     otherwise under {@link #ITEM} and {@link #KEY}
- * @param names an enum's constants, or those fields of a record that are {@code @Added}
+ * @param names an enum's constants, those fields of a record that are {@code @Added}, or what a
+ *     container demands of its members
  */
 public record Shape(
     Kind kind, String type, SortedMap<String, String> parts, SortedSet<String> names) {
   public static final String ITEM = "*";
   public static final String KEY = "(key)";
+
+  /** Among a container's names, unless an earlier release recorded it without its demands. */
+  static final String CONTAINER = "(container)";
+
+  static final String SORTED = "(sorted)";
+  static final String NO_NULLS = "(no nulls)";
 
   /** The names are stored. */
   public enum Kind {

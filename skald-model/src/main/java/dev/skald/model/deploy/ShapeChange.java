@@ -77,13 +77,16 @@ final class ShapeChange {
     }
     Shape written = requireNonNull(writtenShapes.get(writtenId));
     Shape read = requireNonNull(readShapes.get(readId));
-    if (written.kind() == Kind.UNRECORDED || written.kind() == Kind.UNSTORABLE || readsAny(read)) {
+    if (written.kind() == Kind.UNRECORDED
+        || written.kind() == Kind.UNSTORABLE
+        || (readsAny(read) && written.kind() != Kind.MAYBE)) {
       return;
     } else if (read.kind() == Kind.MAYBE) {
-      compare(contentOf(writtenId, written), contentOf(readId, read), path);
-    } else if (written.kind() == Kind.MAYBE && !BOXES.containsKey(read.type())) {
-      compare(contentOf(writtenId, written), readId, path);
-    } else if (!fits(written, read) || mayBeNull(written, read) || keysChangeForm(written, read)) {
+      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path);
+    } else if (!fits(written, read)
+        || mayBeNull(written, read)
+        || keysChangeForm(written, read)
+        || holdsLess(written, read)) {
       unreadable.add(path.isEmpty() ? "/" : path);
     } else if (written.kind() == Kind.ENUM && read.kind() == Kind.ENUM) {
       lacked(written.names(), read.names()).forEach(name -> unreadable.add(path + "/" + name));
@@ -145,6 +148,13 @@ final class ShapeChange {
         && !BOXES.containsKey(written.type());
   }
 
+  /** A container that begins to sort may merge or reorder its members. */
+  private static boolean holdsLess(Shape written, Shape read) {
+    return written.kind() != Kind.ENUM
+        && written.names().contains(Shape.CONTAINER)
+        && !written.names().containsAll(read.names());
+  }
+
   /** A map is stored as an object if each key is a single value, and otherwise as pairs. */
   private boolean keysChangeForm(Shape written, Shape read) {
     return written.kind() == Kind.MAP
@@ -188,8 +198,11 @@ final class ShapeChange {
         .anyMatch(chain -> chain.contains(from) && chain.indexOf(from) < chain.indexOf(to));
   }
 
-  private static String contentOf(String id, Shape shape) {
-    return shape.kind() == Kind.MAYBE ? requireNonNull(shape.parts().get(Shape.ITEM)) : id;
+  private static String contentOf(String id, Map<String, Shape> shapes) {
+    Shape shape = requireNonNull(shapes.get(id));
+    return shape.kind() == Kind.MAYBE
+        ? contentOf(requireNonNull(shape.parts().get(Shape.ITEM)), shapes)
+        : id;
   }
 
   private static List<String> lacked(Set<String> names, Set<String> by) {

@@ -116,11 +116,13 @@ final class ShapeGraph {
           case Sequence items -> {
             node.type = items.isSet() ? "Set" : "List";
             node.parts.put(Shape.ITEM, nodeOf(items.item()));
+            addDemands(type, node);
             yield items.isSet() ? Kind.SET : Kind.LIST;
           }
           case Mapping map -> {
             node.parts.put(Shape.KEY, nodeOf(map.key()));
             node.parts.put(Shape.ITEM, nodeOf(map.value()));
+            addDemands(type, node);
             yield Kind.MAP;
           }
           case Struct struct -> {
@@ -138,6 +140,16 @@ final class ShapeGraph {
           case Converted converted -> throw new IllegalStateException("It has its stored form's");
         };
     return node;
+  }
+
+  private static void addDemands(StoredType container, Node node) {
+    node.names.add(Shape.CONTAINER);
+    if (container.sorts()) {
+      node.names.add(Shape.SORTED);
+    }
+    if (container.refusesNulls()) {
+      node.names.add(Shape.NO_NULLS);
+    }
   }
 
   private void addField(Field field, Node record) {

@@ -28,10 +28,13 @@ import dev.skald.model.value.ValueTypes;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +210,16 @@ class SchemaTest {
     return Stream.of(
         arguments(new TypeReference<Integer>() {}, new TypeReference<Long>() {}),
         arguments(new TypeReference<Long>() {}, new TypeReference<BigDecimal>() {}),
+        arguments(new TypeReference<BigDecimal>() {}, new TypeReference<Optional<BigDecimal>>() {}),
+        arguments(new TypeReference<List<Zip>>() {}, new TypeReference<Optional<List<Zip>>>() {}),
+        arguments(new TypeReference<List<Zip>>() {}, new TypeReference<List<Optional<Zip>>>() {}),
+        arguments(new TypeReference<Object>() {}, new TypeReference<Optional<Object>>() {}),
+        arguments(new TypeReference<ArrayDeque<Zip>>() {}, new TypeReference<List<Zip>>() {}),
+        arguments(
+            new TypeReference<TreeSet<BigDecimal>>() {}, new TypeReference<Set<BigDecimal>>() {}),
+        arguments(
+            new TypeReference<TreeMap<BigDecimal, Zip>>() {},
+            new TypeReference<Map<BigDecimal, Zip>>() {}),
         arguments(new TypeReference<Float>() {}, new TypeReference<Double>() {}),
         arguments(new TypeReference<Two>() {}, new TypeReference<String>() {}),
         arguments(new TypeReference<UUID>() {}, new TypeReference<Optional<String>>() {}),
@@ -258,6 +271,43 @@ class SchemaTest {
   @Test
   void aRenameInACollectionsValueIsRefused() {
     assertThat(refusal(new Book(), new NextBook())).contains("zip");
+  }
+
+  record RenamedBook() {
+    static final Keyed<Zip> PLACES = new Keyed<>("places", Zip.class);
+  }
+
+  @Test
+  void aCollectionMayComeOrGoButNotBeRenamed() {
+    record Bare() {}
+
+    assertThat(refusal(new Book(), new RenamedBook())).contains("wallet.addresses", "rename");
+    assertThat(refusal(new Bare(), new Book(), new Bare())).isEmpty();
+  }
+
+  @Test
+  void aFieldThatMayBeAbsentMustStaySo() {
+    record Marked(@Nullable String zip) {}
+    record Wrapped(Optional<String> zip) {}
+    record Both(@Nullable Optional<String> zip) {}
+
+    assertThat(refusal(new Marked(null), new Zip(""))).contains("at /zip");
+    assertThat(refusal(new Marked(null), new Both(null), new Wrapped(Optional.empty()))).isEmpty();
+  }
+
+  @Test
+  void aForcedDeployForgetsOnlyWhatItCouldNotRead() {
+    record Before(Two status) {}
+    record After(One status) {}
+    App narrow = App.named("shop").object("a", new After(One.OPEN));
+    Schema first = of(App.named("shop").object("a", new Before(Two.OPEN)).object("b", WALLET));
+    Schema history = Schema.empty().union(first).overruledBy(of(narrow));
+
+    assertThat(history.unreadableBy(of(narrow))).isEmpty();
+    assertThat(history.unreadableBy(of(narrow.object("b", new Zip("")))))
+        .singleElement()
+        .asString()
+        .contains("the state of b");
   }
 
   record NextTill() {
