@@ -8,6 +8,7 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
+import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.backup.Backups;
 import dev.skald.node.backup.Peers;
 import dev.skald.node.backup.RestoringMark;
@@ -106,7 +107,8 @@ final class Node {
             TokenFile.ofAdmins(http.adminTokens()),
             () -> clusterMap.isRemoved(config.node()));
     // These mostly load classes and native code, so they go beside the recovery of the log.
-    CompletableFuture<Catalog> catalog = meanwhile(() -> new Catalog(app));
+    CompletableFuture<Catalog> catalog =
+        meanwhile(() -> new Catalog(app, ApplicationCode.hashOfThisProcess()));
     CompletableFuture<Metrics> meters =
         meanwhile(() -> new Metrics(() -> resultOf(catalog).measures()));
     cleanUp.push(() -> meters.join().close());

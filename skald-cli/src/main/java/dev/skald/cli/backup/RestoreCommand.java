@@ -3,6 +3,7 @@ package dev.skald.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.cli.jvm.Example;
+import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.cli.local.AotCache;
 import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.ClusterOptions;
@@ -11,6 +12,7 @@ import dev.skald.cli.local.Preflight;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.port.DamagedException;
 import dev.skald.model.deploy.Manifest;
+import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.BucketAccess;
@@ -260,7 +262,13 @@ public final class RestoreCommand extends FolderCommand {
   private RestorePlan plan(ClusterFile cluster, BackupStore.Contents backup)
       throws IOException, InterruptedException {
     Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
-    return new RestorePlan(List.copyOf(changes), build);
+    // On separate machines, the nodes may get their code from an image.
+    String classpath = JavaCommand.classpathOf(cluster.model().command());
+    Long code =
+        cluster.separateHosts()
+            ? null
+            : ApplicationCode.hashOf(ApplicationCode.installedIn(classpath));
+    return new RestorePlan(List.copyOf(changes), build, code);
   }
 
   private ClusterFile restoreHere(BackupStore.Contents backup, BackupStore store)

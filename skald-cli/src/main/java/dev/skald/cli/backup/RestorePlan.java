@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes how the new cluster may differ from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
+ * @param code the hash of the code that the nodes will start on, or null if that is not known
  */
-record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build) {
+record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build, @Nullable Long code) {
   /**
    * Fills these nodes' data folders, which have been claimed. Fails if the build meets an obstacle.
    */
@@ -48,6 +49,9 @@ record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build) {
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
     restore.allowFor(Set.copyOf(changes));
+    if (code != null) {
+      restore.expect(code);
+    }
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
         new RestoredFolder(

@@ -54,6 +54,10 @@ public final class Restores {
    * @param endedAt when its recovery was ended
    */
   private record Loss(int number, long since, boolean namesKept, boolean moved, long endedAt) {
+    Loss renamed() {
+      return new Loss(number, since, false, moved, endedAt);
+    }
+
     Loss endedBy(long time) {
       return new Loss(number, since, namesKept, moved, Math.min(endedAt, time));
     }
@@ -121,6 +125,14 @@ public final class Restores {
     List<Loss> losses = new ArrayList<>(state.losses);
     losses.add(loss);
     save(new State(losses, state.epoch, releasedAt, state.history));
+  }
+
+  /** Another build leads the shard, and may not name calls as they were in what was lost. */
+  public void buildChanged() {
+    if (state.losses.stream().anyMatch(Loss::namesKept)) {
+      List<Loss> losses = state.losses.stream().map(Loss::renamed).toList();
+      save(new State(losses, state.epoch, state.releasedAt, state.history));
+    }
   }
 
   /** Tells a restored cluster from every other with the same past, or is 0. */

@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.backup.LastBuild;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.MapUpdate;
@@ -22,6 +23,7 @@ import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
@@ -29,6 +31,7 @@ public final class Restore {
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
   private final long history;
+  private OptionalLong code = OptionalLong.empty();
   private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
 
   /**
@@ -60,6 +63,11 @@ public final class Restore {
     changes.addAll(differences);
   }
 
+  /** Says which code its changes were judged by, so that a shard notices if it starts on other. */
+  public void expect(long hashOfCode) {
+    code = OptionalLong.of(hashOfCode);
+  }
+
   /** In the order of the backup's. */
   public List<ShardSpec> shards() {
     return List.copyOf(shards);
@@ -87,6 +95,7 @@ public final class Restore {
     Restores restores = new Restores(rows);
     restores.begin(backupAt, changes);
     restores.setHistory(history);
+    LastBuild.expect(rows, code);
     new Lineage(rows).restored();
     Position last = state.position();
     state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));

@@ -1,28 +1,24 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.backup.LastBuild;
 import dev.skald.core.context.Context;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
-import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.Output;
-import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
  * Goes through a shard once whenever another build leads it. Stalled work is tried again at once,
  * since this build may have what it lacked. Running sagas whose plan this build lacks are listed as
- * stalled, even those that only wait for a signal.
+ * stalled, even those that only wait for a signal. Calls in doubt no longer trust their names.
  */
 final class BuildChange {
   private static final int ROWS_PER_TICK = 128;
-  private static final Key LAST_BUILD = Key.of(Table.LAST_BUILD.key());
 
   private final Context context;
   private final Consumer<StalledWork.Item> retry;
-  private final byte[] digest;
   private final TableWalk stalledWalk;
   private final TableWalk sagaWalk;
   private boolean done;
@@ -38,19 +34,20 @@ final class BuildChange {
             Table.SAGA_INPUT,
             ROWS_PER_TICK,
             key -> sagas.listIfPlanIsMissing(Address.read(key.from(Table.OWNER_AT))));
-    digest = new Output(8).i64(context.env.catalog().digest()).toBytes();
-    Row.Raw last = context.rows.get(LAST_BUILD, Row.Raw::read);
-    done = last != null && Arrays.equals(last.bytes(), digest);
-    if (last != null && !done) {
+    if (LastBuild.differs(context.rows, context.catalog)) {
+      context.restores.buildChanged();
+    }
+    done = LastBuild.hasGoneThrough(context.rows, context.catalog);
+    if (!done) {
       // If the old build leads again before this pass ends, it must check the sagas begun since.
-      context.rows.delete(LAST_BUILD);
+      LastBuild.put(context.rows, context.catalog, false);
     }
   }
 
   void tick() {
     if (!done && stalledWalk.advance() && sagaWalk.advance()) {
       done = true;
-      context.rows.put(LAST_BUILD, new Row.Raw(digest));
+      LastBuild.put(context.rows, context.catalog, true);
     }
   }
 

@@ -52,9 +52,16 @@ public final class Catalog {
   private final AnswerTypes answerTypes;
   private final Manifest manifest;
   private final long digest;
+  private final long code;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
+    this(app, 0);
+  }
+
+  /** The same, for a build whose files have that {@link #code}. */
+  public Catalog(App app, long code) {
+    this.code = code;
     codecs = new Codecs(app);
     answerTypes = new AnswerTypes(codecs::versionOf);
     for (ObjectType<?> type : app.objects()) {
@@ -220,6 +227,11 @@ public final class Catalog {
     return manifest;
   }
 
+  /** A hash of the application's files, which shows changes that no manifest does, or else 0. */
+  public long code() {
+    return code;
+  }
+
   /** That of the {@link #manifest}. */
   public long digest() {
     return digest;
@@ -294,6 +306,12 @@ public final class Catalog {
   public @Nullable SagaModel saga(String type, int version) {
     var versions = sagas.get(type);
     return versions == null ? null : versions.get(version);
+  }
+
+  /** Every version of a saga's plan. */
+  public List<SagaModel> plansOf(String type) {
+    var versions = sagas.get(type);
+    return versions == null ? List.of() : List.copyOf(versions.values());
   }
 
   /** The plan of the children that a step runs. */

@@ -1,7 +1,9 @@
 package dev.skald.node.backup;
 
+import dev.skald.model.json.Json;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +47,22 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
       }
     }
     return new ApplicationCode(classpath, code);
+  }
+
+  /** A hash of the contents of these entries' files, wherever they lie. */
+  public static long hashOf(List<Path> entries) throws IOException {
+    List<Path> present = entries.stream().filter(Files::exists).toList();
+    return Json.fingerprint(
+        Json.write(new TreeSet<>(save(present, BackupStore::hashOf).files.values())));
+  }
+
+  /** Code that can't be read in full counts as new at every start. */
+  public static long hashOfThisProcess() {
+    try {
+      return hashOf(ofThisProcess());
+    } catch (IOException | UncheckedIOException unreadable) {
+      return ThreadLocalRandom.current().nextLong();
+    }
   }
 
   /** An entry's name in a cluster's folder, or in a backup. It may come from either. */
