@@ -9,11 +9,13 @@ import org.slf4j.LoggerFactory;
 /**
  * A file that says how far the log went when it was last at rest. Without it, a log whose end has
  * been zeroed, or whose last files are gone, would look like one that had never been longer. It is
- * only ever a lower bound, so a mark that is old, torn or missing does no harm.
+ * only a lower bound, so a mark that is old, torn or missing raises no false alarm. After a {@link
+ * Cut} it says how far the log must go before the loss is on record.
  */
 final class EndMark {
   private static final Logger LOG = LoggerFactory.getLogger(EndMark.class);
   private static final String NAME = "end";
+  private static final String DRAFT = "end.new";
 
   private final Disk disk;
   private final ByteBuffer block;
@@ -35,24 +37,29 @@ final class EndMark {
     }
   }
 
-  /** For a log that has been cut, and goes on from there. */
-  static void delete(Disk disk) throws IOException {
-    disk.delete(NAME);
+  /** Unlike {@link #save}, it leaves either the old mark or the new, and never a torn one. */
+  static void replace(Disk disk, LogFormat.End end) throws IOException {
+    new EndMark(disk).write(DRAFT, end);
+    disk.rename(DRAFT, NAME);
   }
 
   /** Takes the segment's frames to be durable. */
   void save(Segment newest) {
-    LogFormat.putEnd(block, new LogFormat.End(newest.sequence, newest.end), disk.blockSize());
     try {
-      Disk.File file = disk.open(NAME);
-      try {
-        file.write(0, block);
-        file.sync();
-      } finally {
-        file.close();
-      }
+      write(NAME, new LogFormat.End(newest.sequence, newest.end));
     } catch (IOException e) {
       LOG.debug("The log's end was not marked, which loses nothing", e);
+    }
+  }
+
+  private void write(String name, LogFormat.End end) throws IOException {
+    LogFormat.putEnd(block, end, disk.blockSize());
+    Disk.File file = disk.open(name);
+    try {
+      file.write(0, block);
+      file.sync();
+    } finally {
+      file.close();
     }
   }
 }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9]{12}\\.log");
-  private static final String SET_ASIDE = ".damaged";
   private static final int READ_AHEAD = 256 << 10;
 
   /** A segment that has been written to. */
@@ -33,8 +32,8 @@ final class Recovery {
     this.onlyCopy = onlyCopy;
   }
 
-  /** Fills the catalog, and describes any damage that cost part of the log. */
-  @Nullable String recoverInto(SegmentCatalog catalog) throws IOException {
+  /** Fills the catalog, and gives the cut that is due if damage has cost part of the log. */
+  @Nullable Cut recoverInto(SegmentCatalog catalog) throws IOException {
     try {
       List<String> names =
           disk.list().stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
@@ -51,8 +50,7 @@ final class Recovery {
       checkMark(catalog.newest());
       catalog.segments().forEach(segment -> opened.remove(segment.file));
       closeOpened();
-      clearAway(names);
-      return damage;
+      return clearAway(names);
     } catch (IOException | RuntimeException e) {
       catalog.segments().forEach(segment -> segment.file.close());
       closeOpened();
@@ -79,7 +77,7 @@ final class Recovery {
 
   /** Only the next segments in line, as yet unused, may follow the last used one. */
   private void checkEnd(List<String> names) {
-    long expected = used.isEmpty() ? 1 : used.getLast().segment().sequence + 1;
+    long expected = nextSequence();
     for (String name : names) {
       if (name.compareTo(Segment.name(expected)) >= 0) {
         if (!name.equals(Segment.name(expected)) || !unused.contains(name)) {
@@ -150,12 +148,9 @@ final class Recovery {
     LogFormat.End marked = EndMark.read(disk);
     LogFormat.End reached =
         newest == null ? new LogFormat.End(0, 0) : new LogFormat.End(newest.sequence, newest.end);
-    if (marked != null && marked.isBeyond(reached)) {
-      if (damage == null) {
-        boolean sameSegment = marked.sequence() == reached.sequence();
-        found(Segment.name(marked.sequence()), sameSegment ? reached.offset() : 0);
-      }
-      EndMark.delete(disk);
+    if (damage == null && marked != null && marked.isBeyond(reached)) {
+      boolean sameSegment = marked.sequence() == reached.sequence();
+      found(Segment.name(marked.sequence()), sameSegment ? reached.offset() : 0);
     }
   }
 
@@ -172,10 +167,10 @@ final class Recovery {
   }
 
   /** Takes out the files that are not kept, in an order that a crash can't turn into a gap. */
-  private void clearAway(List<String> names) throws IOException {
+  private @Nullable Cut clearAway(List<String> names) throws IOException {
     if (damage != null) {
       for (String name : disk.list()) {
-        if (name.endsWith(SET_ASIDE)) {
+        if (name.endsWith(Cut.SET_ASIDE)) {
           disk.delete(name);
         }
       }
@@ -184,13 +179,18 @@ final class Recovery {
     for (String name : names.subList(0, from)) {
       disk.delete(name);
     }
-    for (String name : names.subList(from + used.size(), names.size()).reversed()) {
-      if (unused.contains(name)) {
-        SegmentPool.retire(disk, name);
-      } else {
-        disk.rename(name, name + SET_ASIDE);
-      }
+    List<String> beyond = names.subList(from + used.size(), names.size());
+    if (damage != null) {
+      return new Cut(damage, nextSequence(), beyond, unused);
     }
+    for (String name : beyond.reversed()) {
+      SegmentPool.retire(disk, name);
+    }
+    return null;
+  }
+
+  private long nextSequence() {
+    return used.isEmpty() ? 1 : used.getLast().segment().sequence + 1;
   }
 
   private void found(String name, int offset) {

@@ -28,6 +28,7 @@ final class SegmentPool {
 
   // These belong to the one round of housekeeping that runs at a time.
   private final ArrayDeque<Segment> trimmed = new ArrayDeque<>();
+  private @Nullable Cut cut;
   private long nextSequence;
   private long freeFilesFrom;
 
@@ -48,7 +49,9 @@ final class SegmentPool {
       LogLimits limits,
       LogThreads threads,
       RandomGenerator random,
-      SegmentCatalog catalog) {
+      SegmentCatalog catalog,
+      @Nullable Cut cut) {
+    this.cut = cut;
     this.disk = disk;
     this.limits = limits;
     this.threads = threads;
@@ -158,6 +161,10 @@ final class SegmentPool {
   private void keepHouse() {
     try {
       while (takeRequest()) {
+        if (cut != null) {
+          cut.carryOut(disk);
+          cut = null;
+        }
         trim();
         if (wantsAnother()) {
           offer(prepare());

@@ -41,16 +41,16 @@ public final class WriteAheadLog {
       List<Integer> stores)
       throws IOException {
     SegmentCatalog catalog = new SegmentCatalog(limits.retained());
-    String damage = new Recovery(disk, onlyCopy).recoverInto(catalog);
-    if (damage != null) {
-      LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", damage);
+    Cut cut = new Recovery(disk, onlyCopy).recoverInto(catalog);
+    if (cut != null) {
+      LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", cut.damage());
     }
     found = Stream.concat(stores.stream(), catalog.inUse().stream()).distinct().sorted().toList();
-    boolean lost = damage != null || catalog.newest() == null;
+    boolean lost = cut != null || catalog.newest() == null;
     if (lost) {
       found.forEach(shard -> catalog.shard(shard).rebuilding = true);
     }
-    SegmentPool pool = new SegmentPool(disk, limits, threads, random, catalog);
+    SegmentPool pool = new SegmentPool(disk, limits, threads, random, catalog, cut);
     Runnable onSynced = () -> notifiers.forEach(SyncNotifier::synced);
     LogWriter writer = new LogWriter(disk, threads, catalog, pool, onSynced);
     shared = new ShardLog.Shared(catalog, writer, pool, threads);
