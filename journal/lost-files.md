@@ -73,8 +73,5 @@ All three then restarted without `log`, served nothing, and had all 48 once the 
 ## The price
 
 - Two replicas whose logs were both cut by damage used to go on, from whatever was left. They now wait for an operator.
-- The old comparison with the commit index also caught some cases of a lost store beside an *empty* disk. Those are outside the assumptions, and that case went with the rest.
-- Two replicas can both have cleared their logs, if the second did so while the first was left out. Should both restart when the third can no longer prove that, they wait with no file to put back, though the third has everything.
-  `StormTest` met this at seeds 14,810 and 19,446, of 20,000. Emptying one disk ends it with no loss, and the test does that. Avoiding it needs a second kind of mark, or a rebuilding member that stays out, and so can't help with an election.
-- A node that crashes between cutting a damaged log and its first write has no mark, and is an old disk like any other.
+- We first counted three more here, which were bugs: [a lost store beside an empty disk](bugs/lost-store-beside-empty-disk.md), [two cleared logs](bugs/two-cleared-logs-wait.md), and [a crash after a cut](bugs/crash-hides-cut-log.md).
 - A node whose log can't be written deletes no dropped store until it can.

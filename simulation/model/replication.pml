@@ -8,7 +8,8 @@
  * kept where it arrives: a leader remembers an acknowledgement, and a candidate a vote, while the
  * node that gave it restarts and forgets. An old disk holds any prefix of the log and any earlier
  * term. Only one disk is behind at a time, as the promises assume. Any number of replicas may
- * lose a store or a log, in any order, and may have it put back.
+ * lose a store or a log, in any order, and may have it put back. SECOND_DISK adds to LOSS an empty
+ * or old disk, wherever a replica can tell that it is the second bad one.
  */
 
 #define NO_BAR 1            /* A restarted replica votes by its own log. */
@@ -36,6 +37,11 @@
 #define MARK_ENDS_EARLY 23  /* It does so as soon as it has joined. */
 #define ANY_REPORT 24       /* It goes by the report of another that is rebuilding. */
 #define SPLIT_SKIPPED 25    /* The parent sends snapshots before the child has committed an entry. */
+#define EMPTY_IS_SOUND 26   /* A rebuilding replica goes by an empty disk. */
+#define EMPTY_TRUSTS_ANY 27 /* An empty disk goes by a rebuilding replica. */
+#define REMAINS_UNTOLD 28   /* A replica without its store reports nothing of its log. */
+#define COMMITS_GIVEN_UP 29 /* It clears commits that no peer has shown. */
+#define HASTY_RETURN 30     /* A member is taken back while the other follower has not caught up. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -82,6 +88,7 @@ typedef Replica {
   bit caughtUp;
   byte floor, heard, bar;  /* The restart guard. Peers that have reported are bits of `heard`. */
   byte away;               /* The length that its log had, while missing files can be put back. */
+  bit wholeLog;            /* What is missing is its store, so it can still see all of that log. */
   bit marked;              /* Its log says that it is rebuilding. */
   bit generation, founder; /* A move. */
   bit predates, pastSplit; /* A split, as the parent's replica on this node sees it. */
@@ -109,6 +116,10 @@ hidden byte i, k, out, changedAt, end, best;
   (peers(n, p) && member(n, r[n].generation) && member(p, r[n].generation))
 #define joined(n) (r[n].role != Starting && r[n].role != Absent)
 #define rebuilding(n) (r[n].away > 0 || r[n].marked)
+#define blank(n) (r[n].length == 0 && r[n].term == 0 && !rebuilding(n))
+#define positionAt(n, index) (termOf(r[n].entry[index]) * 8 + (index))
+#define reported(n) \
+  (r[n].wholeLog && FLAW != REMAINS_UNTOLD -> positionAt(n, r[n].away) : position(n))
 #define holds(n, p) \
   ((p) != (n) && member(p, 1) && min(r[p].commit, r[p].length) >= END && \
    kindOf(r[p].entry[END]) == LAST)
@@ -195,7 +206,7 @@ inline giveUpFiles(n) {
   :: r[n].away > r[n].length -> r[n].entry[r[n].away] = 0; r[n].away--
   :: else -> break
   od;
-  r[n].away = 0;
+  r[n].away = 0; r[n].wholeLog = 0;
   r[n].commit = min(r[n].commit, r[n].length)
 }
 
@@ -212,8 +223,13 @@ inline rebuild(n) {
 #endif
 }
 
+/* A report is as good as any if the other peer has all that n's log has. */
+#define believesEmpty(n) \
+  ((r[n].wholeLog && r[n].bar >= positionAt(n, r[n].away)) || FLAW == EMPTY_IS_SOUND)
 #define believes(n, p) \
-  (!rebuilding(n) || !rebuilding(p) || FLAW == ANY_REPORT || FLAW == LOSS_UNSEEN)
+  (FLAW == ANY_REPORT || FLAW == LOSS_UNSEEN || \
+   (rebuilding(n) -> !rebuilding(p) && (r[p].length > 0 || believesEmpty(n)) : \
+    !blank(n) || !rebuilding(p) || FLAW == EMPTY_TRUSTS_ANY))
 
 inline takeReport(n, p) {
   r[n].floor = max(r[n].floor, (r[p].away > 0 -> lastTerm(p) : r[p].term));
@@ -239,8 +255,17 @@ inline takeReport(n, p) {
         /* A sound disk that knows the third to be out does not wait for it on an old one's account. */
         assert(!(k && (spoilt == p || rebuilding(p)) && position(p) <= position(n)));
         r[n].heard = r[n].heard | (1 << p);
-        r[n].bar = max(r[n].bar, position(p))
+        r[n].bar = max(r[n].bar, reported(p))
      fi
+  fi;
+  if
+  :: r[n].heard == bothPeers(n) && r[n].wholeLog && r[n].bar < positionAt(n, r[n].commit) &&
+     FLAW != COMMITS_GIVEN_UP ->
+#ifndef MOVE
+     assert(spoilt != NOBODY); /* Lost files alone never cause this wait. */
+#endif
+     r[n].heard = 0; r[n].bar = 0
+  :: else
   fi;
   if
   :: r[n].heard == bothPeers(n) ->
@@ -347,7 +372,7 @@ inline changeSet(n, p) {
   :: else ->
      if
      :: out == NOBODY -> append(n, OUT + p)
-     :: out == p -> append(n, IN + p)
+     :: out == p && (r[3 - n - p].caughtUp || FLAW == HASTY_RETURN) -> append(n, IN + p)
      :: else
      fi
   fi
@@ -397,6 +422,9 @@ inline checkExclusion() {
   for (k : 0 .. 2) {
     findExcluded(k);
     if :: position(k) == best && out != k -> end = 1 :: else fi;
+    /* If both its peers have given up their files, it can tell one that the other is out. */
+    assert(rebuilding(k) || r[0].marked + r[1].marked + r[2].marked < 2 ||
+           (out != NOBODY && out != k && changedAt <= r[k].commit));
     /* Whoever can say that a member is out has had a part in every commit and election. */
     if
     :: out != NOBODY && out != k && changedAt <= r[k].commit && k != spoilt && !rebuilding(k) ->
@@ -458,6 +486,9 @@ end_:
 
   /* A restart. A leader sends before it syncs, so it may lose its own uncommitted entries. */
   :: atomic {
+#ifdef SECOND_DISK
+       (spoilt != n || blank(n)) && /* Once it has joined, a restart makes it an old disk. */
+#endif
        restarts < RESTARTS ->
        do
        :: r[n].role == Leader && r[n].length > 1 && termOf(r[n].entry[r[n].length]) == r[n].term &&
@@ -472,14 +503,33 @@ end_:
   /* A restart with a store or a log that is missing, cut or old. Any prefix may still be of use. */
   :: atomic {
        restarts < RESTARTS && r[n].role != Absent && member(n, r[n].generation) &&
-       r[n].length > 0 && r[n].away == 0 ->
+       r[n].length > 0 && r[n].away == 0 && spoilt == NOBODY ->
        select (kept : 0 .. r[n].length);
+       if :: kept < r[n].commit && !r[n].marked -> r[n].wholeLog = 1 :: skip fi;
        r[n].away = r[n].length; r[n].length = kept;
        kept = 0;
        restart(n)
      }
   /* The files are put back, which takes a restart that is not counted. */
-  :: d_step { r[n].away > 0 -> r[n].length = r[n].away; r[n].away = 0; guard(n) }
+  :: d_step { r[n].away > 0 -> r[n].length = r[n].away; r[n].away = 0; r[n].wholeLog = 0; guard(n) }
+#ifdef SECOND_DISK
+  /* Beside a replica that is rebuilding, a disk is emptied, or goes back behind its known commits. */
+#define unheardBy(p) (r[p].away > 0 && (r[p].heard & (1 << n)) == 0)
+#define seesEmpty(p) ((p) != n && (unheardBy(p) || (r[p].marked && r[p].away == 0)))
+#define seesOld(p) ((p) != n && unheardBy(p) && r[p].wholeLog && r[p].commit == r[p].away)
+  :: atomic {
+       restarts < RESTARTS && spoilt == NOBODY && !rebuilding(n) &&
+       rebuilding(0) + rebuilding(1) + rebuilding(2) == 1 &&
+       (seesEmpty(0) || seesEmpty(1) || seesEmpty(2)) ->
+       if
+       :: (seesOld(0) || seesOld(1) || seesOld(2)) && r[n].length > 1 && chosenLength > 1 &&
+          max(r[0].away, max(r[1].away, r[2].away)) >= r[n].length -> truncate(n, 1)
+       :: truncate(n, 0); r[n].term = 0; r[n].voted = 0
+       fi;
+       spoilt = n;
+       restart(n)
+     }
+#endif
 #else
   /* A restart from an old or empty disk. */
   :: atomic {

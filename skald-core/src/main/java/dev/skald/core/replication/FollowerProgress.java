@@ -93,6 +93,12 @@ final class FollowerProgress {
   /** As the follower last said. */
   private Readiness readiness = Readiness.FOLLOWING;
 
+  /** The last round that it answered as one that would campaign. */
+  private long caughtUpInRound = RaftMessage.NO_ROUND;
+
+  /** The last round that an earlier run of its process may have answered. */
+  private long restartedInRound = RaftMessage.NO_ROUND;
+
   /** The next entry to send. */
   private long next;
 
@@ -177,6 +183,15 @@ final class FollowerProgress {
     return readiness.electable() && level();
   }
 
+  void restarted() {
+    restartedInRound = inflights.lastRound();
+  }
+
+  /** Whether it has caught up since it last restarted. */
+  boolean caughtUp() {
+    return caughtUpInRound > restartedInRound;
+  }
+
   /** Whether it is behind, and has just been getting closer. */
   boolean copying() {
     return !level() && headway.gaining(context.now());
@@ -205,6 +220,9 @@ final class FollowerProgress {
     }
     long now = context.now();
     readiness = reply.readiness();
+    if (readiness.electable()) {
+      caughtUpInRound = Math.max(caughtUpInRound, reply.round());
+    }
     if (index > match) {
       match = index;
       lastHint = -1;

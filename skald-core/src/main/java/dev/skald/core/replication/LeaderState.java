@@ -244,15 +244,25 @@ final class LeaderState implements Role {
     }
   }
 
-  /** A member that answers is taken back at once, since until then it can stand in for nobody. */
+  /** A member that answers is soon taken back, since until then it can stand in for nobody. */
   private void takeBackIfHeard() {
     int excluded = log.inSync.excluded();
     if (context.peers.contains(excluded)
         && (progress(excluded).contact.answering() || progress(excluded).contact.answersTheOther())
+        && !needsProof(excluded)
         && mayChangeSet()) {
       LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);
       log.append(term, log.inSync.entry(excluded, false));
     }
+  }
+
+  /**
+   * Whether the other follower has yet to catch up after a start. It may have cleared its log on
+   * the proof that {@code excluded} is out, and would need that proof again after another.
+   */
+  private boolean needsProof(int excluded) {
+    return !log.inSync.counts(excluded)
+        && followers.stream().anyMatch(other -> other.peer != excluded && !other.caughtUp());
   }
 
   private void excludeIfSilent(FollowerProgress follower, FollowerProgress other) {

@@ -16,7 +16,11 @@ final class LogReplay {
   private static final long POLL_MILLIS = 5;
 
   /** How far the owner has got, and the entries after that. */
-  record Result(Position applied, List<Log.Entry> rest, Loss loss) {}
+  record Result(Position applied, List<Log.Entry> rest, Loss loss, Remains remains) {
+    Result(Position applied, List<Log.Entry> rest, Loss loss) {
+      this(applied, rest, loss, Remains.NONE);
+    }
+  }
 
   private final ReplicaContext context;
   private final Log log;
@@ -125,6 +129,34 @@ final class LogReplay {
               .formatted(stored.index(), log.firstIndex(), log.lastIndex(), last.index());
       throw new BeyondRepairException(context.spec.id(), found, null);
     }
-    done.accept(new Result(applied, rest, loss));
+    if (log.lastIndex() <= last.index()) {
+      done.accept(new Result(applied, rest, loss));
+    } else {
+      readRemains(
+          loss == Loss.STORE && !log.rebuilding(),
+          remains -> done.accept(new Result(applied, rest, loss, remains)));
+    }
+  }
+
+  /** A {@code complete} log has dropped only entries that a store had, which were committed. */
+  private void readRemains(boolean complete, Consumer<Remains> then) {
+    long committed = Math.max(log.committedIndex(), complete ? log.firstIndex() - 1 : 0);
+    locate(
+        log.lastIndex(),
+        log.term(),
+        end -> locate(committed, 0, commit -> then.accept(new Remains(end, commit, complete))));
+  }
+
+  private void locate(long index, int termIfGone, Consumer<Position> then) {
+    if (index < log.firstIndex()) {
+      then.accept(new Position(termIfGone, index));
+    } else {
+      context.read(
+          index,
+          0,
+          entries ->
+              then.accept(
+                  new Position(entries.isEmpty() ? termIfGone : entries.getFirst().term(), index)));
+    }
   }
 }

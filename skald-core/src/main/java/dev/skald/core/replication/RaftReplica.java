@@ -106,7 +106,7 @@ public final class RaftReplica implements Replica {
             from,
             result -> {
               guard.raiseFloor(leastTerm.applyAsInt(result.rest()));
-              startup.recovered(open(result), result.loss());
+              startup.recovered(open(result), result.loss(), result.remains());
               settle();
             })
         .start();
@@ -134,6 +134,7 @@ public final class RaftReplica implements Replica {
     guard.heard(node);
     if (message instanceof Probe probe) {
       startup.answer(node, probe, raft);
+      ifLeading(leading -> leading.progress(node).restarted());
       suspect(node); // A leader that probes has restarted.
       if (newGroup() && raft != null && raft.leader() == NOBODY) {
         raft.campaignSoon(); // The peer has only now started, and missed any earlier request.

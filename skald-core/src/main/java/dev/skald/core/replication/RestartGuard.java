@@ -53,6 +53,14 @@ final class RestartGuard {
 
   private boolean waived;
   private boolean onlySoundPeers;
+  private boolean passedOverAPeer;
+
+  /** Null unless the replica is rebuilding. */
+  private @Nullable Remains remains;
+
+  /** The peers that have told a rebuilding replica that they have nothing. */
+  private final Set<Integer> empty = new TreeSet<>();
+
   private boolean caughtUp;
 
   RestartGuard(List<Integer> peers, long nonce, int ownTerm) {
@@ -66,12 +74,38 @@ final class RestartGuard {
   }
 
   void take(int peer, Report report) {
-    if (report.nonce() != nonce || (onlySoundPeers && !report.sound())) {
+    if (report.nonce() != nonce) {
       return;
     }
-    if (!informed()) {
+    if (onlySoundPeers && !report.sound()) {
+      passedOverAPeer = true;
+      return;
+    }
+    boolean wasInformed = informed();
+    if (!wasInformed) {
       floor = Math.max(floor, report.term());
     }
+    if (remains != null && report.last().index() == 0) {
+      empty.add(peer);
+    } else {
+      believe(peer, report);
+    }
+    if (remains != null && !wasInformed) {
+      compareWith(remains);
+    }
+  }
+
+  private void compareWith(Remains own) {
+    // An empty disk may have had the only other copy of whatever the third replica lacks.
+    if (reported.values().stream().anyMatch(own::allWithin)) {
+      empty.forEach(peer -> reported.putIfAbsent(peer, Position.NONE));
+    }
+    if (informed() && excused.isEmpty() && !own.commitsWithin(bar())) {
+      forgetReports(); // One was of an old disk, which may yet be replaced by the true one.
+    }
+  }
+
+  private void believe(int peer, Report report) {
     reported.merge(peer, report.last(), RestartGuard::least);
     if (report.excluded() != peer && peers.contains(report.excluded())) {
       sufficient = sufficient == null ? report.last() : least(sufficient, report.last());
@@ -79,9 +113,25 @@ final class RestartGuard {
     useOwnProof();
   }
 
-  /** The replica is rebuilding, so it can't be the one that makes up for another's loss. */
+  /** The replica has lost files, and joins only once a peer has shown as much as {@code own}. */
+  void rebuilding(Remains own) {
+    remains = own;
+    trustOnlySoundPeers();
+  }
+
+  /**
+   * The replica is rebuilding or empty, so it can't be the one that makes up for another's loss.
+   */
   void trustOnlySoundPeers() {
     onlySoundPeers = true;
+    forgetReports();
+  }
+
+  boolean passedOverAPeer() {
+    return passedOverAPeer;
+  }
+
+  private void forgetReports() {
     reported.clear();
     sufficient = null;
   }

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>A replica that finds a {@link Loss} is rebuilding until it has caught up, and its log says so
  * from before anything is cleared. It goes only by peers that are not rebuilding, and keeps what it
  * has until it has heard enough from those. So the last copy of an entry is never given up.
+ * Meanwhile it reports its {@link Remains}, so that its peers don't go on without those either.
  */
 final class Startup {
   private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
@@ -33,6 +34,9 @@ final class Startup {
   /** What it has lost and not yet made good. */
   private Loss loss = Loss.NONE;
 
+  /** Where the entries end that it has, but can't use, until it gives them up. */
+  private Position unusable = Position.NONE;
+
   /** The write to the log that ended the rebuilding, if any. */
   private long rebuiltMark;
 
@@ -42,12 +46,15 @@ final class Startup {
   }
 
   /** The log has been replayed, so peers that were given an upper bound can have the truth. */
-  void recovered(RaftLog log, Loss found) {
+  void recovered(RaftLog log, Loss found, Remains remains) {
     context.become(Phase.PROBING);
     recovered = log;
     loss = found;
     if (loss != Loss.NONE) {
       LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss.words);
+      unusable = remains.last();
+      guard.rebuilding(remains);
+    } else if (context.log.term() == 0 && log.last().index() == 0) {
       guard.trustOnlySoundPeers();
     }
     guard.recovered(log.last(), log.inSync.provenOut());
@@ -74,6 +81,7 @@ final class Startup {
       }
     }
     recovered = null;
+    unusable = Position.NONE;
     return start;
   }
 
@@ -125,9 +133,12 @@ final class Startup {
       return "its only copy is lost";
     }
     var unheard = guard.unheard().stream().map(ReplicaContext::name).toList();
-    return loss == Loss.NONE
-        ? "waiting to hear from " + unheard
-        : "waiting for a sound replica on " + unheard + ", since " + loss.words;
+    if (loss != Loss.NONE) {
+      return "waiting for a sound replica on " + unheard + ", since " + loss.words;
+    }
+    return guard.passedOverAPeer()
+        ? "waiting for a sound replica on " + unheard + ", since it is empty"
+        : "waiting to hear from " + unheard;
   }
 
   void close() {
@@ -136,8 +147,8 @@ final class Startup {
 
   private Report report(Probe probe, RaftLog log) {
     int term = Math.max(context.log.term(), log.last().term());
-    return new Report(
-        probe.nonce(), term, log.last(), log.inSync.provenOut(), sound(), !context.cold());
+    Position last = unusable.compareTo(log.last()) > 0 ? unusable : log.last();
+    return new Report(probe.nonce(), term, last, log.inSync.provenOut(), sound(), !context.cold());
   }
 
   /**

@@ -39,9 +39,6 @@ final class Group {
   /** Sees every packet sent, and says whether to lose it. */
   Predicate<Packet> lose = packet -> false;
 
-  /** Whether any report has proved a member to be left out. */
-  boolean provedOneOut;
-
   int restores;
   long trace;
   private final PriorityQueue<Event> events =
@@ -208,7 +205,6 @@ final class Group {
           "whoever says that a member is out has had a part in every commit and election");
     }
     if (packet.message() instanceof RaftMessage.Report report && report.sound()) {
-      provedOneOut |= report.excluded() != Replica.NOBODY;
       check(!machine(from).logged.rebuilding, "whoever says that it is sound would after a crash");
     }
     if (lose.test(packet) || cut[from][to] || mishap()) {

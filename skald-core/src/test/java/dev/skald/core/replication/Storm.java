@@ -54,7 +54,6 @@ final class Storm {
     group.badLuck = 0;
     mend();
     group.pass(5000);
-    emptyOneOfTwoClearedDisks();
     group.await(15_000, group::level);
     group.pass(1000);
     group.commit(3, 8);
@@ -137,20 +136,6 @@ final class Storm {
         run.machine.missing.run();
         run.machine.missing = null;
       }
-    }
-  }
-
-  /**
-   * A second replica may clear its log while the first is left out, and both may then restart. They
-   * wait with no file to put back, so the runbook has one disk emptied. That must lose nothing.
-   */
-  private void emptyOneOfTwoClearedDisks() {
-    List<Run> cleared =
-        group.runs().stream()
-            .filter(run -> run.machine.missing == null && run.log.rebuilding())
-            .toList();
-    if (cleared.size() == 2 && group.provedOneOut) {
-      group.restart(cleared.getFirst().node, Machine.Backup.empty());
     }
   }
 

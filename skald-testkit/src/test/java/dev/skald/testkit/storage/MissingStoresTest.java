@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes start with their logs but not their stores, or the other way round. */
@@ -146,6 +147,67 @@ class MissingStoresTest {
     assertWaitsUntilTheDisksAreWhole();
   }
 
+  @ParameterizedTest
+  @CsvSource({"store,empty,1", "store,empty,5", "store,old,5", "log,empty,1"})
+  void norIfTheOtherCopyOfTheLastWritesWasOnABadDisk(String lost, String disk, int writes) {
+    List<SimStorage.Image> old = whole;
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    int leader = cluster.leaders().get(0).leader();
+    Node first = cluster.node(leader);
+    Node second = cluster.node((leader + 1) % 3);
+    cluster.node((leader + 2) % 3).crash();
+    Request add = Request.call("counter", "c", "add", Json.write(new Counter.Add("")), "");
+    for (int i = 0; i < writes; i++, added++) {
+      assertThat(cluster.ask(first, add).status()).isEqualTo(200);
+    }
+    first.crash();
+    second.crash();
+    SimStorage.Image before = first.disk().copy();
+    byte[] store = Exports.of(first.disk(), 0);
+    if (lost.equals("store")) {
+      loseStore(first);
+    } else {
+      loseLog(first);
+    }
+    if (disk.equals("empty")) {
+      second.disk().wipe();
+    } else {
+      second.disk().restore(old.get(second.index()));
+    }
+
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runFor(20_000);
+    assertThat(cluster.leaders()).isEmpty();
+    assertThat(cluster.status(first).toString()).contains("its " + lost + " is missing");
+
+    first.crash();
+    if (lost.equals("store")) {
+      first.disk().putStore(0, store);
+    } else {
+      first.disk().restore(before);
+    }
+    first.start();
+    assertAllIsThere();
+  }
+
+  @Test
+  void aLostStoreHealsBesideAnEmptyDiskIfTheThirdHasAllItsLog() {
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    int leader = cluster.leaders().get(0).leader();
+    Node first = cluster.node((leader + 1) % 3);
+    Node second = cluster.node((leader + 2) % 3);
+    first.crash();
+    second.crash();
+    loseStore(first);
+    second.disk().wipe();
+
+    first.start();
+    second.start();
+    assertAllIsThere();
+  }
+
   private void assertWaitsUntilTheDisksAreWhole() {
     for (int start = 0; start < 2; start++) {
       cluster.nodes().forEach(Node::start);
@@ -244,6 +306,29 @@ class MissingStoresTest {
   }
 
   @Test
+  void twoClearedLogsHealAfterBothTheirNodesRestart() {
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    int leader = cluster.leaders().get(0).leader();
+    Node first = cluster.node((leader + 1) % 3);
+    Node second = cluster.node((leader + 2) % 3);
+    Network.Trap toFirst = holdSnapshotsTo(first);
+    restartWithoutStore(first);
+    Runnable mend = cluster.network().isolate(List.of(first.index()));
+    cluster.time().runFor(5000); // It is left out.
+    Network.Trap toSecond = holdSnapshotsTo(second);
+    restartWithoutStore(second);
+    mend.run();
+    cluster.time().runFor(3000);
+
+    List.of(first, second).forEach(Node::crash);
+    toFirst.open();
+    toSecond.open();
+    List.of(first, second).forEach(Node::start);
+    assertAllIsThere();
+  }
+
+  @Test
   void twoLostStoresWaitUntilOneOfThoseDisksIsEmptied() {
     loseStore(cluster.node(1));
     loseStore(cluster.node(2));
@@ -276,6 +361,16 @@ class MissingStoresTest {
     return cluster
         .network()
         .trap(frame -> frame.kind() == Frames.Kind.REPLICATION && frame.bytes().length > 100);
+  }
+
+  private Network.Trap holdSnapshotsTo(Node node) {
+    return cluster
+        .network()
+        .trap(
+            frame ->
+                frame.to() == node.index()
+                    && frame.kind() == Frames.Kind.REPLICATION
+                    && frame.bytes().length > 100);
   }
 
   /** Gives the store that it had. */
