@@ -48,7 +48,7 @@ final class BackupFolder extends BackupStore {
     return new BackupFolder(root, lock);
   }
 
-  /** Writes nothing, so the folder may be read-only. */
+  /** Takes no lock, so the folder may be read-only. */
   static BackupFolder forReading(Path root) {
     return new BackupFolder(root, null);
   }
@@ -143,6 +143,7 @@ final class BackupFolder extends BackupStore {
   @Override
   protected void writeList(String path, String json) throws IOException {
     Folders.sync(root.resolve(FILES));
+    Folders.createPrivate(root.resolve(path).resolveSibling(".").normalize());
     Secrets.write(root.resolve(path), json);
   }
 

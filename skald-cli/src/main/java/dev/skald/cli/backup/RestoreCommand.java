@@ -89,6 +89,12 @@ public final class RestoreCommand extends FolderCommand {
           "Say that --app and --provider move no service to a host that lacks the old keys. Otherwise a changed setting has the calls in doubt listed.")
   private boolean sameHosts;
 
+  @Option(
+      names = "--no-calls-since",
+      description =
+          "Say that no cluster that was restored from an older backup has had its calls released. Otherwise such a restore has the calls in doubt listed.")
+  private boolean noCallsSince;
+
   @Mixin private BucketOptions bucketOptions = new BucketOptions();
 
   @Mixin private ClusterOptions options = new ClusterOptions();
@@ -138,7 +144,9 @@ public final class RestoreCommand extends FolderCommand {
   private Restored fromFolder(Path from) throws IOException, InterruptedException {
     try (BackupFolder folder = BackupFolder.forReading(from)) {
       String chosen = choose(folder);
-      return new Restored("backup " + chosen, restoreHere(folder.read(chosen), folder));
+      BackupStore.Contents backup = folder.read(chosen);
+      allowForOlderRestores(folder, backup);
+      return marked(folder, chosen, backup, restoreHere(backup, folder));
     }
   }
 
@@ -146,8 +154,9 @@ public final class RestoreCommand extends FolderCommand {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
       String chosen = choose(bucket);
       BackupStore.Contents backup = bucket.read(chosen);
+      allowForOlderRestores(bucket, backup);
       if (!nodesDownload()) {
-        return new Restored("backup " + chosen, restoreHere(backup, bucket));
+        return marked(bucket, chosen, backup, restoreHere(backup, bucket));
       }
       ClusterFile cluster = prepare(backup, bucket);
       RestoreFile file =
@@ -156,8 +165,31 @@ public final class RestoreCommand extends FolderCommand {
       for (ClusterFile.Node node : cluster.nodes()) {
         file.writeBeside(Path.of(node.config()));
       }
-      return new Restored("backup " + chosen, complete(cluster));
+      return marked(bucket, chosen, backup, complete(cluster));
     }
+  }
+
+  private void allowForOlderRestores(BackupStore store, BackupStore.Contents backup)
+      throws IOException {
+    List<String> older = noCallsSince ? List.of() : new RestoreMarks(store).olderThan(backup);
+    if (!older.isEmpty()) {
+      changes.add(Restores.Change.KEYS);
+      say(
+          "The older backup %s has been restored before, and that cluster may have made any call under another key. So every call in doubt will be listed and not sent. If its calls were never released, you can restore with --no-calls-since."
+              .formatted(older.getLast()));
+    }
+  }
+
+  private Restored marked(
+      BackupStore store, String chosen, BackupStore.Contents backup, ClusterFile cluster) {
+    try {
+      new RestoreMarks(store).add(chosen, backup);
+    } catch (IOException | ConfigException readOnly) {
+      warn(
+          "This restore could not be recorded among the backups. Once its calls are released, never restore a newer one from there, which could make them again: "
+              + readOnly.getMessage());
+    }
+    return new Restored("backup " + chosen, cluster);
   }
 
   private boolean nodesDownload() {

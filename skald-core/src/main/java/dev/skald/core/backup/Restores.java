@@ -44,7 +44,9 @@ public final class Restores {
     /** Its code may give calls other names. */
     NAMES,
     /** Its services may be at other hosts, which need not know the old keys. */
-    HOSTS
+    HOSTS,
+    /** Another cluster may have made any call under another key, even one that the backup holds. */
+    KEYS
   }
 
   /**
@@ -106,8 +108,9 @@ public final class Restores {
    * need not have lost anything.
    */
   public void begin(long since, Set<Change> changes) {
-    boolean namesKept = Names.haveSecret(rows) && !changes.contains(Change.NAMES);
-    boolean moved = changes.contains(Change.HOSTS);
+    boolean anyKey = changes.contains(Change.KEYS);
+    boolean namesKept = !anyKey && Names.haveSecret(rows) && !changes.contains(Change.NAMES);
+    boolean moved = anyKey || changes.contains(Change.HOSTS);
     add(new Loss(latest() + 1, Math.max(1, since), namesKept, moved, NOT_YET), NOT_YET);
   }
 
@@ -239,10 +242,15 @@ public final class Restores {
             && state.losses.stream().allMatch(loss -> loss.namesKept || loss.number <= epoch));
   }
 
-  /** Whether a call of that epoch may have been made at a host that is no longer the one in use. */
-  public boolean movedServices(int epoch) {
+  /**
+   * Whether a service may not know the key with which a call of that epoch is stored, though it has
+   * had the call. A loss that has kept neither names nor hosts vouches for no key.
+   */
+  public boolean doubtsStoredKey(int epoch, boolean hostsShareKeys) {
     return doubts(epoch)
-        && state.losses.stream().anyMatch(loss -> loss.moved && epoch < loss.number);
+        && state.losses.stream()
+            .anyMatch(
+                loss -> epoch < loss.number && loss.moved && !(hostsShareKeys && loss.namesKept));
   }
 
   /** Marks a key that has just been chosen, if the call may have had another in what was lost. */

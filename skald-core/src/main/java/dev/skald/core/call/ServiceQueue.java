@@ -283,9 +283,8 @@ final class ServiceQueue implements Row {
   Call get(Slot slot) {
     Call call = slot.call;
     Restores restores = context.restores;
-    if (restores.movedServices(call.epoch())
-        && call.id().status() == CallKey.Status.SOLE
-        && !keys().sharedByHosts()) {
+    if (restores.doubtsStoredKey(call.epoch(), keys().sharedByHosts())
+        && call.id().status() == CallKey.Status.SOLE) {
       call = call.with(call.id().with(CallKey.Status.MAY_HAVE_ANOTHER));
     }
     return call.doubtedSince(restores.doubtedSince(call.epoch()));

@@ -41,6 +41,7 @@ import tools.jackson.databind.JsonNode;
 public abstract class BackupStore implements AutoCloseable {
   protected static final String LISTS = "backups/";
   protected static final String FILES = "files/";
+  private static final String RESTORED = "restored/";
   protected static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}(-[0-9]{1,18})?");
 
   private static final DateTimeFormatter NAMES =
@@ -55,7 +56,7 @@ public abstract class BackupStore implements AutoCloseable {
       return shards.stream().mapToLong(shard -> shard.cut().number()).max().orElse(0);
     }
 
-    long time() {
+    public long time() {
       return shards.stream().mapToLong(shard -> shard.cut().time()).max().orElse(0);
     }
 
@@ -256,6 +257,15 @@ public abstract class BackupStore implements AutoCloseable {
 
   private static boolean isOwn(String name) {
     return name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z");
+  }
+
+  /** The names of the marks that restores have left. */
+  public List<String> restoreMarks() throws IOException {
+    return list(RESTORED);
+  }
+
+  public void addRestoreMark(String name) throws IOException {
+    writeList(RESTORED + name, "{}\n");
   }
 
   /** One of the files that a backup names. */
