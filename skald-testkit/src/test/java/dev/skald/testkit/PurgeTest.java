@@ -111,7 +111,13 @@ class PurgeTest {
     // At one page of eight rows in each tick, it would take over ten seconds.
     restartWith(
         new Settings(
-            Duration.ofHours(24), 16 << 20, 2, Duration.ofSeconds(8), 1 << 20, Integer.MAX_VALUE));
+            Duration.ofHours(24),
+            16 << 20,
+            2,
+            Duration.ofSeconds(8),
+            1 << 20,
+            Integer.MAX_VALUE,
+            Long.MAX_VALUE));
     new Reshaper(cluster).split(cluster.topology().shardOf(0));
     cluster.time().runFor(4000);
     assertThat(cluster.leaders().values())

@@ -1,5 +1,6 @@
 package dev.skald.core.backup;
 
+import dev.skald.core.memory.Budget;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
@@ -26,6 +27,8 @@ public final class Cuts {
 
   private final Rows rows;
   private final Runnable onBegin;
+  private final Budget.Account memory;
+  private long heldBytes;
   private LongConsumer onCommit = number -> {};
   private List<Runnable> held = new ArrayList<>();
 
@@ -35,7 +38,8 @@ public final class Cuts {
   private long committed;
 
   /** {@code onBegin} runs when the open batch becomes the last before a cut. */
-  public Cuts(Rows rows, Runnable onBegin) {
+  public Cuts(Rows rows, Runnable onBegin, Budget.Account memory) {
+    this.memory = memory;
     this.rows = rows;
     this.onBegin = onBegin;
     Row.Raw stored = rows.get(KEY, Row.Raw::read);
@@ -73,10 +77,12 @@ public final class Cuts {
   }
 
   /** Puts off a frame that is not {@linkplain #admits admitted}, until the open batch is sealed. */
-  public void hold(long stamp, Runnable takeIn) {
+  public void hold(long stamp, int bytes, Runnable takeIn) {
     reach(stamp);
-    if (held.size() < MOST_HELD) {
+    if (held.size() < MOST_HELD && memory.hasRoom()) {
       held.add(takeIn);
+      heldBytes += bytes;
+      memory.hold(heldBytes);
     }
   }
 
@@ -86,6 +92,8 @@ public final class Cuts {
       sealed = begun;
       List<Runnable> frames = held;
       held = new ArrayList<>();
+      heldBytes = 0;
+      memory.hold(0);
       frames.forEach(Runnable::run);
     }
   }

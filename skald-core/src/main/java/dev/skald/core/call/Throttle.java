@@ -3,6 +3,7 @@ package dev.skald.core.call;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.context.Context;
+import dev.skald.core.memory.Use;
 import dev.skald.core.state.Key;
 import dev.skald.model.catalog.ServiceModel;
 import java.util.ArrayList;
@@ -102,7 +103,7 @@ final class Throttle {
             ? 0
             : Math.min(
                 1000.0 * inherited / normalRate, (double) calls.usualPolicy().timeout().toMillis());
-    bodies = new BodyBudget(context.settings);
+    bodies = new BodyBudget(context.settings, context.account(Use.CALLS));
     ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
@@ -394,6 +395,7 @@ final class Throttle {
   void began(InFlightCall flight, CallQueue from) {
     inFlight++;
     flight.window.began(flight.markedAt, flight.weight);
+    bodies.addRecord(flight.weight);
     turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
     pacer.ceiling.marked(flight.markedAt);
     if (!flight.untried) {
@@ -411,6 +413,7 @@ final class Throttle {
   void ended(InFlightCall flight, Ending ending, long now) {
     inFlight--;
     flight.window.ended(flight.markedAt, now, flight.weight, ending);
+    bodies.addRecord(-flight.weight);
     admission.ended(flight.untried, !(ending instanceof Ending.Failed));
     if (permits != null) {
       permits.ended(flight);

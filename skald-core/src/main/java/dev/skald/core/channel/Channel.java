@@ -38,9 +38,13 @@ final class Channel {
   /** Whether the outbox has it on its list of those with a backlog. */
   boolean busy;
 
+  /** Whether the outbox has it in line for the {@link SendAllowance}. */
+  boolean inLine;
+
   private final BatchContext context;
   private final Leaders leaders;
   private final Backlogs backlogs;
+  private final SendAllowance.Share share;
 
   /** The parcels before this one may be sent. */
   private long committed;
@@ -91,7 +95,13 @@ final class Channel {
 
   /** The parcels of {@code backlog} before number {@code committed} may be sent at once. */
   Channel(
-      BatchContext context, Leaders leaders, Backlogs backlogs, Backlog backlog, long committed) {
+      BatchContext context,
+      Leaders leaders,
+      Backlogs backlogs,
+      Backlog backlog,
+      long committed,
+      SendAllowance allowance) {
+    share = allowance.new Share();
     this.context = context;
     this.leaders = leaders;
     this.backlogs = backlogs;
@@ -197,10 +207,21 @@ final class Channel {
     inbox.receiveOwn(backlog.spec, number, takeLiveBytes(), new Input(parcel));
   }
 
-  /** Sends what is due and fits, with the receipts that {@code inbox} owes to its receiver. */
-  void send(Inbox inbox, Output head) {
+  /** Whether it has so much to send that it needs the {@link SendAllowance}. */
+  boolean isHeavy() {
+    return backlog.bytes > FIRST_WINDOW;
+  }
+
+  /**
+   * Sends what is due and fits, with the receipts that {@code inbox} owes to its receiver. Gives
+   * false if it has stopped for want of allowance.
+   */
+  boolean send(Inbox inbox, Output head) {
     ChannelSpec spec = backlog.spec;
     while (hasDue()) {
+      if (isHeavy() && !share.pollForRoom()) {
+        return false;
+      }
       long number = firstUnsent();
       if (!awaitingReceipt) {
         awaitingReceipt = true;
@@ -222,6 +243,9 @@ final class Channel {
       int bytes = parcel.remaining();
       Output frame = new Output(head.size() + bytes).raw(head.array(), 0, head.size());
       noteSent(bytes);
+      if (isHeavy()) {
+        share.sent(bytes, context.loop.millis());
+      }
       frame.raw(parcel.array(), parcel.position(), bytes);
       if (number < urgent) {
         context.loop.sendUrgently(leader.node(), frame.finish());
@@ -229,6 +253,7 @@ final class Channel {
         context.loop.send(leader.node(), frame.finish());
       }
     }
+    return true;
   }
 
   private long takeLiveBytes() {
@@ -278,6 +303,7 @@ final class Channel {
       }
     }
     backlogs.confirm(backlog, handled, bytes);
+    share.limitTo(sentBytes);
   }
 
   private void confirmBulk(boolean promptly) {
@@ -330,6 +356,7 @@ final class Channel {
     due = Math.max(due, committedAtLastTick);
     committedAtLastTick = committed;
     backlog.resident.trim();
+    share.tick(now);
   }
 
   private void noteAnswers(long now) {

@@ -2,6 +2,8 @@ package dev.skald.core.channel;
 
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.frame.Frames;
+import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Use;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
@@ -34,7 +36,10 @@ import org.slf4j.LoggerFactory;
 public final class Inbox {
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
-  /** Beyond this, a lane drops parcels, which their senders still hold. */
+  /**
+   * Beyond this, or its part of the node's budget, a lane drops parcels, which their senders still
+   * hold.
+   */
   private static final int QUEUE_BYTES = 8 << 20;
 
   /** The most of a lane's parcels that wait for one which they have overtaken. */
@@ -106,11 +111,26 @@ public final class Inbox {
       Source source, Input messages, int start, int size, long at, Prefetch rows) {}
 
   private final class Queue {
+    final Budget.Account memory;
+    final Budget.Account overtakingMemory = context.account(Use.EARLY_PARCELS);
     final Congestion congestion = new Congestion(context.loop.millis());
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     final Lookahead ahead = new Lookahead();
     long bytes;
     long overtakingBytes;
+
+    Queue(Use use) {
+      memory = context.account(use);
+    }
+
+    boolean hasRoom() {
+      return bytes < QUEUE_BYTES && memory.hasRoom();
+    }
+
+    void charge() {
+      memory.hold(bytes);
+      overtakingMemory.hold(overtakingBytes);
+    }
 
     boolean ready() {
       return !arrivals.isEmpty() && arrivals.element().rows().done();
@@ -151,8 +171,16 @@ public final class Inbox {
     this.receipts = receipts;
     marks = context.resident(Resident.Kind.INBOX_MARKS, Marks::new);
     own = sourcesOf(context.shard.id());
-    queues = new Queue[] {new Queue(), new Queue(), new Queue()};
+    queues = Stream.of(Lane.values()).map(lane -> new Queue(useOf(lane))).toArray(Queue[]::new);
     events = queues[Lane.EVENTS.ordinal()];
+  }
+
+  private static Use useOf(Lane lane) {
+    return switch (lane) {
+      case URGENT -> Use.URGENT_PARCELS;
+      case STEPS -> Use.STEP_PARCELS;
+      case EVENTS -> Use.EVENT_PARCELS;
+    };
   }
 
   /**
@@ -177,7 +205,8 @@ public final class Inbox {
     if (context.cuts.admits(stamp)) {
       queue(source, number, confirmed, restarts, first, frame);
     } else {
-      context.cuts.hold(stamp, () -> queue(source, number, confirmed, restarts, first, frame));
+      context.cuts.hold(
+          stamp, frame.remaining(), () -> queue(source, number, confirmed, restarts, first, frame));
     }
     for (Receipt receipt : riding) {
       passOn(receipt, node, stamp);
@@ -194,7 +223,7 @@ public final class Inbox {
     if (context.cuts.admits(stamp)) {
       receipts.accept(receipt, node);
     } else {
-      context.cuts.hold(stamp, () -> receipts.accept(receipt, node));
+      context.cuts.hold(stamp, 0, () -> receipts.accept(receipt, node));
     }
   }
 
@@ -259,6 +288,7 @@ public final class Inbox {
     Queue queue = queues[source.lane.ordinal()];
     if (number > source.expected
         && queue.overtakingBytes < OVERTAKING_BYTES
+        && queue.overtakingMemory.hasRoom()
         && source.overtaking.putIfAbsent(number, frame) == null) {
       queue.overtakingBytes += overtakingCost(frame);
     }
@@ -268,13 +298,14 @@ public final class Inbox {
       queue.overtakingBytes -= overtakingCost(kept.getValue());
       queueIfNext(source, kept.getKey(), Predecessor.NONE, kept.getValue());
     }
+    queue.charge();
   }
 
   private void queueIfNext(Source source, long number, Predecessor first, Input frame) {
     Lane lane = source.lane;
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
-    if (number == source.expected && !early && queue.bytes < QUEUE_BYTES) {
+    if (number == source.expected && !early && queue.hasRoom()) {
       Prefetch rows = context.prefetch(frame, this::listRows);
       Arrival arrival =
           new Arrival(
@@ -284,6 +315,7 @@ public final class Inbox {
       }
       queue.arrivals.add(arrival);
       queue.bytes += arrival.size();
+      queue.charge();
       source.expected++;
     } else {
       if (early || number > source.expected) {
@@ -385,6 +417,7 @@ public final class Inbox {
       } else {
         queue.arrivals.remove();
         queue.bytes -= arrival.size();
+        queue.charge();
         source.delayMillis = Math.max(source.delayMillis, context.slice.millis() - arrival.at());
         marks.move(mark, mark.era, mark.handled + 1, 0);
         confirmOnceCommitted(source, mark.handled, arrival.size());
@@ -428,6 +461,7 @@ public final class Inbox {
     queue.ahead.clear();
     queue.arrivals.removeIf(queued -> queued.source().equals(source));
     queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();
+    queue.charge();
     source.expected = source.mark.handled;
   }
 

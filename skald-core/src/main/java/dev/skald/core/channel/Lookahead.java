@@ -10,9 +10,13 @@ final class Lookahead {
   /** About as many misses of its cache as a processor can have under way. */
   private static final int MOST = 32;
 
+  /** What is decoded is a copy, so it stops once it has this much. */
+  private static final int MOST_BYTES = 64 << 10;
+
   private final int[] sizes = new int[MOST];
   private List<Envelope> messages = List.of();
   private int taken;
+  private int bytes;
 
   boolean isEmpty() {
     return messages.isEmpty();
@@ -34,12 +38,13 @@ final class Lookahead {
     }
     Input in = parcel.duplicate();
     try {
-      while (in.remaining() > 0 && messages.size() < MOST) {
+      while (in.remaining() > 0 && hasRoom()) {
         int at = in.position();
         messages.add(Envelope.read(in));
         sizes[messages.size() - 1] = in.position() - at;
+        bytes += in.position() - at;
       }
-      return messages.size() < MOST;
+      return hasRoom();
     } catch (MalformedException malformed) {
       if (messages.isEmpty()) {
         // This tells it from a bad row, which its handler may meet and which must halt the node.
@@ -47,6 +52,10 @@ final class Lookahead {
       }
       return false;
     }
+  }
+
+  private boolean hasRoom() {
+    return messages.size() < MOST && bytes < MOST_BYTES;
   }
 
   /** Gives the next message, and moves past it in its parcel. */
@@ -61,6 +70,6 @@ final class Lookahead {
 
   void clear() {
     messages = List.of();
-    taken = 0;
+    taken = bytes = 0;
   }
 }

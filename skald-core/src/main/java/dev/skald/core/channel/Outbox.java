@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
+import dev.skald.core.memory.Use;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
@@ -64,6 +65,10 @@ public final class Outbox {
   /** Those that have had parcels fall due since {@link #sendDue}. */
   private final ArrayDeque<Channel> ready = new ArrayDeque<>();
 
+  /** Those that wait for the allowance, in the order in which they will have it. */
+  private final ArrayDeque<Channel> line = new ArrayDeque<>();
+
+  private final SendAllowance allowance;
   private final Output frameHead = new Output(128);
   private final Map<Address, Long> congestedObjects = new HashMap<>();
   private final HoldUp holdUp;
@@ -83,6 +88,7 @@ public final class Outbox {
     this.topology = topology;
     this.context = context;
     holdUp = new HoldUp(context.loop.millis());
+    allowance = new SendAllowance(context.account(Use.SENT_PARCELS));
     backlogs = context.resident(Resident.Kind.CHANNELS, Backlogs::new);
     for (Backlog backlog : backlogs.all()) {
       if (backlog.spec.source() != context.shard.id()) {
@@ -109,7 +115,7 @@ public final class Outbox {
     if (backlog.spec.restarts().era() < era) {
       backlogs.define(backlog.slot, backlog.spec.restarted(era, backlog.next));
     }
-    Channel channel = new Channel(context, leaders, backlogs, backlog, committed);
+    Channel channel = new Channel(context, leaders, backlogs, backlog, committed, allowance);
     int lane = backlog.spec.lane().ordinal();
     routes[lane].add(channel);
     if (channel.circular) {
@@ -194,7 +200,23 @@ public final class Outbox {
    */
   public void sendDue(Inbox inbox) {
     for (Channel channel; (channel = ready.poll()) != null; ) {
-      channel.send(inbox, frameHead);
+      if (!channel.isHeavy()) {
+        channel.send(inbox, frameHead);
+      } else if (!channel.inLine) {
+        channel.inLine = true;
+        if (channel.backlog.spec.lane() == Lane.URGENT) {
+          line.addFirst(channel);
+        } else {
+          line.addLast(channel);
+        }
+      }
+    }
+    while (!line.isEmpty() && allowance.pollForRoom()) {
+      Channel channel = line.remove();
+      channel.inLine = !channel.send(inbox, frameHead);
+      if (channel.inLine) {
+        line.add(channel);
+      }
     }
   }
 

@@ -6,6 +6,9 @@ import dev.skald.core.backup.Retention;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.identity.Names;
+import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Budgets;
+import dev.skald.core.memory.Use;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
 import dev.skald.core.scheduler.TimeSlice;
@@ -53,6 +56,9 @@ public sealed class BatchContext permits TurnContext {
   public final int mostResidentBytes;
 
   private final CommittedState state;
+  private final Budgets budgets;
+  private final Budget.Account keptRows;
+  private final List<Budget.Account> accounts = new ArrayList<>();
   private final LongSupplier retentionMillis;
 
   private final LastSeen lastSeen;
@@ -73,6 +79,7 @@ public sealed class BatchContext permits TurnContext {
       CommittedState state,
       ShardClock clock,
       Settings settings,
+      Budgets budgets,
       History history,
       IntSupplier format,
       LongSupplier retentionMillis) {}
@@ -80,6 +87,8 @@ public sealed class BatchContext permits TurnContext {
   public BatchContext(Replica replica) {
     loop = replica.loop();
     settings = replica.settings();
+    budgets = replica.budgets();
+    keptRows = account(Use.KEPT_ROWS);
     mostResidentBytes = Math.min(settings.checkpointBytes() / 4, 3 << 20);
     state = replica.state();
     rows = new Rows(state, replica.format(), settings.cacheBytes());
@@ -88,9 +97,9 @@ public sealed class BatchContext permits TurnContext {
     lastSeen = new LastSeen(rows);
     time = new ShardTime(replica.clock(), loop, state.time(), lastSeen.time());
     slice = new TimeSlice(loop);
-    batch = new OpenBatch(loop, rows, settings);
+    batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
     stalledWork = new StalledWork(rows, time::now);
-    cuts = new Cuts(rows, batch::await);
+    cuts = new Cuts(rows, batch::await, account(Use.EARLY_PARCELS));
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());
@@ -104,6 +113,18 @@ public sealed class BatchContext permits TurnContext {
       batch.await(); // A copy of the disks may be taken at any moment, and needs it.
     }
     names = new Names(rows, loop);
+  }
+
+  /** Opens an account with one of the node's budgets, until {@link #closeAccounts}. */
+  public final Budget.Account account(Use use) {
+    Budget.Account account = budgets.of(use).open(loop::millis);
+    accounts.add(account);
+    return account;
+  }
+
+  /** The leadership has ended, and all that it held is dropped. */
+  public void closeAccounts() {
+    accounts.forEach(Budget.Account::close);
   }
 
   /** See {@link ShardTime#now}. */
@@ -197,8 +218,19 @@ public sealed class BatchContext permits TurnContext {
     }
   }
 
+  /** The sealed batch is now in the committed state. */
+  public void committed() {
+    rows.committed();
+    batch.committed();
+    keptRows.hold(rows.keptBytes());
+    if (!keptRows.hasRoom()) {
+      rows.forgetKept();
+      keptRows.hold(0);
+    }
+  }
+
   /** Whether the batch has room, and the slice has time, for another turn. */
   public boolean hasRoom() {
-    return batch.hasRoomFor(slice.workClass()) && slice.hasTime();
+    return batch.takes(slice.workClass()) && slice.hasTime();
   }
 }

@@ -28,6 +28,7 @@ public final class Context extends TurnContext {
             state,
             clock,
             env.settings(),
+            env.shares().budgets(),
             env.clusterMap().history(),
             () -> env.clusterMap().agreement().format(),
             () -> env.clusterMap().agreement().retentionOr(env.settings().retention())),

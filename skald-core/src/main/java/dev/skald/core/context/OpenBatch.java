@@ -1,5 +1,6 @@
 package dev.skald.core.context;
 
+import dev.skald.core.memory.Budget;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
 import dev.skald.core.scheduler.WorkClass;
@@ -34,13 +35,19 @@ public final class OpenBatch {
   private final Rows rows;
   private List<Runnable> outputs = new ArrayList<>();
   private long answerBytes;
+
+  /** It is charged for this batch, and for the one before until that commits. */
+  private final Budget.Account memory;
+
+  private long sealedBytes;
   private long openedAt;
   private boolean awaited;
 
   /** Whether it already had something in it at the last tick. */
   private boolean stale;
 
-  OpenBatch(Loop loop, Rows rows, Settings settings) {
+  OpenBatch(Loop loop, Rows rows, Settings settings, Budget.Account memory) {
+    this.memory = memory;
     // The checkpoint size stands in for this replica's share of the node's memory.
     maxAnswerBytes = Math.clamp(settings.checkpointBytes(), 2 << 20, 16 << 20);
     this.loop = loop;
@@ -79,6 +86,23 @@ public final class OpenBatch {
     return rows.weightBesideHeaviest() < most && hasRoomForAnswers();
   }
 
+  /** Whether both the batch and the node have room for another turn. */
+  public boolean takes(WorkClass work) {
+    charge();
+    return hasRoomFor(work) && memory.pollForRoom();
+  }
+
+  /** Tells the node what the turns so far have taken. */
+  public void charge() {
+    memory.hold(sealedBytes + rows.weight() + answerBytes);
+  }
+
+  /** The batch before this one has committed. */
+  public void committed() {
+    sealedBytes = 0;
+    charge();
+  }
+
   public boolean isEmpty() {
     return outputs.isEmpty() && rows.weight() == 0;
   }
@@ -109,6 +133,8 @@ public final class OpenBatch {
   public List<Runnable> takeOutputs() {
     List<Runnable> held = outputs;
     outputs = new ArrayList<>(held.size());
+    sealedBytes = rows.weight() + answerBytes;
+    memory.hold(sealedBytes);
     answerBytes = 0;
     awaited = stale = false;
     openedAt = loop.nanos();

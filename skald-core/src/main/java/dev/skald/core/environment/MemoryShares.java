@@ -2,6 +2,7 @@ package dev.skald.core.environment;
 
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.memory.Budgets;
 import dev.skald.core.port.Settings;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,19 @@ public final class MemoryShares {
   private final int node;
   private final ClusterMap clusterMap;
   private final Settings configured;
+  private final Budgets budgets;
   private volatile @Nullable Division latest;
 
   public MemoryShares(int node, ClusterMap clusterMap, Settings configured) {
     this.node = node;
     this.clusterMap = clusterMap;
     this.configured = configured;
+    budgets = new Budgets(configured.heapBytes());
+  }
+
+  /** What bounds the sum of the replicas' holdings, whatever their shares. */
+  public Budgets budgets() {
+    return budgets;
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare topologies would cost more than it saves.

@@ -10,6 +10,7 @@ import dev.skald.core.environment.RejoinPacer;
 import dev.skald.core.environment.VitalsBoard;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.NodeHealth;
+import dev.skald.core.memory.Budgets;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Observer;
@@ -117,6 +118,10 @@ public final class Host {
   /** What this node knows of the cluster's nodes and shards. */
   public ClusterMap clusterMap() {
     return env.clusterMap();
+  }
+
+  public Budgets budgets() {
+    return env.shares().budgets();
   }
 
   public Catalog catalog() {

@@ -1,6 +1,8 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
+import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Use;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.Request;
 import dev.skald.core.routing.RequestFrames;
@@ -15,6 +17,9 @@ import java.util.Set;
 final class Admission {
   private static final int MAX_HEAVY_OBJECTS = 64;
   private static final int SMALL_BATCH = 8;
+
+  /** A queue may hold this much whatever the node's other queues hold. */
+  private static final int ASSURED_BYTES = 32 << 10;
 
   /** A leader's first sagas may have to load their code, and run it before it is compiled. */
   private static final int COLD_STARTS = 200;
@@ -37,9 +42,14 @@ final class Admission {
   /** What the queues of new work may hold together. Control may hold a quarter as much again. */
   private final long maxBytes;
 
+  private final Budget.Account newMemory;
+  private final Budget.Account controlMemory;
+
   Admission(Context context, Dispatcher dispatcher, ObjectEngine objects) {
     // The checkpoint size stands in for this replica's share of the node's memory.
     maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
+    newMemory = context.account(Use.QUEUED_REQUESTS);
+    controlMemory = context.account(Use.QUEUED_REQUESTS);
     control = new RequestQueue(context, dispatcher, objects, false, 0);
     starts = new RequestQueue(context, dispatcher, objects, true, COLD_STARTS);
     statuses = new RequestQueue(context, dispatcher, objects, true, 0);
@@ -57,12 +67,33 @@ final class Admission {
           case CALL -> queueForCalls(requests);
           case CONTROL -> control;
         };
-    long newBytes = starts.bytes() + statuses.bytes() + calls.bytes() + heavyCalls.bytes();
+
     boolean full =
         kind == RequestKind.CONTROL
             ? control.bytes() > maxBytes / 4
-            : newBytes > maxBytes && queue.hasWork();
-    queue.add(caller, requests, bytes, full);
+            : newBytes() > maxBytes && queue.hasWork();
+    Budget.Account memory = kind == RequestKind.CONTROL ? controlMemory : newMemory;
+    queue.add(
+        caller,
+        requests,
+        bytes,
+        full || (queue.bytes() + bytes > ASSURED_BYTES && !memory.hasRoom()));
+    charge();
+  }
+
+  /** Runs a queue's requests while there is room. */
+  void drain(RequestQueue queue) {
+    queue.drain();
+    charge();
+  }
+
+  private long newBytes() {
+    return starts.bytes() + statuses.bytes() + calls.bytes() + heavyCalls.bytes();
+  }
+
+  private void charge() {
+    newMemory.hold(newBytes());
+    controlMemory.hold(control.bytes());
   }
 
   private RequestQueue queueForCalls(List<Request> requests) {
@@ -85,6 +116,7 @@ final class Admission {
       heavy.clear();
     }
     all.forEach(queue -> queue.tick(now));
+    charge();
   }
 
   int size() {

@@ -122,7 +122,7 @@ public final class Leader {
   }
 
   private Task requests(WorkClass workClass, RequestQueue queue) {
-    return task(workClass, queue::hasWork, queue::drain);
+    return task(workClass, queue::hasWork, () -> admission.drain(queue));
   }
 
   private Task bulkThatSends(BooleanSupplier hasWork, Runnable work) {
@@ -278,7 +278,7 @@ public final class Leader {
   }
 
   public void committed() {
-    context.rows.committed();
+    context.committed();
     context.cuts.committed();
     cutRequests.committed();
     committedOutputs = awaitingCommit;
@@ -380,5 +380,6 @@ public final class Leader {
     calls.close();
     admission.close(nextLeader);
     cutRequests.close();
+    context.closeAccounts();
   }
 }

@@ -20,12 +20,13 @@ final class LeaderTask extends Task {
 
   @Override
   public boolean ready() {
-    return hasWork.getAsBoolean() && context.batch.hasRoomFor(workClass());
+    return hasWork.getAsBoolean() && context.batch.takes(workClass());
   }
 
   @Override
   public void run(long now, long end) {
     context.slice.begin(workClass(), now, end);
     work.run();
+    context.batch.charge();
   }
 }

@@ -75,7 +75,7 @@ final class Alarms {
     }
     CodeName code = new CodeName(timer.object().type(), schedule.handler());
     if (slow.mustQueue(timer.object(), code)) {
-      if (slow.enqueue(timer.object(), code, () -> fireIfTaken(timer), null)) {
+      if (slow.enqueue(timer.object(), code, 0, () -> fireIfTaken(timer), null)) {
         schedules.take(timer, schedule);
       } else {
         putOff(timer, schedule, code, schedule.failures());

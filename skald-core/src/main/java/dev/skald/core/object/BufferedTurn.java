@@ -503,4 +503,8 @@ final class BufferedTurn implements Turn<Object> {
     }
     effects.add(effect);
   }
+
+  long effectBytes() {
+    return effectBytes;
+  }
 }

@@ -204,7 +204,7 @@ final class Events {
             unpark(current);
           }
         };
-    if (slow.enqueue(queue.to(), code, attempt, null)) {
+    if (slow.enqueue(queue.to(), code, 0, attempt, null)) {
       parking.take(queue);
     } else {
       long later = spacing.next(code, context.passed(), context.time.retryTime(1));

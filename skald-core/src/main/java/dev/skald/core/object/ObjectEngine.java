@@ -80,7 +80,12 @@ public final class ObjectEngine {
     ObjectModel model = context.catalog.object(call.address().type());
     // Clients choose these names, so those that are unknown must not each be remembered.
     String name = model != null && model.handler(call.handler()) != null ? call.handler() : "";
-    if (!slow.enqueue(call.address(), new CodeName(call.address().type(), name), attempt, refuse)) {
+    if (!slow.enqueue(
+        call.address(),
+        new CodeName(call.address().type(), name),
+        call.body().length,
+        attempt,
+        refuse)) {
       refuse.run();
     }
   }

@@ -83,6 +83,7 @@ final class SideTurn implements SideJob {
   @Override
   public void ended(long nanos) {
     context.slowCode.ran(name, object, nanos);
+    context.slowCode.produced(name, bytes());
     if (thrown instanceof OutOfMemoryError) {
       context.user.ranOutOfMemoryAside(object);
     }
@@ -94,6 +95,13 @@ final class SideTurn implements SideJob {
     hung = true;
     listener.over(this);
     return object;
+  }
+
+  /** What its outcome holds, once it is over. */
+  long bytes() {
+    return hung
+        ? 0
+        : turn.effectBytes() + (done == null ? 0 : done.state().length + done.result().length);
   }
 
   boolean readTooMuch() {

@@ -2,6 +2,8 @@ package dev.skald.core.object;
 
 import dev.skald.api.Refusal;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Use;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
@@ -35,6 +37,9 @@ final class SlowTurns implements SideTurn.Listener {
   /** A turn that has been overtaken this often runs on the loop, or it might never end. */
   private static final int MAX_RUNS_ASIDE = 3;
 
+  /** A side turn's effects may be this much larger than expected, though the node has no room. */
+  private static final int UNEXPECTED_BYTES = 64 << 10;
+
   /** Unwinds an attempt whose handler has been started off the loop. */
   private static final class Suspended extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -45,7 +50,8 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   /** {@code refuse} is null for work that has been accepted, and so must wait however long. */
-  private record Waiter(CodeName code, Runnable attempt, @Nullable Runnable refuse, long since) {}
+  private record Waiter(
+      CodeName code, Runnable attempt, @Nullable Runnable refuse, long since, int bytes) {}
 
   private static final class Line {
     final Address object;
@@ -54,6 +60,7 @@ final class SlowTurns implements SideTurn.Listener {
     /** The run of the first waiter's handler, from its start until its outcome is taken. */
     @Nullable SideTurn side;
 
+    long sideBytes;
     int runsAside;
 
     Line(Address object) {
@@ -73,10 +80,22 @@ final class SlowTurns implements SideTurn.Listener {
   private final Map<CodeName, Usage> usages = new LinkedHashMap<>();
   private final ArrayDeque<Line> ready = new ArrayDeque<>();
 
+  /**
+   * The lines whose side turns have yet to start because the node has no room for their effects.
+   */
+  private final ArrayDeque<Line> needMemory = new ArrayDeque<>();
+
+  private final Budget.Account callMemory;
+  private final Budget.Account sideMemory;
+  private long callBytes;
+  private long sideBytes;
+
   /** The line whose first waiter is being attempted. */
   private @Nullable Line attempting;
 
   SlowTurns(TurnContext context) {
+    callMemory = context.account(Use.SLOW_CALLS);
+    sideMemory = context.account(Use.SIDE_TURNS);
     this.context = context;
   }
 
@@ -92,22 +111,39 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   /**
-   * Returns false if too many turns of that handler wait already, or a client would wait too long.
+   * Returns false if too many turns of that handler wait already, or a client would wait too long,
+   * or the node has no room for the {@code bytes} that the turn holds meanwhile.
    */
-  boolean enqueue(Address object, CodeName code, Runnable attempt, @Nullable Runnable refuse) {
+  boolean enqueue(
+      Address object, CodeName code, int bytes, Runnable attempt, @Nullable Runnable refuse) {
     Usage usage = usage(code);
     Line existing = lines.get(object);
     if (usage.waiting >= MAX_WAITING
+        || (bytes > 0 && !callMemory.hasRoom())
         || (refuse != null && existing != null && isLate(existing.waiters.element()))) {
       return false;
     }
     usage.waiting++;
+    chargeCalls(bytes);
     Line line = lines.computeIfAbsent(object, Line::new);
     if (line.waiters.isEmpty()) {
       ready.add(line);
     }
-    line.waiters.add(new Waiter(code, attempt, refuse, context.loop.millis()));
+    line.waiters.add(new Waiter(code, attempt, refuse, context.loop.millis(), bytes));
     return true;
+  }
+
+  private void chargeCalls(long change) {
+    callBytes += change;
+    callMemory.hold(callBytes);
+  }
+
+  /** Gives the line a side turn whose effects take, or should take, so many bytes. */
+  private void setSide(Line line, @Nullable SideTurn side, long bytes) {
+    line.side = side;
+    sideBytes += bytes - line.sideBytes;
+    line.sideBytes = bytes;
+    sideMemory.hold(sideBytes);
   }
 
   private Usage usage(CodeName code) {
@@ -121,7 +157,7 @@ final class SlowTurns implements SideTurn.Listener {
     Line line = isAttempting(object) ? attempting : null;
     if (line != null) {
       SideTurn side = line.side;
-      line.side = null;
+      setSide(line, null, 0);
       if (side != null && side.readTooMuch()) {
         line.runsAside = MAX_RUNS_ASIDE;
       } else if (side != null && !side.overtaken && !side.hung) {
@@ -138,14 +174,16 @@ final class SlowTurns implements SideTurn.Listener {
 
   private void startOrWait(Line line, SideTurn side) {
     Usage usage = usage(side.name);
-    if (hasThread(side.name, usage)) {
+    if (!hasThread(side.name, usage)) {
+      usage.needThreads.add(line);
+    } else if (sideMemory.pollForRoom()) {
       usage.running++;
       line.runsAside++;
-      line.side = side;
+      setSide(line, side, context.slowCode.expectedBytes(side.name));
       context.counters.ranAside(side.name);
       context.loop.runAside(side);
     } else {
-      usage.needThreads.add(line);
+      needMemory.add(line);
     }
   }
 
@@ -156,7 +194,14 @@ final class SlowTurns implements SideTurn.Listener {
   @Override
   public void over(SideTurn side) {
     usage(side.name).running--;
-    ready.add(Objects.requireNonNull(lines.get(side.object)));
+    Line line = Objects.requireNonNull(lines.get(side.object));
+    long bytes = side.bytes();
+    if (bytes > line.sideBytes + UNEXPECTED_BYTES && !sideMemory.hasRoom()) {
+      setSide(line, null, 0); // It is run again, now that its size is known.
+    } else {
+      setSide(line, side, bytes);
+    }
+    ready.add(line);
   }
 
   /** Whether the object's side turn has been abandoned, and its quarantine is yet to be written. */
@@ -174,13 +219,18 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   boolean hasWork() {
-    return !ready.isEmpty();
+    return !ready.isEmpty() || (!needMemory.isEmpty() && sideMemory.pollForRoom());
   }
 
   /** Attempts the turns that can go on. */
   void run() {
-    while (!ready.isEmpty() && context.hasRoom()) {
-      attempt(ready.remove());
+    while (hasWork() && context.hasRoom()) {
+      Line next =
+          !needMemory.isEmpty() && sideMemory.pollForRoom() ? needMemory.remove() : ready.poll();
+      if (next == null) {
+        return;
+      }
+      attempt(next);
       usages.forEach(this::offerThread);
     }
   }
@@ -212,7 +262,8 @@ final class SlowTurns implements SideTurn.Listener {
       attempting = null;
     }
     usage(line.waiters.remove().code()).waiting--;
-    line.side = null;
+    chargeCalls(-first.bytes());
+    setSide(line, null, 0);
     line.runsAside = 0;
     if (line.waiters.isEmpty()) {
       lines.remove(line.object);

@@ -1,5 +1,6 @@
 package dev.skald.core.port;
 
+import dev.skald.core.memory.Budgets;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,7 @@ import java.time.Duration;
  * @param eraseWithin how soon deleted data must leave the disks
  * @param cacheBytes how much of its objects a shard's leader keeps in memory
  * @param replicas how many replicas of those sizes the node has memory for
+ * @param heapBytes the node's heap, which its {@link Budgets} divide
  */
 public record Settings(
     Duration retention,
@@ -19,7 +21,8 @@ public record Settings(
     int queueWindow,
     Duration eraseWithin,
     long cacheBytes,
-    int replicas) {
+    int replicas,
+    long heapBytes) {
 
   public static final int LEAST_CHECKPOINT_BYTES = 1 << 20;
 
@@ -32,7 +35,8 @@ public record Settings(
         queueWindow,
         Duration.ofHours(24),
         checkpointBytes / 2,
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE,
+        Budgets.BOUNDLESS);
   }
 
   /** With sizes that let {@code count} replicas fit in the same memory, down to a least size. */
@@ -43,6 +47,17 @@ public record Settings(
     int least = Math.min(checkpointBytes, LEAST_CHECKPOINT_BYTES);
     int checkpoint = Math.clamp((long) checkpointBytes * replicas / count, least, checkpointBytes);
     return new Settings(
-        retention, checkpoint, queueWindow, eraseWithin, cacheBytes * replicas / count, count);
+        retention,
+        checkpoint,
+        queueWindow,
+        eraseWithin,
+        cacheBytes * replicas / count,
+        count,
+        heapBytes);
+  }
+
+  public Settings withHeap(long bytes) {
+    return new Settings(
+        retention, checkpointBytes, queueWindow, eraseWithin, cacheBytes, replicas, bytes);
   }
 }

@@ -87,6 +87,9 @@ final class LogReplay {
         missesStore();
         return;
       }
+      if (entry.index() <= log.committedIndex() && !owner.hasRoomToApply()) {
+        break; // The rest is read again, rather than held while it waits.
+      }
       last = new Position(entry.term(), entry.index());
       if (entry.index() > log.committedIndex()) {
         rest.add(entry);

@@ -56,7 +56,9 @@ final class Notifier {
       leader = raft.leader();
       lastLeader = leader == NOBODY ? lastLeader : leader;
       owner.leaderChanged(term, leader);
-    } else if (raft.log.hasUnapplied() && !context.installing()) {
+    } else if (raft.log.hasUnapplied()
+        && !context.installing()
+        && ((leading != null && leadingTerm == term) || owner.hasRoomToApply())) {
       Log.Entry entry = raft.log.takeUnapplied();
       context.apply(entry);
       if (leading != null

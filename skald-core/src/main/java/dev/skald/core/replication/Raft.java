@@ -172,7 +172,7 @@ final class Raft {
       }
     }
     FollowerState following = follow(from, request);
-    boolean full = backlogged || context.installing() || context.log.trouble() != null;
+    boolean full = backlogged || !takesEntries();
     following.readiness = full ? Readiness.FULL : readiness();
     if (log.has(request.previous())) {
       long match = log.accept(full ? withoutEntries(request) : request);
@@ -195,9 +195,23 @@ final class Raft {
         known == NOBODY || known == claimant, "n%d and n%d both lead", known + 1, claimant + 1);
   }
 
+  private boolean takesEntries() {
+    return !context.installing()
+        && context.log.trouble() == null
+        && context.unappliedMemory.pollForRoom();
+  }
+
+  /** Whether it has entries to apply, or has told its leader to send none. */
+  boolean heldUp() {
+    return log.hasUnapplied()
+        || (role instanceof FollowerState following && following.readiness == Readiness.FULL);
+  }
+
   /** Tells a leader that was turned away to go on, without waiting for its next heartbeat. */
   void hasRoom() {
-    if (role instanceof FollowerState following && following.readiness == Readiness.FULL) {
+    if (role instanceof FollowerState following
+        && following.readiness == Readiness.FULL
+        && takesEntries()) {
       following.readiness = Readiness.FOLLOWING;
       context.send(following.leader(), AppendAccepted.busy(term(), false));
     }

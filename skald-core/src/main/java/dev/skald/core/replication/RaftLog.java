@@ -22,6 +22,9 @@ final class RaftLog {
   private long commitIndex;
   private long applied;
 
+  /** Of the committed entries. The others go only if more come, so they must keep none out. */
+  private long unappliedBytes;
+
   RaftLog(ReplicaContext context, LogReplay.Result start, InSyncSet inSync) {
     this.context = context;
     this.inSync = inSync;
@@ -29,6 +32,7 @@ final class RaftLog {
     start.rest().forEach(entry -> cache.put(entry.index(), entry.term(), entry.payload()));
     commitIndex = start.applied().index();
     applied = commitIndex;
+    context.unappliedMemory.hold(0);
     gate = new SyncGate(context);
     gate.wrote(last());
   }
@@ -44,7 +48,10 @@ final class RaftLog {
 
   void commitTo(long index) {
     COMMIT_IN_LOG.check(index <= last().index(), "%d is past its end at %d", index, last().index());
-    commitIndex = Math.max(commitIndex, index);
+    while (commitIndex < index) {
+      unappliedBytes += cache.get(++commitIndex).payload().length;
+    }
+    context.unappliedMemory.hold(unappliedBytes);
   }
 
   long applied() {
@@ -59,6 +66,8 @@ final class RaftLog {
   /** Gives the next entry to apply, if it {@link #hasUnapplied}. */
   Log.Entry takeUnapplied() {
     Log.Entry entry = cache.get(++applied);
+    unappliedBytes -= entry.payload().length;
+    context.unappliedMemory.hold(unappliedBytes);
     cache.trim(applied);
     inSync.applied(applied);
     return entry;

@@ -323,6 +323,21 @@ public final class RaftReplica implements Replica {
   public void checkpointed(long index) {
     if (index > checkpointed) {
       context.handle(() -> trimTo(index));
+      useRoom();
+    }
+  }
+
+  @Override
+  public void useRoom() {
+    Raft joined = raft;
+    if (joined != null && joined.heldUp() && owner.hasRoomToApply()) {
+      context.handle(
+          () -> {
+            settle();
+            if (!context.closed() && !owner.backlogged()) {
+              joined.hasRoom();
+            }
+          });
     }
   }
 
@@ -332,9 +347,6 @@ public final class RaftReplica implements Replica {
     checkpointed = index;
     wanted = -1;
     trimLog();
-    if (raft != null && !context.installing() && !owner.backlogged()) {
-      raft.hasRoom();
-    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.memory.Budgets;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.model.wire.Input;
@@ -46,6 +47,18 @@ public interface Replica {
 
     /** Whether to take no more entries for now, because applied ones are not yet checkpointed. */
     boolean backlogged();
+
+    /**
+     * Whether the node has room for one more applied entry. If not, it is also {@link #backlogged}.
+     * It is asked before each, since an append may unpack to hundreds of times its size. A leader's
+     * own entries are applied regardless.
+     */
+    boolean hasRoomToApply();
+
+    /** Those of its node. */
+    default Budgets budgets() {
+      return new Budgets(Budgets.BOUNDLESS);
+    }
 
     /** Whether its node is still warming up. It is then reluctant to lead, if a peer is warm. */
     default boolean cold() {
@@ -189,6 +202,9 @@ public interface Replica {
 
   /** The store durably holds everything up to {@code index}. */
   void checkpointed(long index);
+
+  /** Goes on with anything that waited for memory, if there is some now. Call it at each tick. */
+  void useRoom();
 
   /** Whether it is keeping a log that its store is too far behind to take. */
   boolean storeLost();

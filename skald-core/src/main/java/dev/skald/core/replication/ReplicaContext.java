@@ -1,6 +1,8 @@
 package dev.skald.core.replication;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Use;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
@@ -11,6 +13,8 @@ import java.util.function.Consumer;
 
 /** What every part of a replica needs: who it is, its disk, its loop and the way to its peers. */
 final class ReplicaContext {
+  private static final long POLL_MILLIS = 5;
+
   final int node;
   final ShardSpec spec;
   final boolean learner;
@@ -18,6 +22,7 @@ final class ReplicaContext {
   final Loop loop;
   final Log log;
   final Store store;
+  final Budget.Account unappliedMemory;
 
   /** See {@link Replica#setReluctant}. */
   boolean reluctant;
@@ -26,6 +31,8 @@ final class ReplicaContext {
   boolean warmPeer;
 
   private final Replica.Owner owner;
+  private final Budget.Account readMemory;
+  private long readBytes;
   private final Consumer<BrokenInvariantException> onBroken;
 
   /** The room that the owner's frames have beyond what is asked for. */
@@ -52,6 +59,8 @@ final class ReplicaContext {
     this.store = store;
     this.owner = owner;
     this.onBroken = onBroken;
+    unappliedMemory = owner.budgets().of(Use.UNAPPLIED_ENTRIES).open(loop::millis);
+    readMemory = owner.budgets().of(Use.LOG_READS).open(loop::millis);
   }
 
   /** As operators count nodes. */
@@ -87,9 +96,28 @@ final class ReplicaContext {
     loop.schedule(millis, () -> handle(task));
   }
 
-  /** Has the result of {@link Log#read} {@linkplain #handle handled}. */
+  /**
+   * Has the result of {@link Log#read} {@linkplain #handle handled}. The read waits until the node
+   * has room.
+   */
   void read(long from, int maxBytes, Consumer<List<Log.Entry>> then) {
-    log.read(from, maxBytes, entries -> handle(() -> then.accept(entries)));
+    if (!readMemory.pollForRoom()) {
+      after(POLL_MILLIS, () -> read(from, maxBytes, then));
+      return;
+    }
+    chargeReads(maxBytes);
+    log.read(
+        from,
+        maxBytes,
+        entries -> {
+          chargeReads(-maxBytes);
+          handle(() -> then.accept(entries));
+        });
+  }
+
+  private void chargeReads(int change) {
+    readBytes += change;
+    readMemory.hold(readBytes);
   }
 
   void send(int peer, RaftMessage message) {
@@ -156,6 +184,9 @@ final class ReplicaContext {
 
   void become(Phase next) {
     phase = phase.become(next);
+    if (phase.over()) {
+      unappliedMemory.close();
+    }
   }
 
   boolean installing() {

@@ -7,6 +7,8 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.legacy.Migration;
+import dev.skald.core.memory.Budgets;
+import dev.skald.core.memory.Use;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.metrics.Workload;
 import dev.skald.core.port.DamagedException;
@@ -93,7 +95,7 @@ final class Shard implements Replica.Owner {
     retainedCut = new RetainedCut(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env, loop, log, store);
-    state = new CommittedState(store);
+    state = new CommittedState(store, this::checkpointBytes);
     checkpoints = newCheckpointPolicy(state);
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
     reconfiguration = new Reconfiguration(env, loop, log, spec, replica, loop.random().nextLong());
@@ -109,7 +111,21 @@ final class Shard implements Replica.Owner {
 
   private CheckpointPolicy newCheckpointPolicy(CommittedState of) {
     return new CheckpointPolicy(
-        loop, log, of, () -> env.settings().checkpointBytes(), index -> checkpointed(of, index));
+        loop,
+        log,
+        of,
+        this::checkpointBytes,
+        budgets().of(Use.APPLIED_BATCHES).open(loop::millis),
+        index -> checkpointed(of, index));
+  }
+
+  private int checkpointBytes() {
+    return env.settings().checkpointBytes();
+  }
+
+  @Override
+  public Budgets budgets() {
+    return env.shares().budgets();
   }
 
   private void checkpointed(CommittedState of, long index) {
@@ -410,6 +426,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean hasRoomToApply() {
+    return checkpoints.nodeHasRoom();
+  }
+
+  @Override
   public boolean cold() {
     return env.rejoinPacer().cold();
   }
@@ -431,7 +452,8 @@ final class Shard implements Replica.Owner {
     stopLeading(Replica.NOBODY);
     reportingDamage(
         () -> {
-          state = new CommittedState(store);
+          state = new CommittedState(store, this::checkpointBytes);
+          checkpoints.close();
           checkpoints = newCheckpointPolicy(state);
           reconfiguration.inspect(state);
         });
@@ -442,6 +464,10 @@ final class Shard implements Replica.Owner {
       tendChild(splitChild);
     }
     checkpoints.tick();
+    replica.useRoom();
+    if (proposer == null && leads() && storeIsFailing()) {
+      replica.stepDown(); // It was elected with entries that it has no room to apply.
+    }
     boolean held = splitChild != null && splitChild.needsCopy();
     log.setStoreStuck(held || store.trouble() != null || replica.storeLost());
     expiry.tick(spec, clock, state, this);
@@ -464,9 +490,12 @@ final class Shard implements Replica.Owner {
     }
   }
 
+  private boolean storeIsFailing() {
+    return store.trouble() != null && checkpoints.backlogged();
+  }
+
   private int chooseSuccessor(Willingness willingness) {
-    boolean failing = checkpoints.backlogged() && store.trouble() != null;
-    Willingness own = failing ? Willingness.LEAVING : willingness;
+    Willingness own = storeIsFailing() ? Willingness.LEAVING : willingness;
     Speculation current = speculation();
     boolean stays = own != Willingness.LEAVING && current != null && current.leader().expectsCut();
     return stays ? Replica.NOBODY : placement.successor(spec, replica, own);
@@ -522,6 +551,7 @@ final class Shard implements Replica.Owner {
 
   void close() {
     closed = true;
+    checkpoints.close();
     retainedCut.discard();
     stopLeading(Replica.NOBODY);
     replica.close();

@@ -38,6 +38,9 @@ final class BatchFormat {
   /** A flag: it changes {@link Table#BACKUP}. */
   private static final int FOR_FOLLOWERS = 2;
 
+  /** A larger body is unpacked again at its commit, rather than held until then. */
+  private static final int MOST_KEPT_BYTES = 512 << 10;
+
   /** LZ4 needs at least a byte for this many. */
   private static final int MOST_EXPANSION = 255;
 
@@ -105,7 +108,11 @@ final class BatchFormat {
     latest = Arrays.copyOf(buffer, start + length);
     Bytes.setInt(latest, checksumAt, checksum(latest, checksumAt));
     packed.release();
-    return latest;
+    byte[] batch = latest;
+    if (body.size() > MOST_KEPT_BYTES) {
+      release();
+    }
+    return batch;
   }
 
   /** Says that the last batch's parts are no longer needed. */

@@ -76,6 +76,11 @@ final class ChangeIndex {
     hashes = new int[capacity];
   }
 
+  /** Its arrays, and the sorted keys that a scan may add. */
+  long heapBytes() {
+    return (long) slots.length * (Long.BYTES + Integer.BYTES) + (long) used * Long.BYTES;
+  }
+
   int rows() {
     return used;
   }

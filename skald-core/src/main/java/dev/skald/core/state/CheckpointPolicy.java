@@ -1,5 +1,6 @@
 package dev.skald.core.state;
 
+import dev.skald.core.memory.Budget;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import java.util.function.IntSupplier;
@@ -21,6 +22,7 @@ public final class CheckpointPolicy {
   private final CommittedState state;
   private final LongConsumer done;
   private final IntSupplier limit;
+  private final Budget.Account memory;
   private int early = EARLY_CHECKPOINTS;
   private long threshold;
   private long lastApplied;
@@ -30,12 +32,22 @@ public final class CheckpointPolicy {
   private long hurriedTo;
 
   public CheckpointPolicy(
-      Loop loop, Log log, CommittedState state, IntSupplier limit, LongConsumer done) {
+      Loop loop,
+      Log log,
+      CommittedState state,
+      IntSupplier limit,
+      Budget.Account memory,
+      LongConsumer done) {
     this.loop = loop;
     this.log = log;
     this.state = state;
     this.limit = limit;
-    this.done = done;
+    this.memory = memory;
+    this.done =
+        index -> {
+          memory.hold(state.heapBytes());
+          done.accept(index);
+        };
     changedAt = startedAt = loop.millis();
     threshold = nextThreshold();
   }
@@ -48,9 +60,16 @@ public final class CheckpointPolicy {
   }
 
   public void applied() {
-    if (state.unsavedBytes() >= threshold) {
+    memory.hold(state.heapBytes());
+    if (hasEnough()) {
       start();
     }
+  }
+
+  /** A node that is short of memory saves sooner, though not so soon that it frees next to none. */
+  private boolean hasEnough() {
+    return state.unsavedBytes() >= threshold
+        || (!memory.hasRoom() && state.heapBytes() >= threshold / 8);
   }
 
   public void tick() {
@@ -64,7 +83,7 @@ public final class CheckpointPolicy {
     }
     if (state.checkpointed() == lastApplied) {
       startedAt = now;
-    } else if (state.unsavedBytes() >= threshold
+    } else if (hasEnough()
         || now - changedAt > IDLE_MILLIS
         || now - startedAt > OLDEST_MILLIS
         || hurrying()
@@ -107,8 +126,17 @@ public final class CheckpointPolicy {
     }
   }
 
-  /** Whether the store has fallen so far behind that memory would pass its bound. */
+  /** Whether another batch must wait for a checkpoint, of this replica or of the node's others. */
   public boolean backlogged() {
-    return state.unsavedBytes() > 2L * limit.getAsInt();
+    return state.unsavedBytes() > 2L * limit.getAsInt() || !nodeHasRoom();
+  }
+
+  public boolean nodeHasRoom() {
+    return memory.pollForRoom();
+  }
+
+  /** The state is being dropped. */
+  public void close() {
+    memory.close();
   }
 }

@@ -1,12 +1,14 @@
 package dev.skald.core.state;
 
 import dev.skald.core.port.Position;
+import dev.skald.core.port.Settings;
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,8 @@ public final class CommittedState {
   private final Store store;
   private final RecordStreams streams;
   private final ReadAhead ahead = new ReadAhead();
-  private Generation active = new Generation();
+  private final IntSupplier checkpointBytes;
+  private Generation active;
 
   /** Those being saved, the newest first. Only a split makes it more than one. */
   private final List<Generation> checkpointing = new ArrayList<>();
@@ -35,6 +38,13 @@ public final class CommittedState {
   private byte[] membership = Bytes.EMPTY;
 
   public CommittedState(Store store) {
+    this(store, Settings.DEFAULT::checkpointBytes);
+  }
+
+  /** {@code checkpointBytes} gives about how much will be applied between two checkpoints. */
+  public CommittedState(Store store, IntSupplier checkpointBytes) {
+    this.checkpointBytes = checkpointBytes;
+    active = new Generation(mostSpareBytes());
     this.store = store;
     streams = new RecordStreams(store);
     applied = store.position();
@@ -118,6 +128,19 @@ public final class CommittedState {
     return active.bytes();
   }
 
+  /** The heap held by all the batches that the store does not have yet. */
+  public long heapBytes() {
+    long bytes = active.heapBytes();
+    for (int i = 0; i < checkpointing.size(); i++) {
+      bytes += checkpointing.get(i).heapBytes();
+    }
+    return bytes;
+  }
+
+  private int mostSpareBytes() {
+    return checkpointBytes.getAsInt() / 2;
+  }
+
   /** Starts a checkpoint, and says so, unless one is under way or nothing is new. */
   public boolean checkpoint(LongConsumer done) {
     return checkpointing.isEmpty() && checkpointNow(done);
@@ -134,7 +157,7 @@ public final class CommittedState {
     Store.Changes resident = streams.takeChanges();
     Store.Changes rows = saving.changes();
     checkpointing.addFirst(saving);
-    active = saving.next();
+    active = saving.next(mostSpareBytes());
     Store.Changes changes =
         visitor -> {
           visitor.visit(meta, 0, 1, 1, meta.length - 1);

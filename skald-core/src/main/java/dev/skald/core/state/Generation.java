@@ -22,18 +22,19 @@ final class Generation {
   private @Nullable ChangeIndex index;
   private long bytes;
 
-  Generation() {
-    this(0, 0);
+  /** See {@link Slabs#Slabs} for {@code mostSpare}. */
+  Generation(int mostSpare) {
+    this(0, 0, mostSpare);
   }
 
-  private Generation(int expectedRows, long expectedBytes) {
+  private Generation(int expectedRows, long expectedBytes, int mostSpare) {
     this.expectedRows = expectedRows;
-    slabs = new Slabs(expectedBytes);
+    slabs = new Slabs(expectedBytes, mostSpare);
   }
 
   /** An empty generation, sized like this one. */
-  Generation next() {
-    return new Generation(index == null ? 0 : index.rows(), slabs.bytes());
+  Generation next(int mostSpare) {
+    return new Generation(index == null ? 0 : index.rows(), slabs.bytes(), mostSpare);
   }
 
   void add(BatchFormat.Batch batch) {
@@ -55,6 +56,11 @@ final class Generation {
   /** The size of its changes, roughly. */
   long bytes() {
     return bytes;
+  }
+
+  /** The heap that a checkpoint of it would free. */
+  long heapBytes() {
+    return bytes == 0 ? 0 : slabs.heapBytes() + (index == null ? 0 : index.heapBytes());
   }
 
   /** The row's latest change, if this generation has one. */

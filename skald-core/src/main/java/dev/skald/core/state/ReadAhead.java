@@ -13,6 +13,9 @@ final class ReadAhead {
   private static final int BYTES_A_TABLE = 1 << 20;
   private static final int ROW_OVERHEAD = 128;
 
+  /** A larger value costs little more to read by itself, and every shard might keep one. */
+  private static final int LARGEST_KEPT = 16 << 10;
+
   private static final class Kept {
     final Map<Key, byte[]> values = new HashMap<>();
     long bytes;
@@ -22,6 +25,9 @@ final class ReadAhead {
 
   /** Keeps a value. If its table is full, what has not been taken so far is forgotten. */
   void keep(Key key, byte[] value) {
+    if (value.length > LARGEST_KEPT) {
+      return;
+    }
     Kept kept = tables[key.table()];
     if (kept == null) {
       kept = tables[key.table()] = new Kept();

@@ -449,8 +449,17 @@ public final class Rows {
     sealed.clear();
     sorted.clear();
     if (keptBytes > MOST_KEPT_BYTES) {
-      slots.retainIf(slot -> slot.batch > committedBatch);
-      keptBytes = 0;
+      forgetKept();
     }
+  }
+
+  /** Roughly the heap of the committed rows that have stayed objects. */
+  public long keptBytes() {
+    return keptBytes;
+  }
+
+  public void forgetKept() {
+    slots.retainIf(slot -> slot.batch > committedBatch);
+    keptBytes = 0;
   }
 }

@@ -10,24 +10,38 @@ import java.util.List;
  * collector never copies them, whereas an array for each batch would lengthen every pause.
  */
 final class Slabs {
+  private static final int HEADER = 64;
+  private static final int SMALLEST = 1024;
+
+  /** Of a small heap. An array of over half of one takes whole regions. */
+  private static final int REGION = 1 << 20;
+
   /** Just under a power of two, so that with its header it fills whole regions of the heap. */
-  private static final int LARGEST = (4 << 20) - 64;
+  private static final int LARGEST = (4 << 20) - HEADER;
 
   private final List<Output> slabs = new ArrayList<>();
+  private final int largest;
   private int nextSize;
+  private long capacity;
   private long bytes;
 
-  /** {@code expectedBytes} is a guess at how much will be added in all. */
-  Slabs(long expectedBytes) {
-    nextSize = Math.clamp(expectedBytes, 1024, LARGEST);
+  /**
+   * {@code expectedBytes} is a guess at how much will be added in all. No more than {@code
+   * mostSpare} is taken ahead of need.
+   */
+  Slabs(long expectedBytes, int mostSpare) {
+    largest = Math.clamp(Integer.highestOneBit(mostSpare) - HEADER, SMALLEST, LARGEST);
+    nextSize = Math.clamp(expectedBytes, SMALLEST, largest);
   }
 
   /** Copies what {@code in} has left into one slab. */
   void add(Input in) {
     int length = in.remaining();
     if (slabs.isEmpty() || length > slabs.getLast().array().length - slabs.getLast().size()) {
-      slabs.add(new Output(Math.max(length, nextSize)));
-      nextSize = Math.min(4 * nextSize, LARGEST);
+      int size = Math.max(length, nextSize);
+      slabs.add(new Output(size));
+      capacity += size > REGION / 2 ? Math.ceilDiv(size, REGION) * (long) REGION : size;
+      nextSize = Math.min(4 * nextSize, largest);
     }
     slabs.getLast().raw(in.array(), in.position(), length);
     bytes += length;
@@ -40,6 +54,11 @@ final class Slabs {
   void release() {
     slabs.forEach(Output::release);
     slabs.clear();
+  }
+
+  /** How much of the heap it takes. */
+  long heapBytes() {
+    return capacity;
   }
 
   /** How much has been added. */

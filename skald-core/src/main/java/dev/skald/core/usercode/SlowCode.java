@@ -34,9 +34,13 @@ public final class SlowCode {
 
   private static final long LATE_RETRY_GAP_MILLIS = 600_000;
 
+  /** What a turn is expected to produce until one has run off the loop. */
+  private static final long UNKNOWN_BYTES = 4 << 20;
+
   /** Loops may race on the score, which only makes it a little less exact. */
   private static final class History {
     volatile int score;
+    volatile long expectedBytes = UNKNOWN_BYTES;
 
     /** The objects for which its last run was slow, and whether the one before that was too. */
     final Map<Address, Boolean> objects = new ConcurrentHashMap<>();
@@ -92,6 +96,21 @@ public final class SlowCode {
     }
     history.objects.merge(owner, false, (before, unused) -> true);
     return history;
+  }
+
+  /** Takes the size of the effects of one run off the loop. */
+  public void produced(CodeName code, long bytes) {
+    History history = histories.get(code);
+    if (history != null) {
+      long expected = history.expectedBytes;
+      history.expectedBytes = Math.max(bytes, expected / 2);
+    }
+  }
+
+  /** How much memory to set aside for its next run off the loop. */
+  public long expectedBytes(CodeName code) {
+    History history = histories.get(code);
+    return history == null ? UNKNOWN_BYTES : history.expectedBytes;
   }
 
   /** Whether it should be kept off the loop. */

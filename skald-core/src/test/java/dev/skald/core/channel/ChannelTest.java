@@ -193,6 +193,7 @@ class ChannelTest {
             whole.state(),
             whole.clock(),
             whole.settings(),
+            whole.budgets(),
             whole.history(),
             whole.format(),
             whole.retentionMillis()));

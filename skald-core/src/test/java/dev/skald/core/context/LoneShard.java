@@ -9,6 +9,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.environment.RejoinPacer;
+import dev.skald.core.memory.Budgets;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Loop;
@@ -45,6 +46,9 @@ public final class LoneShard implements Loop {
 
   public boolean heapFull;
 
+  /** Those of the leaders that are made from now on. */
+  public Budgets budgets = new Budgets(Budgets.BOUNDLESS);
+
   private final RandomGenerator random = new SplittableRandom(1);
   private final ShardSpec shard;
   private final CommittedState state;
@@ -70,6 +74,7 @@ public final class LoneShard implements Loop {
         state,
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
+        budgets,
         History.FIRST,
         Format::oldestWritten,
         Settings.DEFAULT.retention()::toMillis);
@@ -97,7 +102,7 @@ public final class LoneShard implements Loop {
     leader.endBatch();
     List<Runnable> outputs = leader.batch.takeOutputs();
     state.apply(new Position(1, state.applied() + 1), leader.rows.seal(leader.passed()));
-    leader.rows.committed();
+    leader.committed();
     outputs.forEach(Runnable::run);
   }
 

@@ -94,6 +94,37 @@ class CatchUpTest {
   }
 
   @Test
+  void aFollowerStopsApplyingInTheMiddleOfAnAppend() {
+    group.checkpointEvery = 10;
+    group.isolate(2);
+    group.commit(1000, 8);
+    group.heal();
+    assertThat(mostUnsavedUntilLevel(2)).isLessThanOrEqualTo(41);
+  }
+
+  @Test
+  void aReplayStopsApplyingInTheMiddleOfARead() {
+    group.commit(1000, 8);
+    group.pass(200);
+    group.kill(2);
+    group.checkpointEvery = 10;
+    group.start(2);
+    assertThat(mostUnsavedUntilLevel(2)).isLessThanOrEqualTo(41);
+  }
+
+  private long mostUnsavedUntilLevel(int node) {
+    long[] most = {0};
+    Run run = group.run(node);
+    group.await(
+        60_000,
+        () -> {
+          most[0] = Math.max(most[0], run.applied.index() - run.store.position().index());
+          return run.applied.index() == group.committed();
+        });
+    return most[0];
+  }
+
+  @Test
   void aFollowerThatIsOftenBackloggedDoesNotWaitForHeartbeats() {
     group.checkpointEvery = 1;
     group.entryOverhead = 300_000;

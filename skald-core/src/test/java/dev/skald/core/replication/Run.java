@@ -158,6 +158,11 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
+  public boolean hasRoomToApply() {
+    return applied.index() - store.position().index() <= 4L * group.checkpointEvery;
+  }
+
+  @Override
   public boolean mayFetch() {
     return mayFetch;
   }

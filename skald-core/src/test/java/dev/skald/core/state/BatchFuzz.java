@@ -36,7 +36,7 @@ public final class BatchFuzz {
   }
 
   private static List<String> indexed(byte[] batch) {
-    Slabs slabs = new Slabs(0);
+    Slabs slabs = new Slabs(0, 0);
     ChangeIndex index = new ChangeIndex(slabs, 0);
     try {
       slabs.add(new BatchFormat().read(batch).changes());

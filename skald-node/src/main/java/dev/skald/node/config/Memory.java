@@ -27,7 +27,7 @@ public record Memory(long total) {
     return heap() / 3;
   }
 
-  /** On the heap: committed batches that await a checkpoint. */
+  /** On the heap: batches, from their first turn until their checkpoint. */
   public long batches() {
     return actualHeap() / 3;
   }
@@ -70,7 +70,7 @@ public record Memory(long total) {
   }
 
   /** A JVM that was started by hand may have less than its share. */
-  private long actualHeap() {
+  long actualHeap() {
     return Math.min(heap(), Runtime.getRuntime().maxMemory());
   }
 }

@@ -189,7 +189,8 @@ public record NodeConfig(
         Settings.DEFAULT.queueWindow(),
         eraseWithin(),
         memory.objects() / replicas,
-        replicas);
+        replicas,
+        memory.actualHeap());
   }
 
   /** The stores share a part of the open-file limit that clients and calls can't take. */

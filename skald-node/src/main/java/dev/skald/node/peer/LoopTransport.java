@@ -17,6 +17,11 @@ public final class LoopTransport {
   /** However small the node, replication needs this much room for the peers that do read. */
   private static final long LEAST_POOL = 16 << 20;
 
+  /**
+   * Frames for a loop are counted against its bound at this size, without waiting for the round.
+   */
+  private static final long FULL_HAND_OFF = 1 << 20;
+
   final Transport transport;
   final Reactor loop;
   final Set<Connection> connections = new HashSet<>();
@@ -60,7 +65,7 @@ public final class LoopTransport {
       throw new IllegalArgumentException("A frame can't have " + frame.length + " bytes");
     }
     if (node == transport.config.node()) {
-      handOff(transport.sink.loopFor(frame)).add(node, frame);
+      received(node, frame);
     } else {
       enqueue(node, frame);
     }
@@ -82,7 +87,13 @@ public final class LoopTransport {
   }
 
   void received(int sender, byte[] frame) {
-    handOff(transport.sink.loopFor(frame)).add(sender, frame);
+    int target = transport.sink.loopFor(frame);
+    HandOff batch = handOff(target);
+    batch.add(sender, frame);
+    if (batch.bytes >= FULL_HAND_OFF) {
+      handOffs[target] = null;
+      batch.post();
+    }
   }
 
   /** Gives this loop its own frames in this round, rather than in the next. */
@@ -179,10 +190,13 @@ public final class LoopTransport {
     }
 
     void post() {
-      if (target.backlog.get() > 2 * Math.max(target.share, target.pool)) { // That loop is stuck.
-        target.transport.counters.framesDropped().add(frames.size());
+      Transport node = target.transport;
+      // A loop that is stuck leaves a third of the room for the others.
+      if (target.backlog.get() / 2 > 2 * node.config.memory().frames() - node.backlog.get()) {
+        node.counters.framesDropped().add(frames.size());
       } else {
         target.backlog.addAndGet(bytes);
+        node.backlog.addAndGet(bytes);
         target.loop.execute(this);
       }
     }
@@ -190,6 +204,7 @@ public final class LoopTransport {
     @Override
     public void run() {
       target.backlog.addAndGet(-bytes);
+      target.transport.backlog.addAndGet(-bytes);
       for (int i = 0; i < frames.size(); i++) {
         target.transport.sink.receive(target.loop.index(), nodes[i], frames.get(i));
       }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,10 @@ public final class Transport {
   final Tls.Peers tls;
   final FrameSink sink;
   final List<LoopTransport> ports;
+
+  /** The bytes of frames that have been handed to any loop, and that it has yet to take. */
+  final AtomicLong backlog = new AtomicLong();
+
   final Counters counters =
       new Counters(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
 

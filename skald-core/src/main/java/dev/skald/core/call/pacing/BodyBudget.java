@@ -1,5 +1,6 @@
 package dev.skald.core.call.pacing;
 
+import dev.skald.core.memory.Budget;
 import dev.skald.core.port.Settings;
 
 /**
@@ -8,29 +9,51 @@ import dev.skald.core.port.Settings;
  * it.
  */
 public final class BodyBudget {
+  /**
+   * This much is allowed whatever the node's other calls hold, so that no service stops another.
+   */
+  private static final int ASSURED_BYTES = 64 << 10;
+
   private final long limit;
+  private final Budget.Account memory;
   private long held;
   private long expected;
   private long usual;
 
-  public BodyBudget(Settings settings) {
+  /** What the attempts' own records take. */
+  private long records;
+
+  public BodyBudget(Settings settings, Budget.Account memory) {
+    this.memory = memory;
     // The checkpoint size stands in for this replica's share of the node's memory.
     limit = Math.clamp(2L * settings.checkpointBytes(), 8 << 20, 32 << 20);
   }
 
   /** Whether another attempt should be marked. */
   public synchronized boolean hasRoom() {
-    return held + expected < limit;
+    return held + expected < limit
+        && (held + expected + records < ASSURED_BYTES || memory.hasRoom());
   }
 
   /** Whether attempts have proved so much larger than expected that no more may begin. */
   public synchronized boolean overdrawn() {
-    return held >= limit;
+    return held >= limit || (held >= ASSURED_BYTES && memory.overdrawn());
   }
 
   public synchronized Share open() {
     expected += usual;
+    charge();
     return new Share(usual);
+  }
+
+  /** An attempt whose record takes so many bytes has begun, or has ended if that is negative. */
+  public synchronized void addRecord(int bytes) {
+    records += bytes;
+    charge();
+  }
+
+  private void charge() {
+    memory.hold(held + expected + records);
   }
 
   /** The share of an attempt whose bodies are known. */
@@ -57,6 +80,7 @@ public final class BodyBudget {
           held += bytes;
           usual = Math.max(usual, own);
           expectLess(Math.min(bytes, stillExpected));
+          charge();
         }
       }
     }
@@ -72,6 +96,7 @@ public final class BodyBudget {
         expectLess(stillExpected);
         closed = true;
         held -= own;
+        charge();
         usual = typical ? own : usual;
       }
     }

@@ -1,0 +1,138 @@
+package dev.skald.core.memory;
+
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bytes of the heap that a node's shards share, each through an {@link Account}.
+ *
+ * <p>An account may take one more item while it holds less than twice what is free. This is
+ * Choudhury and Hahne's dynamic threshold: those that hold most stop first, and leave room for the
+ * others. The item's size is not asked, so any item fits in the end, and the budget is passed by at
+ * most one item for each thread.
+ */
+public final class Budget {
+  /** Holdings are rounded down to this at most, so that small ones cost the loops no contention. */
+  private static final int LARGEST_GRAIN = 16 << 10;
+
+  /** An account that has waited this long goes before all others. */
+  private static final long STARVED_MILLIS = 200;
+
+  /** It loses its place if it does not ask for this long, and keeps its turn for as long. */
+  private static final long TURN_MILLIS = 50;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final long limit;
+  private final long grain;
+
+  // Both are written under this object's lock.
+  private volatile long used;
+  private volatile @Nullable Account starved;
+
+  Budget(long limit) {
+    this.limit = limit;
+    grain = Long.highestOneBit(Math.clamp(limit / 1024, 1, LARGEST_GRAIN));
+  }
+
+  /** {@code millis} is a monotonic clock, which must agree with those of the other accounts. */
+  public Account open(LongSupplier millis) {
+    return new Account(millis);
+  }
+
+  public long limit() {
+    return limit;
+  }
+
+  public long used() {
+    return used;
+  }
+
+  /** One holder's part. Only one thread at a time may use it, though any may close it. */
+  public final class Account {
+    private final LongSupplier millis;
+    private long held;
+    private boolean closed;
+    private long waitingSince = NEVER;
+    private long askedAt;
+    private long turnEndsAt = NEVER;
+
+    private Account(LongSupplier millis) {
+      this.millis = millis;
+    }
+
+    /** Says how much it now holds in all. */
+    public void hold(long bytes) {
+      long rounded = bytes & -grain;
+      if (rounded != held) {
+        synchronized (Budget.this) {
+          if (!closed) {
+            setHeld(rounded);
+          }
+        }
+      }
+    }
+
+    private void setHeld(long bytes) {
+      long others = used - held;
+      used = others + bytes;
+      held = bytes;
+    }
+
+    /** Whether it may take one more item. This is for a holder that otherwise turns it away. */
+    public boolean hasRoom() {
+      return held / 2 < limit - used;
+    }
+
+    /** Whether items have proved so much larger than expected that the budget is spent twice. */
+    public boolean overdrawn() {
+      return used / 2 > limit;
+    }
+
+    /**
+     * As {@link #hasRoom}, for a holder that otherwise waits, and asks again at every tick. It gets
+     * its turn even if others would take all that is freed.
+     */
+    public boolean pollForRoom() {
+      if (starved == null && hasRoom()) {
+        waitingSince = NEVER;
+        return true;
+      }
+      synchronized (Budget.this) {
+        return contend(millis.getAsLong());
+      }
+    }
+
+    private boolean contend(long now) {
+      Account first = starved;
+      if (first != null && now - first.askedAt > TURN_MILLIS) {
+        starved = first = null;
+      }
+      if (hasRoom() && (first == null || equals(first) || now < turnEndsAt)) {
+        if (equals(first)) {
+          starved = null;
+          turnEndsAt = now + TURN_MILLIS;
+        }
+        waitingSince = NEVER;
+        return true;
+      }
+      askedAt = now;
+      if (waitingSince == NEVER) {
+        waitingSince = now;
+      } else if (now - waitingSince >= STARVED_MILLIS
+          && held == 0 // What it holds may be stuck, and then its turn might never come.
+          && (first == null || waitingSince < first.waitingSince)) {
+        starved = this;
+      }
+      return false;
+    }
+
+    /** Gives back all that it holds, for good. */
+    public void close() {
+      synchronized (Budget.this) {
+        setHeld(0);
+        closed = true;
+      }
+    }
+  }
+}
