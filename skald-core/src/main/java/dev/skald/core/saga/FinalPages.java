@@ -7,16 +7,16 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a final stage that is too wide for its saga's row, which can no longer be refused. All its
- * work is stored at once, and one page at a time is among the saga's branches. Each page takes the
+ * work is stored first, and one page at a time is among the saga's branches. Each page takes the
  * places, and so the steps' keys, of the one before, which is safe since nothing final is undone.
  *
  * @param done how many pages have been put away, in all the saga's stages
@@ -26,11 +26,18 @@ import org.jspecify.annotations.Nullable;
 record FinalPages(int done, int left, int first) {
   private static final int PAGE = 1000;
 
+  /** A page takes no more pieces once it has this much. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   // These follow the kind of row that ChildRows has in the same table.
   private static final int PAGES = 4;
   private static final int DETAILS = 5;
 
-  record Applied(Branch branch, SagaStore.@Nullable Detail detail) {}
+  record Applied(Branch branch, int page, int place) {
+    SagaStore.@Nullable Detail detail(Rows rows, SagaRow saga) {
+      return rows.get(detailKey(saga, page, place), SagaStore.Detail::read);
+    }
+  }
 
   static FinalPages read(Input in) {
     return new FinalPages(in.varint(), in.varint(), in.varint());
@@ -40,26 +47,41 @@ record FinalPages(int done, int left, int first) {
     out.varint(done).varint(left).varint(first);
   }
 
-  /** Stores a stage's work, and gives its first page. */
-  static List<Planner.Piece> begin(Rows rows, SagaRow saga, List<Planner.Piece> stage) {
-    // A signal finds its wait among the branches, so no wait is put away while the stage runs.
-    List<Planner.Piece> pieces =
-        stage.stream().sorted(Comparator.comparing(piece -> piece.branch().isWait())).toList();
-    int done = doneIn(saga);
-    int count = Math.ceilDiv(pieces.size(), PAGE);
-    for (int page = 0; page < count; page++) {
-      int end = pieces.size() - (count - 1 - page) * PAGE;
-      List<Planner.Piece> part = pieces.subList(Math.max(0, end - PAGE), end);
-      Output out = new Output(4096).varint(part.size());
-      for (Planner.Piece piece : part) {
+  /** Cuts a stage's work into the rows of its pages. */
+  static List<byte[]> cut(SagaRow saga, List<Planner.Piece> pieces) {
+    List<byte[]> pages = new ArrayList<>();
+    for (int start = 0, end = 0; start < pieces.size(); start = end) {
+      for (int bytes = 0; end < pieces.size() && end - start < PAGE && bytes < PAGE_BYTES; end++) {
+        bytes += Planner.size(saga, pieces.get(end));
+      }
+      Output out = new Output(4096).varint(end - start);
+      for (Planner.Piece piece : pieces.subList(start, end)) {
         piece.branch().writeTo(out);
         out.string(piece.name()).bytes(piece.body());
         out.string(piece.callName() == null ? "" : piece.callName());
       }
-      rows.insert(pageKey(saga, done + page), new Row.Raw(out.toBytes()));
+      pages.add(out.toBytes());
     }
+    return pages;
+  }
+
+  /** Stores the page at that place in the next stage. */
+  static void store(Rows rows, SagaRow saga, int place, byte[] page) {
+    rows.put(pageKey(saga, doneIn(saga) + place), new Row.Raw(page));
+  }
+
+  /** Deletes whatever an earlier leader had stored of the next stage. */
+  static void dropUnbegun(Rows rows, SagaRow saga) {
+    for (int page = doneIn(saga); rows.get(pageKey(saga, page), Row.Raw::read) != null; page++) {
+      rows.delete(pageKey(saga, page));
+    }
+  }
+
+  /** Begins a stage of {@code count} stored pages, and gives the first. */
+  static List<Planner.Piece> begin(Rows rows, SagaRow saga, int count) {
+    int done = doneIn(saga);
     saga.pages = new FinalPages(done, count, saga.branches.size());
-    return queued(rows, saga, done);
+    return count == 0 ? List.of() : queued(rows, saga, done);
   }
 
   /**
@@ -100,19 +122,16 @@ record FinalPages(int done, int left, int first) {
     return Key.of(SagaStore.partKey(saga, DETAILS).varint(page).varint(place));
   }
 
-  /** The branches of those steps that have been put away, in order. It reads them as it goes. */
-  static Stream<Applied> applied(Rows rows, SagaRow saga, IntPredicate steps) {
+  /** The branches that have been put away, in order. {@code reader} reads each page as it goes. */
+  static Stream<Applied> applied(SagaRow saga, IntFunction<Input> reader) {
     return IntStream.range(0, doneIn(saga))
         .boxed()
         .<Applied>mapMulti(
             (page, found) -> {
-              List<Branch> branches = stored(rows, saga, page).list(Branch::read);
+              List<Branch> branches = reader.apply(page).list(Branch::read);
               for (int place = 0; place < branches.size(); place++) {
-                if (steps.test(branches.get(place).step)
-                    && branches.get(place).state != Branch.State.CLOSED) {
-                  Key key = detailKey(saga, page, place);
-                  found.accept(
-                      new Applied(branches.get(place), rows.get(key, SagaStore.Detail::read)));
+                if (branches.get(place).state != Branch.State.CLOSED) {
+                  found.accept(new Applied(branches.get(place), page, place));
                 }
               }
             });
@@ -130,16 +149,11 @@ record FinalPages(int done, int left, int first) {
     }
   }
 
-  /** At least as many as the saga has had. */
-  static int branchesOf(SagaRow saga) {
-    return saga.branches.size() + PAGE * doneIn(saga);
-  }
-
   private static int doneIn(SagaRow saga) {
     return saga.pages == null ? 0 : saga.pages.done;
   }
 
-  private static Input stored(Rows rows, SagaRow saga, int page) {
+  static Input stored(Rows rows, SagaRow saga, int page) {
     return new Input(rows.require(pageKey(saga, page), Row.Raw::read).bytes());
   }
 

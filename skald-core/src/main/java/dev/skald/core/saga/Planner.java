@@ -35,13 +35,11 @@ import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +137,16 @@ final class Planner {
   private SagaStore.Detail detailOf(SagaRow saga, int index) {
     SagaStore.Detail kept = saga.branches.get(index).detail;
     return kept != null ? kept : context.user.useShard(() -> store.detail(saga, index));
+  }
+
+  private SagaStore.@Nullable Detail detailOf(SagaRow saga, FinalPages.Applied done) {
+    return context.user.useShard(() -> done.detail(context.rows, saga));
+  }
+
+  /** The shard is entered for one row at a time, since nothing limits what is allocated there. */
+  private Stream<FinalPages.Applied> pagedOut(SagaRow saga) {
+    return FinalPages.applied(
+        saga, page -> context.user.useShard(() -> FinalPages.stored(context.rows, saga, page)));
   }
 
   private SagaStore.Origin originOf(SagaRow saga) {
@@ -403,10 +411,12 @@ final class Planner {
   }
 
   /** Keeps all that one turn of a saga can write well inside one log entry. */
-  private static void checkLimits(SagaRow saga, List<Piece> pieces) throws Failure {
-    // Work after the decision is never undone, so no turn has to write more than one stage of it.
-    boolean decided = saga.status == SagaRow.Status.FINISHING;
-    long bytes = decided ? 0 : saga.messageBytes;
+  private void checkLimits(SagaRow saga, List<Piece> pieces) throws Failure {
+    if (saga.status == SagaRow.Status.FINISHING) {
+      checkFinalLimits(saga, pieces);
+      return;
+    }
+    long bytes = saga.messageBytes;
     int calls = 0;
     for (Piece piece : pieces) {
       bytes += size(saga, piece);
@@ -416,14 +426,25 @@ final class Planner {
       boolean refused = branch.state == Branch.State.CLOSED || Tries.canAdvance(branch);
       calls += branch.kind == Branch.Kind.CALL && !refused ? 1 : 0;
     }
-    if (FinalPages.branchesOf(saga) + pieces.size()
-            > (decided ? MAX_DECIDED_BRANCHES : MAX_BRANCHES)
-        || (calls > MAX_CALLS && !decided)
+    if (saga.branches.size() + pieces.size() > MAX_BRANCHES
+        || calls > MAX_CALLS
         || bytes > MAX_MESSAGE_BYTES) {
       throw new Failure(
           ResultCode.TOO_LARGE,
           "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages; divide it among children"
               .formatted(MAX_BRANCHES, MAX_CALLS, MAX_MESSAGE_BYTES));
+    }
+  }
+
+  /** Work after the decision is never undone, so it can be stored and run a page at a time. */
+  private void checkFinalLimits(SagaRow saga, List<Piece> pieces) throws Failure {
+    long earlier = saga.branches.size() + (saga.pages == null ? 0 : pagedOut(saga).count());
+    if (earlier + pieces.size() > MAX_DECIDED_BRANCHES) {
+      throw new Failure(
+          ResultCode.TOO_LARGE,
+          "past its point of no return, a saga may have up to "
+              + MAX_DECIDED_BRANCHES
+              + " pieces of work");
     }
   }
 
@@ -530,20 +551,12 @@ final class Planner {
 
     private boolean fellBack(int step) {
       String own = pastStep(step).name();
-      return Stream.concat(
-              pagedOut(step).stream().map(FinalPages.Applied::branch), saga.branches.stream())
+      return Stream.concat(pagedOut(saga).map(FinalPages.Applied::branch), saga.branches.stream())
           .anyMatch(
               branch ->
                   branch.step == step
                       && branch.tryNumber() > 0
                       && !model.laterTry(step, branch.tryNumber()).name().equals(own));
-    }
-
-    private List<FinalPages.Applied> pagedOut(int step) {
-      return saga.pages == null
-          ? List.of()
-          : context.user.useShard(
-              () -> FinalPages.applied(context.rows, saga, of -> of == step).toList());
     }
 
     private Plan.Entry<Object> pastStep(int step) {
@@ -561,56 +574,57 @@ final class Planner {
       while (earlier != null && earlier.step != step) {
         earlier = earlier.previous;
       }
-      List<@Nullable Object> values = earlier != null ? earlier.again() : readResults(step);
+      StepResults results = earlier != null ? earlier : findResults(step);
       return switch (entry.kind()) {
-        case ONE, SIGNAL, CHILD -> values.getFirst();
+        case ONE, SIGNAL, CHILD -> results.decode(0);
         case OPTIONAL, CONDITIONAL_SIGNAL, OPTIONAL_SIGNAL ->
-            values.isEmpty() ? Optional.empty() : Optional.ofNullable(values.getFirst());
-        case EACH -> values;
-        case CHILDREN -> entry.signalType() == Void.class ? null : values;
+            results.isEmpty() ? Optional.empty() : Optional.ofNullable(results.decode(0));
+        case EACH -> results.all();
+        case CHILDREN -> entry.signalType() == Void.class ? null : results.all();
       };
     }
 
-    private List<@Nullable Object> readResults(int step) {
+    private StepResults findResults(int step) {
       Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
       StepResults results = new StepResults(step, lastRead);
-      List<@Nullable Object> values = new ArrayList<>(1);
       if (saga.pages != null) {
-        for (FinalPages.Applied done : pagedOut(step)) {
-          values.add(results.add(decoderOf(done.branch(), done.detail(), ifVoid)));
-        }
+        pagedOut(saga)
+            .filter(done -> done.branch().step == step)
+            .forEach(
+                done -> results.add(() -> decode(done.branch(), detailOf(saga, done), ifVoid)));
       }
       for (int i = 0; i < saga.branches.size(); i++) {
+        int index = i;
         Branch branch = saga.branches.get(i);
         if (branch.step == step && branch.kind == Branch.Kind.CHILDREN) {
-          children.results(saga, model, i).forEach(decoder -> values.add(results.add(decoder)));
+          children.results(saga, model, i).forEach(results::add);
         } else if (branch.step == step && branch.state != Branch.State.CLOSED) {
-          values.add(
-              results.add(decoderOf(branch, branch.hasDetail ? detailOf(saga, i) : null, ifVoid)));
+          results.add(
+              () -> decode(branch, branch.hasDetail ? detailOf(saga, index) : null, ifVoid));
         }
       }
       lastRead = results;
-      return Collections.unmodifiableList(values);
+      return results;
     }
 
-    private Supplier<@Nullable Object> decoderOf(
+    private @Nullable Object decode(
         Branch branch, SagaStore.@Nullable Detail detail, @Nullable Object ifVoid) {
       if (branch.isWait()) {
         if (saga.signal(model.step(branch.step).name()) == null) {
-          return () -> null; // Its time ran out.
+          return null; // Its time ran out.
         }
         byte[] signal = context.user.useShard(() -> store.signal(saga, branch.step));
-        return () -> model.signalCodec(branch.step).fromStore(signal);
+        return model.signalCodec(branch.step).fromStore(signal);
       }
       if (branch.tryNumber() > 0
           && !model.laterTry(branch.step, branch.tryNumber()).givesResult()) {
-        return () -> null;
+        return null;
       }
       if (detail == null || detail.result().length == 0) {
-        return () -> ifVoid;
+        return ifVoid;
       }
       Codec<Object> codec = resultCodec(branch, detail.name());
-      return () -> codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
+      return codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
     }
 
     private Codec<Object> resultCodec(Branch branch, String name) {

@@ -38,6 +38,7 @@ final class SagaMachine {
   private final CallIntake calls;
   private final DeferredMessages deferred;
   private final Tries tries;
+  private final WideStages wide;
   final Family family;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
@@ -61,6 +62,7 @@ final class SagaMachine {
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
     tries = new Tries(context, planner);
+    wide = new WideStages(context);
     family = new Family(context, outbox, journal, new ChildWindow());
   }
 
@@ -121,7 +123,9 @@ final class SagaMachine {
       Branch branch = saga.branches.get(i);
       try {
         Tries.Next next = Tries.canAdvance(branch) ? tries.advance(saga, model, branch) : null;
-        if (next != null) {
+        if (next != null && saga.hasPagesLeft() && i < requireNonNull(saga.pages).first()) {
+          launchInPlace(saga, model, i, next);
+        } else if (next != null) {
           launch(saga, model, List.of(next.piece()), next.number());
         }
       } catch (Failure failure) {
@@ -415,7 +419,7 @@ final class SagaMachine {
 
   private void goForward(SagaRow saga) {
     SagaModel launched = null;
-    while (!saga.ended() && allApplied(saga)) {
+    while (!saga.ended() && (allApplied(saga) || saga.canTurnPage())) {
       SagaModel model = planner.planOf(saga);
       if (model == null) {
         stall(saga, Planner.lacking(saga));
@@ -429,21 +433,22 @@ final class SagaMachine {
         if (mustDecide(saga, model)) {
           decideOrPrepare(saga, model);
         } else if (saga.hasPagesLeft()) {
-          freeKeys(saga, saga.stages - 1, false);
+          freeKeys(saga, requireNonNull(saga.pages).first(), 0, false);
           launch(saga, model, FinalPages.turn(context.rows, saga), 0);
           launched = model;
+          if (saga.branches.stream().anyMatch(Tries::canAdvance)) {
+            continue; // The stall is that of a step beside the pages.
+          }
         } else if (saga.stages == model.stages()) {
           saga.result = planner.result(saga, model);
           freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           end(saga, SagaRow.Status.COMPLETED);
-        } else {
-          List<Planner.Piece> pieces = planner.nextStage(saga, model);
-          boolean fits =
-              saga.branches.size() + pieces.size() <= Planner.MAX_BRANCHES || pieces.isEmpty();
-          saga.stages++;
-          launch(saga, model, fits ? pieces : FinalPages.begin(context.rows, saga, pieces), 0);
+        } else if (beginStage(saga, model)) {
           launched = model;
+        } else {
+          saga.stall = "";
+          return;
         }
         saga.stall = "";
         saga.failures = 0;
@@ -455,6 +460,27 @@ final class SagaMachine {
     if (launched != null && !launched.saga().published().isEmpty() && saga.awaitedStep() >= 0) {
       tellWaiters.accept(saga);
     }
+  }
+
+  /** Gives false if the stage needs more turns to be stored. */
+  private boolean beginStage(SagaRow saga, SagaModel model) throws Failure {
+    WideStages.Draft draft = wide.resume(saga);
+    if (draft == null) {
+      List<Planner.Piece> pieces = planner.nextStage(saga, model);
+      if (!WideStages.isWide(saga, pieces)) {
+        saga.stages++;
+        launch(saga, model, pieces, 0);
+        return true;
+      }
+      draft = wide.draft(saga, model, pieces);
+    }
+    if (!wide.store(saga, draft)) {
+      return false;
+    }
+    saga.stages++;
+    launch(saga, model, draft.beside, 0);
+    launch(saga, model, FinalPages.begin(context.rows, saga, draft.pages), 0);
+    return true;
   }
 
   private void planFailed(SagaRow saga, String step, Failure failure) {
@@ -520,60 +546,77 @@ final class SagaMachine {
   }
 
   private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces, int tryNumber) {
-    boolean finishing = saga.status == SagaRow.Status.FINISHING;
     long since = tryNumber > 0 ? context.now() : readySince(saga);
 
     saga.phaseAt = context.now();
     int first = saga.branches.size();
     pieces.forEach(piece -> store.addBranch(saga, piece.branch()));
     for (int index = first; index < saga.branches.size(); index++) {
-      Planner.Piece piece = pieces.get(index - first);
-      Branch branch = piece.branch();
-      branch.attempt = Try.of(model.step(branch.step).options(), tryNumber, saga.phaseAt);
-      admission.launched(model, branch);
-      saga.messageBytes += Planner.size(saga, piece);
-      switch (branch.kind) {
-        case OBJECT -> {
-          send(
-              saga,
-              new Envelope.Step(
-                  saga.address,
-                  branch.target,
-                  saga.keyOf(index),
-                  piece.name(),
-                  piece.body(),
-                  !finishing,
-                  saga.epoch));
-          if (finishing) {
-            store.putDetail(
-                saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
-          }
+      launch(saga, model, index, pieces.get(index - first), tryNumber, since);
+    }
+  }
+
+  /**
+   * Pages take all the last places, so a try beside them takes that of the one that was refused.
+   */
+  private void launchInPlace(SagaRow saga, SagaModel model, int index, Tries.Next next) {
+    Branch refused = saga.branches.get(index);
+    if (refused.kind == Branch.Kind.OBJECT) {
+      send(saga, new Envelope.FreeKey(refused.target.hash(), saga.keyOf(index)));
+    }
+    store.replaceBranch(saga, index, next.piece().branch());
+    saga.phaseAt = context.now();
+    launch(saga, model, index, next.piece(), next.number(), saga.phaseAt);
+  }
+
+  private void launch(
+      SagaRow saga, SagaModel model, int index, Planner.Piece piece, int tryNumber, long since) {
+    boolean finishing = saga.status == SagaRow.Status.FINISHING;
+    Branch branch = piece.branch();
+    branch.attempt = Try.of(model.step(branch.step).options(), tryNumber, saga.phaseAt);
+    admission.launched(model, branch);
+    saga.messageBytes += finishing ? 0 : Planner.size(saga, piece);
+    switch (branch.kind) {
+      case OBJECT -> {
+        send(
+            saga,
+            new Envelope.Step(
+                saga.address,
+                branch.target,
+                saga.keyOf(index),
+                piece.name(),
+                piece.body(),
+                !finishing,
+                saga.epoch));
+        if (finishing) {
+          store.putDetail(
+              saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
         }
-        case CALL -> {
-          Call.Purpose purpose = finishing ? finalPurpose(branch) : Call.Purpose.STEP;
-          branch.time =
-              calls.add(
-                  branch.target.type(),
-                  Call.of(
-                          saga.address,
-                          saga.keyOf(index),
-                          purpose,
-                          piece.name(),
-                          piece.body(),
-                          Bytes.EMPTY,
-                          null,
-                          keyOf(saga, model, piece),
-                          saga.epoch)
-                      .traced(saga.trace),
-                  since);
-        }
-        case CHILDREN -> family.launch(saga, index, piece.body());
-        case SIGNAL, OPTIONAL_SIGNAL -> {
-          branch.time = context.now() + model.step(branch.step).timeout().toMillis();
-          if (saga.signal(model.step(branch.step).name()) != null) {
-            journal.waited(saga, branch);
-            saga.endWait(branch, context.now());
-          }
+      }
+      case CALL -> {
+        Call.Purpose purpose = finishing ? finalPurpose(branch) : Call.Purpose.STEP;
+        branch.time =
+            calls.add(
+                branch.target.type(),
+                Call.of(
+                        saga.address,
+                        saga.keyOf(index),
+                        purpose,
+                        piece.name(),
+                        piece.body(),
+                        Bytes.EMPTY,
+                        null,
+                        keyOf(saga, model, piece),
+                        saga.epoch)
+                    .traced(saga.trace),
+                since);
+      }
+      case CHILDREN -> family.launch(saga, index, piece.body());
+      case SIGNAL, OPTIONAL_SIGNAL -> {
+        branch.time = context.now() + model.step(branch.step).timeout().toMillis();
+        if (saga.signal(model.step(branch.step).name()) != null) {
+          journal.waited(saga, branch);
+          saga.endWait(branch, context.now());
         }
       }
     }
@@ -677,12 +720,12 @@ final class SagaMachine {
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
   private void freeKeys(SagaRow saga, int firstStage) {
-    freeKeys(saga, firstStage, saga.hasCallback);
+    freeKeys(saga, 0, firstStage, saga.hasCallback);
   }
 
   /** A key that is to be used again must be freed on its steps' lane, and not the callback's. */
-  private void freeKeys(SagaRow saga, int firstStage, boolean beforeCallback) {
-    for (int i = 0; i < saga.branches.size(); i++) {
+  private void freeKeys(SagaRow saga, int firstPlace, int firstStage, boolean beforeCallback) {
+    for (int i = firstPlace; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
         // A callback may delete an object only once its key is free, so the two share a lane.
@@ -714,14 +757,7 @@ final class SagaMachine {
     tellWaiters.accept(saga);
   }
 
-  /** Of a saga that is going forward. A try that was refused is closed, and does not count. */
   private static boolean allApplied(SagaRow saga) {
-    for (int i = saga.branches.size() - 1; i >= 0; i--) {
-      Branch.State state = saga.branches.get(i).state;
-      if (state != Branch.State.APPLIED && state != Branch.State.CLOSED) {
-        return false;
-      }
-    }
-    return true;
+    return saga.allAppliedFrom(0);
   }
 }

@@ -37,11 +37,12 @@ public final class SagaNeeds {
         }
       }
     }
-    FinalPages.applied(rows, saga, step -> true)
+    FinalPages.applied(saga, page -> FinalPages.stored(rows, saga, page))
         .forEach(
             done -> {
-              if (done.detail() != null && needs(saga, done.branch(), done.detail())) {
-                needed.accept(done.branch().part(done.detail().name()));
+              SagaStore.Detail detail = done.detail(rows, saga);
+              if (detail != null && needs(saga, done.branch(), detail)) {
+                needed.accept(done.branch().part(detail.name()));
               }
             });
     ReplyTo callback = saga.hasCallback ? SagaStore.origin(rows, saga).replyTo() : null;

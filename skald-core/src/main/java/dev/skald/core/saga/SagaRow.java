@@ -118,7 +118,7 @@ final class SagaRow implements Row {
   /** The due time of its timer, or 0 if it has none. */
   long wakeAt;
 
-  /** How many stages have been started, and the bytes of all their messages. */
+  /** How many stages have been started, and the bytes of their messages until it decided. */
   int stages;
 
   int messageBytes;
@@ -218,6 +218,22 @@ final class SagaRow implements Row {
 
   boolean hasPagesLeft() {
     return pages != null && pages.left() > 0;
+  }
+
+  /** Whether a page is running, and has been applied. */
+  boolean canTurnPage() {
+    return pages != null && pages.left() > 0 && allAppliedFrom(pages.first());
+  }
+
+  /** Of a saga that is going forward. A try that was refused is closed, and does not count. */
+  boolean allAppliedFrom(int first) {
+    for (int i = branches.size() - 1; i >= first; i--) {
+      Branch.State state = branches.get(i).state;
+      if (state != Branch.State.APPLIED && state != Branch.State.CLOSED) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isInTree() {
@@ -345,7 +361,8 @@ final class SagaRow implements Row {
       return retryAt;
     }
     long wake = status == Status.RUNNING ? Math.min(deadline(), limitAt()) : Long.MAX_VALUE;
-    wake = stall.isEmpty() && !isHeld() ? wake : Math.min(wake, retryAt);
+    boolean betweenStages = status == Status.FINISHING && allAppliedFrom(0);
+    wake = stall.isEmpty() && !isHeld() && !betweenStages ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
       wake = branch.timed() ? Math.min(wake, branch.time) : wake;
     }

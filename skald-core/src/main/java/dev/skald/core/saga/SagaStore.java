@@ -182,6 +182,13 @@ final class SagaStore {
     }
   }
 
+  /** Gives the place of a closed branch to another, in a saga that has spilled. */
+  void replaceBranch(SagaRow saga, int index, Branch branch) {
+    if (saga.branches.set(index, branch).hasDetail) {
+      rows.delete(detailKey(saga, false, index));
+    }
+  }
+
   /** Notes why it is to be undone. */
   void putReason(SagaRow saga, String step, String reason) {
     saga.failedStep = step;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One step's results, for a plan's function that may ask for them once for each piece of its own
- * work. Decoding them all each time would take quadratic time and memory.
+ * work. Each is read and decoded only when it is looked at: together they may exceed the heap, and
+ * decoding them all each time would take quadratic time.
  */
 final class StepResults {
   final int step;
@@ -29,15 +30,25 @@ final class StepResults {
     this.previous = previous;
   }
 
-  /** Decodes a result at once, and returns it. */
-  @Nullable Object add(Supplier<@Nullable Object> decoder) {
-    Object value = decoder.get();
-    sources.add(value == null || Immutability.holds(value) ? () -> value : decoder);
+  void add(Supplier<@Nullable Object> decoder) {
+    sources.add(decoder);
+  }
+
+  boolean isEmpty() {
+    return sources.isEmpty();
+  }
+
+  /** One that could be changed is decoded afresh. */
+  synchronized @Nullable Object decode(int index) {
+    Object value = sources.get(index).get();
+    if (value == null || Immutability.holds(value)) {
+      sources.set(index, () -> value);
+    }
     return value;
   }
 
-  /** The same results again. One that could be changed is decoded afresh, if it is looked at. */
-  List<@Nullable Object> again() {
+  /** All the results, as values of the caller's own. */
+  List<@Nullable Object> all() {
     return Collections.unmodifiableList(new Copies());
   }
 
@@ -47,7 +58,7 @@ final class StepResults {
     @Override
     public synchronized @Nullable Object get(int index) {
       if (!seen.containsKey(index)) {
-        seen.put(index, sources.get(index).get());
+        seen.put(index, decode(index));
       }
       return seen.get(index);
     }

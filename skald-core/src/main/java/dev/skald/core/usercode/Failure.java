@@ -35,7 +35,7 @@ public final class Failure extends Exception {
   }
 
   /** The runtime can't do the work just now, through no fault of the application. */
-  static Failure notNow(String reason) {
+  public static Failure notNow(String reason) {
     return new Failure(ResultCode.BUSY, reason, true);
   }
 
