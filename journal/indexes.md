@@ -15,8 +15,8 @@ partial answer off as whole, and cost nothing when unused. Only the chosen desig
 | Lambdas, with a hash of their class | It misses helper methods, so it is a guess. |
 | Names of fields, and six comparisons | It can't compare two fields, and the compiler does not check the names. We chose this. |
 
-A definition is data, so its hash is its id, and a changed index is simply another one. Migrations and the initial state's values count too, since they change
-what a stored state reads as. Names are checked at start-up. The hash can't see a change to a record's constructor, to an accessor or to an `@Added` value.
+A definition is data, so its hash is its id, and a changed index is simply another one. Names are checked at start-up.
+Reading a state still runs the application's code, so [every build checks the entries](bugs/mended-migration-leaves-index-wrong.md) after all.
 
 ## Where entries live
 

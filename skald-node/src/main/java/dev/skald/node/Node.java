@@ -108,7 +108,10 @@ final class Node {
             () -> clusterMap.isRemoved(config.node()));
     // These mostly load classes and native code, so they go beside the recovery of the log.
     CompletableFuture<Catalog> catalog =
-        meanwhile(() -> new Catalog(app, ApplicationCode.hashOfThisProcess()));
+        meanwhile(
+            () ->
+                new Catalog(
+                    app, ApplicationCode.hashOfThisProcess(), CodeDigest.of(app, config.data())));
     CompletableFuture<Metrics> meters =
         meanwhile(() -> new Metrics(() -> resultOf(catalog).measures()));
     cleanUp.push(() -> meters.join().close());

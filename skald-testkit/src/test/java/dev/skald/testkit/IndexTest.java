@@ -213,6 +213,84 @@ class IndexTest {
         .saga(PAYMENT);
   }
 
+  record OldPayment(String order) {}
+
+  record Invoice(String order, String note) {}
+
+  private static <I> Saga<I, ?> waiting(int version, Class<I> input, Duration wait) {
+    return Saga.of(
+        "bill", version, input, plan -> plan.awaitSignalOrContinue("go", Boolean.class, wait));
+  }
+
+  @Test
+  void theSagasOfARetiredPlanStayInAnIndexAndEnterANewOne() {
+    Saga<Payment, ?> first = waiting(1, Payment.class, Duration.ofSeconds(1));
+    Saga<Invoice, ?> second = waiting(2, Invoice.class, Duration.ofSeconds(1));
+    Index<Void> byOrder = Index.of(second, "byOrder").by("input.order");
+    Index<Void> ofA = Index.of(second, "ofA").where("input.order", "a").by("status");
+    Sim sim =
+        Sim.of(
+            PLAIN
+                .saga(first)
+                .migration(Payment.class, OldPayment.class, old -> new Payment(old.order()))
+                .index(byOrder));
+    sim.start(first, "old", new Payment("a")).await();
+
+    sim.forceDeploy(PLAIN.saga(second).index(byOrder).index(ofA)).finish();
+
+    assertThat(sim.find(byOrder, "a")).containsExactly("old");
+    assertThat(sim.find(ofA, "completed")).containsExactly("old");
+  }
+
+  @Test
+  void anIndexThatNeedsALostInputSaysSoAndHoldsUpNoOther() {
+    Saga<Payment, ?> slow = waiting(1, Payment.class, Duration.ofDays(3));
+    Index<Void> older = Index.of(slow, "older").by("input.order");
+    Index<Void> byStatus = Index.of(slow, "byStatus").by("status");
+    Index<Void> ofA = Index.of(slow, "ofA").where("input.order", "a");
+    App app = PLAIN.saga(slow).index(older);
+    Sim sim = Sim.of(app);
+    sim.start(slow, "first", new Payment("a"));
+    sim.advance(Duration.ofHours(20));
+    sim.start(slow, "kept", new Payment("a"));
+    sim.start(slow, "other", new Payment("b"));
+    sim.advance(Duration.ofHours(53));
+
+    sim.upgrade(app.index(byStatus).index(ofA));
+
+    assertThat(sim.find(older, "a")).containsExactly("first", "kept");
+    assertThat(sim.find(byStatus, "completed")).containsExactly("first");
+    assertThatThrownBy(() -> sim.find(ofA)).hasMessageContaining("still being filled");
+    assertThat(sim.stalled()).singleElement().asString().contains("bill/first", "ofA");
+
+    sim.advance(Duration.ofHours(26));
+
+    assertThat(sim.find(ofA)).containsExactly("kept");
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  @Test
+  void aRowThatNoLongerMatchesIsNotGivenAndHasItsShardGoneThrough() throws Refusal {
+    AtomicInteger rate = new AtomicInteger(1);
+    Index<Order> byDebt = ANY.by("owed");
+    Sim sim = Sim.of(PLAIN);
+    sim.send(new Order.Place("ada", Stage.OPEN, 6), "a");
+    sim.upgrade(
+        App.named("shop")
+            .object(
+                ObjectType.of("order", NO_ORDER)
+                    .withMigration(
+                        new OldOrder(Optional.empty(), Stage.OPEN, 0),
+                        old -> new Order(old.buyer(), old.stage(), old.owed() * rate.get())))
+            .index(byDebt));
+    assertThat(sim.find(byDebt, 6)).containsExactly("a");
+
+    rate.set(2);
+
+    assertThat(sim.find(byDebt, 6)).isEmpty();
+    assertThat(sim.find(byDebt, 12)).containsExactly("a");
+  }
+
   @Test
   void mistakesInADeclarationAreNamed() {
     Map.of(

@@ -1,6 +1,5 @@
 package dev.skald.core.index;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.channel.Envelope;
@@ -13,87 +12,70 @@ import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.wire.Input;
-import dev.skald.model.wire.Output;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes through a shard whenever its leader has other indexes than the last had. It first takes back
- * the entries of every index that has not been kept whole, and then posts those of the new ones.
- * Every shard is told which indexes are whole here, before the first of those messages and after
- * the last.
+ * Goes through a shard whenever another build leads it, since nothing tells whether that reads
+ * stored values as the last did. It first takes back the entries of every index that has not been
+ * kept whole. It then works out each owner's terms, and posts those that differ. Every shard is
+ * told which indexes are checked here, before the first of those messages and after the last.
+ *
+ * <p>An owner whose terms can't be told holds up the indexes that need them, and no others.
  */
 final class Fill {
   private static final int PAGE = 64;
   private static final long RETRY_MILLIS = 1000;
   private static final Key KEY = Key.of(Table.INDEX_FILL.key());
+  private static final Key FIRST = Key.of(Table.INDEX_POSTED.key());
 
   /** In the order in which it goes through them. */
   private static final List<Table> TABLES =
       List.of(Table.INDEX_POSTED, Table.OBJECT, Table.SAGA, Table.INDEX_ENTRY);
 
-  /**
-   * Both halves of a split go on from it.
-   *
-   * @param history the depth of the cluster's history. In a new one, entries may have been lost.
-   * @param kept the indexes that turns keep up to date
-   * @param whole those of them for which every entry has been posted
-   * @param cursor the next row to look at, or null at the end
-   */
-  private record State(int history, List<Long> kept, List<Long> whole, @Nullable Key cursor)
-      implements Row {
-    static final State UNUSED = new State(0, List.of(), List.of(), null);
-
-    static State read(Input in) {
-      return new State(
-          in.varint(),
-          in.list(Input::i64),
-          in.list(Input::i64),
-          in.bool() ? new Key(in.bytes()) : null);
-    }
-
-    @Override
-    public void writeTo(Output out) {
-      out.varint(history).varint(kept.size());
-      kept.forEach(out::i64);
-      out.varint(whole.size());
-      whole.forEach(out::i64);
-      out.bool(cursor != null);
-      if (cursor != null) {
-        out.bytes(cursor.bytes());
-      }
-    }
-  }
-
   private final Context context;
   private final Outbox outbox;
   private final Postings postings;
   private final KeyPage.Source sagas;
-  private final Predicate<Address> refresh;
+  private final Function<Address, List<IndexModel>> refresh;
   private final List<Long> declared;
-  private State state;
+  private FillState state;
 
-  /** When to try again for an owner that could not be read, or 0. */
+  /** The owner that holds up each index. While there is one, the stored cursor stays behind it. */
+  private final Map<Long, Address> heldUp = new TreeMap<>();
+
+  /** The next row to look at for the other indexes, or null if they are done. */
+  private @Nullable Key cursor;
+
+  /** When to try those owners again. */
   private long retryAt;
 
-  /** {@code refresh} posts an owner's terms, and says whether it could read them. */
+  /**
+   * {@code refresh} posts an owner's terms, and gives the indexes whose terms it could not tell.
+   */
   Fill(
       Context context,
       Outbox outbox,
       Postings postings,
       KeyPage.Source sagas,
-      Predicate<Address> refresh) {
+      Function<Address, List<IndexModel>> refresh) {
     this.context = context;
     this.outbox = outbox;
     this.postings = postings;
     this.sagas = sagas;
     this.refresh = refresh;
     declared = context.catalog.indexes().stream().map(IndexModel::id).sorted().toList();
-    state = requireNonNullElse(context.rows.get(KEY, State::read), State.UNUSED);
-    postings.history = state.history();
-    // This must commit no later than the first turn that passes over an index.
-    if (!state.kept().equals(declared)) {
+    state = requireNonNullElse(context.rows.get(KEY, FillState::read), FillState.UNUSED);
+    cursor = state.cursor();
+    postings.fill = state;
+    // This must commit no later than this build's first turn.
+    if (!state.kept().equals(declared)
+        || (!declared.isEmpty() && state.stamp() != context.catalog.indexStamp())) {
       begin();
     }
   }
@@ -111,57 +93,105 @@ final class Fill {
   private void begin() {
     int history = history();
     List<Long> whole =
-        state.history() == history
+        state.history() == history && state.stamp() != FillState.NO_STAMP
             ? state.whole().stream().filter(declared::contains).toList()
             : List.of();
-    postings.history = history;
-    save(new State(history, declared, whole, Key.of(Table.INDEX_POSTED.key())));
+    heldUp.clear();
+    cursor = FIRST;
+    save(new FillState(history, context.catalog.indexStamp(), declared, whole, List.of(), FIRST));
   }
 
-  boolean isWhole(long index) {
-    return state.whole().contains(index);
+  /** Withdraws that type's indexes, until all its owners have been gone through again. */
+  void doubt(String type) {
+    List<Long> others = new ArrayList<>(state.checked());
+    context.catalog.indexesOf(type).forEach(index -> others.remove((Long) index.id()));
+    heldUp.clear();
+    cursor = FIRST;
+    save(state.with(state.whole(), others, FIRST));
+  }
+
+  boolean isChecked(long index) {
+    return state.checked().contains(index);
   }
 
   /** When it can next go on, or the end of time. */
   long nextDue() {
-    return state.cursor() == null ? Long.MAX_VALUE : retryAt;
+    return cursor != null ? 0 : heldUp.isEmpty() ? Long.MAX_VALUE : retryAt;
   }
 
-  /** Looks at up to a page of rows. */
+  /** Looks at up to a page of rows, or at the owners that hold it up. */
   void advance() {
-    Key from = requireNonNull(state.cursor());
+    if (cursor == null) {
+      retry();
+    } else {
+      cursor = visitPage(cursor);
+      saveProgress();
+    }
+    retryAt = context.passed() + RETRY_MILLIS;
+  }
+
+  private void retry() {
+    if (heldUp.entrySet().stream()
+        .anyMatch(
+            held ->
+                refresh.apply(held.getValue()).stream()
+                    .noneMatch(index -> index.id() == held.getKey()))) {
+      heldUp.clear();
+      cursor = state.cursor();
+    }
+  }
+
+  private void saveProgress() {
+    Key stored = heldUp.isEmpty() ? cursor : state.cursor();
+    if (cursor != null) {
+      save(state.with(state.whole(), state.checked(), stored));
+      return;
+    }
+    List<Long> checked = declared.stream().filter(id -> !heldUp.containsKey(id)).toList();
+    List<Long> whole =
+        declared.stream().filter(id -> checked.contains(id) || state.whole().contains(id)).toList();
+    save(state.with(whole, checked, stored));
+  }
+
+  /** Gives the row to go on from. */
+  private @Nullable Key visitPage(Key from) {
     Table table = tableOf(from);
+    if (!needsVisit(table)) {
+      return startAfter(table);
+    }
     Key end = Key.of(table.key()).endOfPrefix();
     KeyPage page =
         table == Table.SAGA ? sagas.page(from, end, PAGE) : context.rows.page(from, end, PAGE);
-    Key next = page.next() != null ? page.next() : startAfter(table);
     for (Key key : page.keys()) {
-      if (!visit(table, key)) {
-        retryAt = context.passed() + RETRY_MILLIS;
-        next = key;
-        break;
-      } else if (!context.hasRoom()) {
-        next = key.next();
-        break;
+      visit(table, key);
+      if (!context.hasRoom()) {
+        return key.next();
       }
     }
-    save(new State(state.history(), declared, next == null ? declared : state.whole(), next));
+    return page.next() != null ? page.next() : startAfter(table);
   }
 
-  private boolean visit(Table table, Key key) {
+  private void visit(Table table, Key key) {
     if (table == Table.INDEX_ENTRY) {
       // Its owner may have forgotten it. If not, it has been posted again, or will be.
       if (new Input(context.rows.require(key, Row.Raw::read).bytes()).varint() < state.history()) {
         context.rows.delete(key);
       }
-      return true;
+      return;
     }
     Address owner = Address.read(key.from(Table.OWNER_AT));
+    if (!context.shard.holds(owner.hash())) {
+      return; // A split has given it to the other half.
+    }
     if (table == Table.INDEX_POSTED) {
       postings.prepareFill(owner, state.whole(), declared);
-      return true;
+    } else if (anyPending(index -> index.type().equals(owner.type()))) {
+      for (IndexModel index : refresh.apply(owner)) {
+        if (isPending(index)) {
+          heldUp.put(index.id(), owner);
+        }
+      }
     }
-    return !anyNew(index -> index.type().equals(owner.type())) || refresh.test(owner);
   }
 
   private static Table tableOf(Key key) {
@@ -179,25 +209,31 @@ final class Fill {
 
   private boolean needsVisit(Table table) {
     return switch (table) {
-      case OBJECT -> anyNew(index -> !index.findsSagas());
-      case SAGA -> anyNew(IndexModel::findsSagas);
+      case INDEX_POSTED -> true;
+      case OBJECT -> anyPending(index -> !index.findsSagas());
+      case SAGA -> anyPending(IndexModel::findsSagas);
       default -> state.history() > 0;
     };
   }
 
-  private boolean anyNew(Predicate<IndexModel> which) {
+  private boolean anyPending(Predicate<IndexModel> which) {
     return context.catalog.indexes().stream()
-        .anyMatch(index -> which.test(index) && !isWhole(index.id()));
+        .anyMatch(index -> which.test(index) && isPending(index));
   }
 
-  private void save(State next) {
-    if (!next.whole().equals(state.whole())) {
+  private boolean isPending(IndexModel index) {
+    return !isChecked(index.id()) && !heldUp.containsKey(index.id());
+  }
+
+  private void save(FillState next) {
+    if (!next.checked().equals(state.checked())) {
       outbox.postToAll(
           hash ->
               new Envelope.IndexCoverage(
-                  hash, context.shard.id(), context.shard.end(), next.history(), next.whole()));
+                  hash, context.shard.id(), context.shard.end(), next.history(), next.checked()));
     }
     state = next;
+    postings.fill = next;
     if (next.kept().isEmpty() && next.cursor() == null) {
       context.rows.delete(KEY);
     } else {

@@ -16,6 +16,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.MalformedException;
@@ -45,6 +46,7 @@ public final class IndexEngine {
     this.sagas = sagas;
     coverage = new Coverage(context.rows);
     fill = new Fill(context, outbox, postings, sagaKeys, this::refresh);
+    postings.doubt = fill::doubt;
   }
 
   public void receive(Envelope.IndexEntry entry) {
@@ -66,6 +68,7 @@ public final class IndexEngine {
     if (percent < 100) {
       throw stillFilling(percent + "% of the cluster has finished");
     }
+    requireChecked(term);
     Key prefix = entryKey(hash, term, Bytes.EMPTY);
     Key end = prefix.endOfPrefix();
     int skip = prefix.bytes().length;
@@ -94,28 +97,60 @@ public final class IndexEngine {
   /** An owner's row if it has the term now, and otherwise an empty body. */
   public Response match(Search.Match search) throws Failure {
     Address owner = context.catalog.address(search.type(), search.key());
-    if (!fill.isWhole(search.term().index())) {
-      throw stillFilling("a shard has just been led by a build that lacks it");
-    }
-    boolean has = postings.of(owner).terms().contains(search.term());
-    JsonObject row = has ? ownersOf(owner).rowOf(owner, search.withState()) : null;
+    requireChecked(search.term());
+    JsonObject row =
+        has(owner, search.term()) ? ownersOf(owner).rowOf(owner, search.withState()) : null;
     return Response.ok(row == null ? Bytes.EMPTY : row.toBytes());
+  }
+
+  /** It goes by what the owner reads as now. One that was filed wrongly puts the rest in doubt. */
+  private boolean has(Address owner, Term term) throws Failure {
+    Postings.Posted posted = postings.of(owner);
+    if (!posted.terms().contains(term)) {
+      return false;
+    }
+    // An ended saga's row shows nothing of its input, which only its journal has.
+    if (posted.isFinal() || readsAs(owner, term)) {
+      return true;
+    }
+    fill.doubt(owner.type());
+    throw stillFilling("a stored value no longer reads as it did");
+  }
+
+  private boolean readsAs(Address owner, Term term) {
+    try {
+      return ownersOf(owner).readTerms(owner).terms().contains(term);
+    } catch (Failure notNow) {
+      return true; // This very build filed it, as before it was quarantined.
+    }
+  }
+
+  private void requireChecked(Term term) throws Failure {
+    if (!fill.isChecked(term.index())) {
+      throw stillFilling("a shard has just begun again");
+    }
   }
 
   private static Failure stillFilling(String detail) {
     return new Failure(ResultCode.CONFLICT, "the index is still being filled: " + detail);
   }
 
-  /** Posts the owner's terms as they are now, and says whether they could be read. */
-  public boolean refresh(Address owner) {
+  /** Posts the owner's terms as they are now, and gives the indexes whose terms can't be told. */
+  public List<IndexModel> refresh(Address owner) {
     try {
       Owners.Reading reading = ownersOf(owner).readTerms(owner);
-      List<Term> terms = reading.terms() != null ? reading.terms() : postings.of(owner).terms();
-      postings.set(owner, terms, reading.expiresAt());
-      return true;
+      if (reading.untold().isEmpty()) {
+        postings.set(owner, reading.terms(), reading.expiresAt());
+      } else {
+        String reason =
+            reading.untold().getFirst()
+                + " needs a field of its input that can no longer be read. The index answers once such sagas have expired or been purged";
+        postings.fail(owner, reading.terms(), new Failure(ResultCode.GONE, reason));
+      }
+      return reading.untold();
     } catch (Failure unreadable) {
       postings.fail(owner, postings.of(owner).terms(), unreadable);
-      return false;
+      return context.catalog.indexesOf(owner.type());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.skald.core.index;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,13 @@ public interface Owners {
   /** The expiry of an object, or of a saga that is running. */
   long NEVER = Long.MAX_VALUE;
 
-  /** {@code terms} is null for an ended saga whose input is gone, which keeps those that it has. */
-  record Reading(@Nullable List<Term> terms, long expiresAt) {
+  /** {@code untold} are the indexes that need a part of an ended saga's input that is gone. */
+  record Reading(List<Term> terms, long expiresAt, List<IndexModel> untold) {
     public static final Reading NOTHING = new Reading(List.of(), NEVER);
+
+    public Reading(List<Term> terms, long expiresAt) {
+      this(terms, expiresAt, List.of());
+    }
   }
 
   /** Works out an owner's terms from what is stored. */

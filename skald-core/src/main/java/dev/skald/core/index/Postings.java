@@ -13,11 +13,13 @@ import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,10 @@ public final class Postings {
   private final DueQueue timers;
 
   /** That of the {@link Fill}. */
-  int history;
+  FillState fill = FillState.UNUSED;
+
+  /** Told the type of an owner that has changed and can't be filed. */
+  Consumer<String> doubt = type -> {};
 
   public Postings(BatchContext context, Outbox outbox) {
     this.context = context;
@@ -89,8 +94,40 @@ public final class Postings {
             : context.passed() + context.retentionMillis() / 4);
   }
 
+  /**
+   * Stands for an ended saga's having no term in an index that is not yet whole. It has no entry.
+   */
+  public static Term leftOutOf(IndexModel index) {
+    return new Term(index.id(), 0, 0);
+  }
+
+  /**
+   * Stands for an owner's having yet to be filed, even in a whole index. It has no entry either.
+   */
+  public static Term unfiledIn(IndexModel index) {
+    return new Term(index.id(), 0, 1);
+  }
+
+  /** Whether some build has filed every owner of this shard in the index. */
+  public boolean isWhole(IndexModel index) {
+    return fill.whole().contains(index.id());
+  }
+
+  /** What the owner was last filed under in the index. */
+  public List<Term> termsIn(IndexModel index, Address owner) {
+    return of(owner).terms().stream().filter(term -> term.index() == index.id()).toList();
+  }
+
+  /** The owner has changed, and can't be read. Its type's indexes don't answer until it can. */
+  public void lose(Address owner, List<IndexModel> indexes, Failure cause) {
+    if (of(owner).failures() == 0) {
+      doubt.accept(owner.type());
+    }
+    fail(owner, indexes.stream().map(Postings::unfiledIn).toList(), cause);
+  }
+
   /** The owner can't be read. It has only those terms, and is stalled, until it can. */
-  public void fail(Address owner, List<Term> kept, Failure cause) {
+  void fail(Address owner, List<Term> kept, Failure cause) {
     int failures = of(owner).failures() + 1;
     replace(owner, new Posted(kept, context.time.retryTime(failures), failures));
     context.stalledWork.report(
@@ -98,12 +135,13 @@ public final class Postings {
   }
 
   /**
-   * Takes back the owner's entries in the indexes that are not whole. An ended saga's can't be out
-   * of date, and its input may be gone, so it posts those of the declared indexes again instead.
+   * Takes back the owner's entries in the indexes that are not whole. An ended saga's input may be
+   * gone, so it posts those of the declared indexes again instead, as does any owner that is due to
+   * be read again.
    */
   void prepareFill(Address owner, List<Long> whole, List<Long> declared) {
     Posted posted = of(owner);
-    List<Long> indexes = posted.isFinal() ? declared : whole;
+    List<Long> indexes = posted.dueAt() != Owners.NEVER ? declared : whole;
     List<Term> kept =
         posted.terms().stream().filter(term -> indexes.contains(term.index())).toList();
     boolean gone = kept.isEmpty() && posted.failures() == 0;
@@ -151,7 +189,10 @@ public final class Postings {
   }
 
   private void post(Address owner, Term term, boolean present) {
-    outbox.post(new Envelope.IndexEntry(term.hashFor(owner), term, owner.key(), present, history));
+    if (term.high() != 0) {
+      outbox.post(
+          new Envelope.IndexEntry(term.hashFor(owner), term, owner.key(), present, fill.history()));
+    }
   }
 
   @Nullable Address firstDue() {

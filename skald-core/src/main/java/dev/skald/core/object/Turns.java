@@ -152,7 +152,7 @@ final class Turns {
               model,
               Failure.checkSize("the object's state", written, Request.MAX_BODY),
               result,
-              model.termsOf(returned),
+              model.termsOf(returned, written),
               turn);
         });
   }

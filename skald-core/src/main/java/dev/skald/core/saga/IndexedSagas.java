@@ -1,5 +1,7 @@
 package dev.skald.core.saga;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
@@ -9,14 +11,21 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.Term;
+import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.Json;
+import dev.skald.model.value.Stored;
+import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Works out sagas' terms, and posts them as the sagas go on. */
 final class IndexedSagas implements Owners {
@@ -62,7 +71,7 @@ final class IndexedSagas implements Owners {
       Phase before = posted.remove(saga.address);
       Phase phase = new Phase(saga.status.label, awaited(saga, planOf(saga)));
       if (!phase.equals(before)) {
-        postings.set(saga.address, termsOf(saga), saga.ended() ? context.expiry() : NEVER);
+        post(saga);
       }
       if (!saga.ended()) {
         posted.put(saga.address, phase);
@@ -71,8 +80,25 @@ final class IndexedSagas implements Owners {
         posted.pollFirstEntry();
       }
     } catch (Failure unreadable) {
-      postings.fail(saga.address, List.of(), unreadable);
+      postings.lose(saga.address, context.catalog.indexesOf(saga.address.type()), unreadable);
     }
+  }
+
+  private void post(SagaRow saga) throws Failure {
+    if (!saga.ended()) {
+      postings.set(saga.address, termsOf(saga), NEVER);
+      return;
+    }
+    List<Term> terms = new ArrayList<>(termsOf(saga));
+    for (IndexModel index : context.catalog.indexesOf(saga.address.type())) {
+      // The filling may come to it only once its input has gone.
+      if (!postings.isWhole(index)
+          && index.readsInput()
+          && terms.stream().noneMatch(term -> term.index() == index.id())) {
+        terms.add(Postings.leftOutOf(index));
+      }
+    }
+    postings.set(saga.address, terms, context.expiry());
   }
 
   void purged(Address saga) {
@@ -88,11 +114,44 @@ final class IndexedSagas implements Owners {
     } else if (!saga.ended()) {
       return new Owners.Reading(termsOf(saga), NEVER);
     }
+    List<IndexModel> indexes = context.catalog.indexesOf(owner.type());
     SagaModel plan = context.catalog.saga(owner.type(), saga.endedVersion);
-    byte[] input = plan == null ? null : repeats.inputOf(saga);
-    return new Owners.Reading(
-        plan == null || input == null || input.length == 0 ? null : termsOf(saga, plan, input),
-        saga.expiresAt);
+    byte[] input =
+        indexes.stream().anyMatch(IndexModel::readsInput)
+            ? requireNonNullElse(repeats.inputOf(saga), Bytes.EMPTY)
+            : Bytes.EMPTY;
+    return plan != null && input.length > 0
+        ? new Owners.Reading(termsOf(saga, plan, input), saga.expiresAt)
+        : readWithoutCode(saga, indexes, input);
+  }
+
+  /**
+   * For an ended saga whose plan or input has gone. It stays as it was filed, and enters another
+   * index by its input as that was stored.
+   */
+  private Owners.Reading readWithoutCode(SagaRow saga, List<IndexModel> indexes, byte[] input) {
+    ObjectNode stored =
+        Json.mapper().createObjectNode().put("status", saga.status.label).put("awaiting", "");
+    JsonNode json = AnswerJson.tree(Stored.json(input));
+    if (json != null) {
+      stored.set("input", json);
+    }
+    List<Term> terms = new ArrayList<>();
+    List<IndexModel> untold = new ArrayList<>();
+    for (IndexModel index : indexes) {
+      List<Term> filed = postings.termsIn(index, saga.address);
+      boolean neverFiled =
+          filed.isEmpty() ? !postings.isWhole(index) : filed.contains(Postings.unfiledIn(index));
+      if (!neverFiled) {
+        terms.addAll(filed);
+      } else if (index.canJudge(stored)) {
+        Optional.ofNullable(index.termOfStored(stored)).ifPresent(terms::add);
+      } else {
+        terms.add(Postings.unfiledIn(index));
+        untold.add(index);
+      }
+    }
+    return new Owners.Reading(terms, saga.expiresAt, untold);
   }
 
   @Override

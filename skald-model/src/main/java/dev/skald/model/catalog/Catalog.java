@@ -20,7 +20,9 @@ import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.value.ValueCodec.Role;
+import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -52,15 +54,19 @@ public final class Catalog {
   private final AnswerTypes answerTypes;
   private final Manifest manifest;
   private final long digest;
+  private final long indexStamp;
   private final long code;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
-    this(app, 0);
+    this(app, 0, 0);
   }
 
-  /** The same, for a build whose files have that {@link #code}. */
-  public Catalog(App app, long code) {
+  /**
+   * The same, for a node whose application's files have that {@link #code}. {@code classPath}
+   * stands for all the code in its process, however that was installed.
+   */
+  public Catalog(App app, long code, long classPath) {
     this.code = code;
     codecs = new Codecs(app);
     answerTypes = new AnswerTypes(codecs::versionOf);
@@ -96,6 +102,24 @@ public final class Catalog {
     objects.values().forEach(this::hashAnswers);
     manifest = describe();
     digest = manifest.digest();
+    indexStamp = stampOf(classPath);
+  }
+
+  /** Configuration may shape the application, and the initial states that fill in added fields. */
+  private long stampOf(long classPath) {
+    Output out = new Output(64).i64(classPath).i64(digest);
+    for (IndexModel index : indexes) {
+      ObjectModel object = objects.get(index.type());
+      if (object != null) {
+        index.writeFieldsOf(object.read(object.version(), Bytes.EMPTY), out);
+      }
+    }
+    return Bytes.hash(out.array(), 0, out.size());
+  }
+
+  /** Two builds are known to file every stored value alike only if they have the same stamp. */
+  public long indexStamp() {
+    return indexStamp;
   }
 
   private static Stream<Saga<?, ?>> childrenOf(Saga<?, ?> parent) {

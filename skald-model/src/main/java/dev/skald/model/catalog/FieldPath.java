@@ -1,24 +1,32 @@
 package dev.skald.model.catalog;
 
 import dev.skald.model.json.Json;
+import dev.skald.model.value.Names;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 
 /** Leads from a record to one of its fields, through nested records and {@code Optional}s. */
 final class FieldPath {
+  private static final Pattern HALF_CHARACTER = Pattern.compile("\\p{Cs}");
   private static final Set<Class<?>> WHOLE =
       Set.of(Long.class, Integer.class, Short.class, Byte.class);
   private static final Set<Class<?>> OTHERS =
@@ -42,6 +50,7 @@ final class FieldPath {
 
   final String name;
   private final List<String> steps;
+  private final List<String> storedSteps = new ArrayList<>();
   private final Class<?> type;
 
   /** Throws IllegalArgumentException if {@code root} has no such field. */
@@ -59,6 +68,7 @@ final class FieldPath {
                     at.getRawClass().getSimpleName(),
                     new TreeSet<>(ACCESSORS.get(at.getRawClass()).keySet())));
       }
+      storedSteps.add(storedName(at.getRawClass(), step));
       at =
           Json.mapper()
               .getTypeFactory()
@@ -66,6 +76,19 @@ final class FieldPath {
       at = at.hasRawClass(Optional.class) ? at.containedTypeOrUnknown(0) : at;
     }
     type = MethodType.methodType(at.getRawClass()).wrap().returnType();
+  }
+
+  private static String storedName(Class<?> record, String component) {
+    return Stream.of(record.getRecordComponents())
+        .filter(each -> each.getName().equals(component))
+        .map(each -> new Names(record).of(each))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Whether it is that component of the root, or lies inside it. */
+  boolean startsWith(String component) {
+    return steps.getFirst().equals(component);
   }
 
   boolean isWholeNumber() {
@@ -97,9 +120,50 @@ final class FieldPath {
       } catch (ReflectiveOperationException e) {
         throw new IllegalStateException("The indexed field " + name + " can't be read", e);
       }
-      at = at instanceof Optional<?> optional ? optional.orElse(null) : at;
+      at = contentOf(at);
     }
     return "".equals(at) ? null : at;
+  }
+
+  private static @Nullable Object contentOf(@Nullable Object value) {
+    return switch (value) {
+      case Optional<?> optional -> contentOf(optional.orElse(null));
+      case OptionalInt number -> number.isPresent() ? number.getAsInt() : null;
+      case OptionalLong number -> number.isPresent() ? number.getAsLong() : null;
+      case OptionalDouble number -> number.isPresent() ? number.getAsDouble() : null;
+      case JsonNode tree when tree.isNull() -> null;
+      case null, default -> value;
+    };
+  }
+
+  /** The field in the root's stored JSON, or a missing node if that has no field of its name. */
+  JsonNode storedIn(JsonNode root) {
+    JsonNode at = root;
+    for (String step : storedSteps) {
+      at = at.isNull() ? at : at.path(step);
+    }
+    return at;
+  }
+
+  /** As {@link #valueIn}, for stored JSON that has the field. */
+  @Nullable Object valueStoredIn(JsonNode root) {
+    JsonNode at = storedIn(root);
+    if (at.isIntegralNumber()) {
+      return at.numberValue();
+    }
+    String text = at.isNull() ? "" : at.isString() ? at.stringValue() : at.toString();
+    return text.isEmpty() ? null : text;
+  }
+
+  /**
+   * What a value is filed under: a constant's stored name, which outlasts its name in Java, or else
+   * its text as clients see it.
+   */
+  static String filedAs(Object value) {
+    if (value instanceof Enum<?> constant) {
+      return Names.of(constant);
+    }
+    return HALF_CHARACTER.matcher(value.toString()).replaceAll("\uFFFD");
   }
 
   /** The text that the field has when it equals {@code given}. Throws if it never can. */
@@ -123,8 +187,12 @@ final class FieldPath {
       return UUID.fromString(given).toString();
     } else if (type == LocalDate.class) {
       return LocalDate.parse(given).toString();
+    } else if (type.isEnum()) {
+      List<String> stored = Stream.of(type.getEnumConstants()).map(FieldPath::filedAs).toList();
+      int inJava = choices().indexOf(given);
+      return inJava >= 0 ? stored.get(inJava) : stored.contains(given) ? given : "";
     }
-    return type == String.class || choices().contains(given) ? given : "";
+    return type == String.class || choices().contains(given) ? filedAs(given) : "";
   }
 
   private List<String> choices() {

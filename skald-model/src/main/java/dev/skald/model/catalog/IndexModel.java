@@ -1,5 +1,7 @@
 package dev.skald.model.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.api.Index;
 import dev.skald.api.Plan;
 import dev.skald.model.json.Json;
@@ -8,12 +10,14 @@ import dev.skald.model.wire.Output;
 import dev.skald.model.wire.Sha256;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 
 /** One index: which {@link Term} an object or a saga has in it, if any. */
 public final class IndexModel {
@@ -29,11 +33,10 @@ public final class IndexModel {
   public record SagaFields<I>(I input, String status, String awaiting) {}
 
   private record Filter(FieldPath field, Index.Comparison comparison, List<String> operands) {
-    boolean passes(Object record) {
-      Object value = field.valueIn(record);
+    boolean passes(@Nullable Object value) {
       return switch (comparison) {
-        case ONE_OF -> value != null && operands.contains(textOf(value));
-        case NONE_OF -> value == null || !operands.contains(textOf(value));
+        case ONE_OF -> value != null && operands.contains(FieldPath.filedAs(value));
+        case NONE_OF -> value == null || !operands.contains(FieldPath.filedAs(value));
         case BELOW -> value instanceof Number number && number.longValue() < bound();
         case ABOVE -> value instanceof Number number && number.longValue() > bound();
         case PRESENT -> value != null;
@@ -57,9 +60,7 @@ public final class IndexModel {
   private final long id;
 
   static IndexModel ofObjects(Index<?> index, ObjectModel object) {
-    Object initial = object.read(object.version(), Bytes.EMPTY);
-    return new IndexModel(
-        index, object.name(), Json.type(object.stateType()), Map.of(), object.version(), initial);
+    return new IndexModel(index, object.name(), Json.type(object.stateType()), Map.of());
   }
 
   /** {@code plans} are in order of version. */
@@ -79,19 +80,11 @@ public final class IndexModel {
             .distinct()
             .toList();
     Map<String, List<String>> choices = Map.of("status", STATUSES, "awaiting", signals);
-    Map<Class<?>, Integer> versions = new HashMap<>();
-    plans.forEach(plan -> versions.put(plan.saga().inputType(), plan.input().version()));
-    int migrations = versions.values().stream().mapToInt(Integer::intValue).sum();
-    return new IndexModel(index, index.saga(), root, choices, migrations, null);
+    return new IndexModel(index, index.saga(), root, choices);
   }
 
   private IndexModel(
-      Index<?> declared,
-      String type,
-      JavaType root,
-      Map<String, List<String>> choices,
-      int migrations,
-      @Nullable Object initial) {
+      Index<?> declared, String type, JavaType root, Map<String, List<String>> choices) {
     this.declared = declared;
     this.type = type;
     this.choices = choices;
@@ -104,7 +97,7 @@ public final class IndexModel {
     } catch (IllegalArgumentException mistake) {
       throw new IllegalArgumentException("In " + this + ", " + mistake.getMessage(), mistake);
     }
-    id = fingerprint(migrations, initial);
+    id = hashOfDefinition();
   }
 
   private Filter filterOf(JavaType root, Index.Condition condition) {
@@ -123,20 +116,35 @@ public final class IndexModel {
             .toList());
   }
 
-  /** A state that was stored without a field takes it from {@code initial}, so that counts too. */
-  private long fingerprint(int migrations, @Nullable Object initial) {
-    Output out =
-        new Output(128).string(type).string(name()).varint(migrations).varint(fields.size());
+  /** The constants keep the ids, and so the entries, that earlier releases gave to ended sagas. */
+  private long hashOfDefinition() {
+    Output out = new Output(128).string(type).string(name()).varint(0).varint(fields.size());
     for (FieldPath field : fields) {
-      Object value = initial == null ? null : field.valueIn(initial);
-      out.string(field.name).string(value == null ? "" : textOf(value));
+      out.string(field.name).string("");
     }
     for (Filter filter : filters) {
       out.string(filter.field.name).string(filter.comparison.name());
-      out.bool(initial != null && filter.passes(initial)).varint(filter.operands.size());
+      out.bool(false).varint(filter.operands.size());
       filter.operands.forEach(out::string);
     }
     return Bytes.getLong(Sha256.of(out.toBytes()), 0);
+  }
+
+  /** Writes all that it sees of a state. */
+  void writeFieldsOf(Object state, Output out) {
+    for (FieldPath field : fields) {
+      out.string(FieldPath.filedAs(requireNonNullElse(field.valueIn(state), "")));
+    }
+    filters.forEach(filter -> out.bool(filter.passes(filter.field.valueIn(state))));
+  }
+
+  /** Whether it finds sagas, and looks at their inputs. */
+  public boolean readsInput() {
+    return findsSagas() && paths().anyMatch(path -> path.startsWith("input"));
+  }
+
+  private Stream<FieldPath> paths() {
+    return Stream.concat(fields.stream(), filters.stream().map(Filter::field));
   }
 
   /** A value as a look-up gives it. */
@@ -169,7 +177,7 @@ public final class IndexModel {
   public static List<Term> termsOf(List<IndexModel> indexes, Object record) {
     List<Term> terms = new ArrayList<>(indexes.size());
     for (IndexModel index : indexes) {
-      Term term = index.termOf(record);
+      Term term = index.termOf(field -> field.valueIn(record));
       if (term != null) {
         terms.add(term);
       }
@@ -177,19 +185,34 @@ public final class IndexModel {
     return terms;
   }
 
-  private @Nullable Term termOf(Object record) {
+  /** Whether the stored JSON of {@link SagaFields} has enough of its fields to tell the term. */
+  public boolean canJudge(JsonNode stored) {
+    return paths().noneMatch(path -> path.storedIn(stored).isMissingNode())
+        || filters.stream()
+            .anyMatch(
+                filter ->
+                    !filter.field.storedIn(stored).isMissingNode()
+                        && !filter.passes(filter.field.valueStoredIn(stored)));
+  }
+
+  /** The term of JSON that it {@link #canJudge}, or null. None of the application's code runs. */
+  public @Nullable Term termOfStored(JsonNode stored) {
+    return termOf(field -> field.valueStoredIn(stored));
+  }
+
+  private @Nullable Term termOf(Function<FieldPath, @Nullable Object> read) {
     for (Filter filter : filters) {
-      if (!filter.passes(record)) {
+      if (!filter.passes(read.apply(filter.field))) {
         return null;
       }
     }
     List<String> values = new ArrayList<>(fields.size());
     for (FieldPath field : fields) {
-      Object value = field.valueIn(record);
+      Object value = read.apply(field);
       if (value == null) {
         return null;
       }
-      values.add(textOf(value));
+      values.add(FieldPath.filedAs(value));
     }
     return Term.of(id, values);
   }

@@ -9,6 +9,7 @@ import dev.skald.model.json.Codec;
 import dev.skald.model.value.Immutability;
 import dev.skald.model.value.Leftovers;
 import dev.skald.model.value.Stored;
+import dev.skald.model.value.StoredType;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
@@ -24,6 +25,9 @@ public final class ObjectModel {
   private final ObjectType<?> type;
   private final Codec<Object> codec;
   private final byte[] initial;
+
+  /** Whether a part of the state is stored by a conversion, which may keep less than all of it. */
+  private final boolean converts;
 
   /** The initial state as it reads back, if turns can share that. */
   private final @Nullable Object sharedInitial;
@@ -51,6 +55,9 @@ public final class ObjectModel {
       throw new IllegalArgumentException(
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
     }
+    converts =
+        codec.stored().model().descendants().stream()
+            .anyMatch(StoredType.Converted.class::isInstance);
     for (Class<?> message : Declarations.nested(stateType(), Message.class)) {
       Handler handler = Handler.of(type.name(), stateType(), message, codecs);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
@@ -140,5 +147,10 @@ public final class ObjectModel {
   /** What its indexes file that state under. */
   public List<Term> termsOf(Object state) {
     return indexes == null ? List.of() : IndexModel.termsOf(indexes, state);
+  }
+
+  /** The same for a state that has just been {@code written}, as that will read. */
+  public List<Term> termsOf(Object state, byte[] written) {
+    return termsOf(isIndexed() && converts ? read(version(), written) : state);
   }
 }

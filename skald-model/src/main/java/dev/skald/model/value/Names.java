@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.ClassUtil;
 
 /** The only annotations of Jackson's that storage honours: names, tags and {@code @JsonIgnore}. */
-final class Names {
+public final class Names {
   /** The field that holds a choice's tag. */
   static final String TAG = "@type";
 
@@ -38,7 +38,7 @@ final class Names {
 
   private final AnnotatedClass annotated;
 
-  Names(Class<?> type) {
+  public Names(Class<?> type) {
     annotated =
         JACKSON
             .serializationConfig()
@@ -72,7 +72,7 @@ final class Names {
             .anyMatch(member -> OWN_FORMS.stream().anyMatch(member::hasAnnotation));
   }
 
-  String of(RecordComponent component) {
+  public String of(RecordComponent component) {
     JsonProperty property = find(component, JsonProperty.class);
     if (property != null && !property.value().isEmpty()) {
       return property.value();
@@ -85,7 +85,7 @@ final class Names {
                 JACKSON.serializationConfig(), accessor(component), component.getName());
   }
 
-  static String of(Enum<?> constant) {
+  public static String of(Enum<?> constant) {
     try {
       JsonProperty property =
           constant.getDeclaringClass().getField(constant.name()).getAnnotation(JsonProperty.class);

@@ -13,6 +13,7 @@ import dev.skald.core.shard.ShardStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -30,6 +31,7 @@ public final class Cluster {
   private static final int MOST_NODES_CHECKED = 99;
 
   private final App app;
+  private final IdentityHashMap<App, Integer> builds = new IdentityHashMap<>();
   private Layout layout;
   private final Topology founding;
   private final List<NodeSpec> founders;
@@ -86,6 +88,11 @@ public final class Cluster {
 
   public App app() {
     return app;
+  }
+
+  /** Stands for the hash of a build's code. Each instance of an application is another build. */
+  int numberOf(App build) {
+    return builds.computeIfAbsent(build, unseen -> builds.size());
   }
 
   public Layout layout() {

@@ -159,7 +159,7 @@ public final class Node {
     }
     host =
         new Host(
-            new Catalog(app),
+            new Catalog(app, 0, cluster.numberOf(app)),
             cluster.newClusterMap(),
             index,
             cluster.knownNodes(),
