@@ -145,7 +145,7 @@ class ReleasedClusterTest {
         "--retention=87600h",
         provider);
     for (JsonNode node : Json.tree(Files.readAllBytes(dir.resolve("cluster.json"))).path("nodes")) {
-      replaceData(node);
+      Archives.replaceData(node, DISKS);
     }
     return dir;
   }
@@ -205,23 +205,5 @@ class ReleasedClusterTest {
             .start();
     started.add(process);
     return process;
-  }
-
-  /** The archive has no keys or certificates, so a new cluster takes its data over. */
-  private static void replaceData(JsonNode node) throws IOException {
-    Path data = Path.of(node.path("dataDir").asString());
-    Folders.delete(data);
-    try (FileSystem zip = FileSystems.newFileSystem(DISKS)) {
-      Path stored = zip.getPath(node.path("name").asString(), "data");
-      try (Stream<Path> paths = Files.walk(stored)) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, data.resolve(stored.relativize(path).toString()));
-        }
-      }
-    }
-    String cluster = NodeConfig.load(Path.of(node.path("config").asString())).cluster();
-    Path identity = data.resolve("identity.properties");
-    Files.writeString(
-        identity, Files.readString(identity).replaceFirst("skald-[0-9a-f]{16}", cluster));
   }
 }

@@ -112,11 +112,27 @@ final class SeaweedFs implements AutoCloseable {
     return answer.body();
   }
 
-  private HttpResponse<byte[]> askFiler(String method, String path)
+  /** Puts back what {@link #stored} gave. */
+  void store(String path, byte[] object) throws Exception {
+    assertThat(askFiler("PUT", path, object).statusCode()).isEqualTo(201);
+  }
+
+  /** Those words of a command, and the options with which it reaches this server. */
+  Object[] withOptions(Object... words) {
+    return Stream.concat(
+            Stream.of(words),
+            Stream.of(
+                "--endpoint=" + endpoint,
+                "--key-file=" + keyFile,
+                "--credentials-file=" + credentialsFile))
+        .toArray();
+  }
+
+  private HttpResponse<byte[]> askFiler(String method, String path, byte... body)
       throws IOException, InterruptedException {
     return http.send(
         HttpRequest.newBuilder(filer.resolve(path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .header("Accept", "application/json")
             .build(),
         HttpResponse.BodyHandlers.ofByteArray());
