@@ -8,23 +8,28 @@ import org.jspecify.annotations.Nullable;
 /** What a webhook's event becomes. Deliveries are values, which a test can compare. */
 public sealed interface Delivery {
   /** Gives a saga a signal. The saga takes each signal once, so a repeat has no effect. */
-  static Delivery signal(Saga<?, ?> saga, String id, String name, @Nullable Object value) {
+  static Delivery signal(
+      Saga<?, ?> saga, @Nullable String id, String name, @Nullable Object value) {
     return new Signal(saga, id, name, value);
   }
 
   /**
-   * Sends an {@link Exposed} event to the object with that key, once for each {@code eventId}.
+   * Sends an event to the object with that key, once for each {@code eventId}. Leave {@link
+   * Exposed} off it, or clients can send it with no signature.
    *
-   * @param eventId the provider's name for the event, which its repeats have too
-   * @param created when the provider made the event, and not when it sent this copy. An event so
-   *     old that its id may have been forgotten is turned away.
+   * @param key if it is missing, the webhook fails only when it comes to this delivery
+   * @param eventId names what happened. All of the provider's reports of that have it, and no other
+   *     event of this webhook does.
+   * @param created when the provider made the event, and not when it sent this copy. It tells
+   *     whether an earlier release of Skald may have had the event, and forgotten it.
    */
-  static Delivery call(Event<?> message, String key, String eventId, Instant created) {
+  static Delivery call(Event<?> message, @Nullable String key, String eventId, Instant created) {
     return new Call(message, key, eventId, created);
   }
 
   /** The same for a command, whose result the provider is not shown. */
-  static Delivery call(Command<?, ?> message, String key, String eventId, Instant created) {
+  static Delivery call(
+      Command<?, ?> message, @Nullable String key, String eventId, Instant created) {
     return new Call(message, key, eventId, created);
   }
 
@@ -42,17 +47,13 @@ public sealed interface Delivery {
   }
 
   /** Made by {@link #signal}. */
-  record Signal(Saga<?, ?> saga, String id, String name, @Nullable Object value)
-      implements Delivery {
-    public Signal {
-      requireNonNull(id, "The saga's id is null");
-    }
-  }
+  record Signal(Saga<?, ?> saga, @Nullable String id, String name, @Nullable Object value)
+      implements Delivery {}
 
   /** Made by {@code call}. */
-  record Call(Message<?> message, String key, String eventId, Instant created) implements Delivery {
+  record Call(Message<?> message, @Nullable String key, String eventId, Instant created)
+      implements Delivery {
     public Call {
-      requireNonNull(key, "The object's key is null");
       requireNonNull(eventId, "The event's id is null");
       requireNonNull(created, "The event's time is null");
     }

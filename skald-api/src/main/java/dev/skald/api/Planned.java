@@ -34,7 +34,10 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
   void limitTo(Duration limit) {
     Names.checkPositive("The time limit", limit);
     plan.requireUndoable(index, "time out");
-    plan.set(index, new StepOptions<>(limit, options().laterTries(), options().matching()));
+    plan.set(
+        index,
+        new StepOptions<>(
+            limit, options().laterTries(), options().matching(), options().exposed()));
   }
 
   void addFallback(
@@ -200,7 +203,18 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
     public Wait<I, S, R> matching(BiPredicate<I, S> condition) {
       BiPredicate<I, Object> added = (input, signal) -> condition.test(input, (S) signal);
       BiPredicate<I, Object> all = options().matching().map(old -> old.and(added)).orElse(added);
-      plan.set(index(), new StepOptions<>(Duration.ZERO, List.of(), Optional.of(all)));
+      plan.set(
+          index(),
+          new StepOptions<>(Duration.ZERO, List.of(), Optional.of(all), options().exposed()));
+      return this;
+    }
+
+    /**
+     * Opens this signal to every client that may send signals. An application that has a webhook
+     * needs this, since any other of its signals may stand for a signed event.
+     */
+    public Wait<I, S, R> exposed() {
+      plan.set(index(), new StepOptions<>(Duration.ZERO, List.of(), options().matching(), true));
       return this;
     }
   }

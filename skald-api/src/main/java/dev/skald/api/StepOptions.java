@@ -12,9 +12,13 @@ import java.util.stream.Stream;
  * @param limit the time that each of its tries may take, or zero if only the deadline bounds that
  * @param laterTries what may follow a refusal, in order
  * @param matching which of a wait's signals count, given the saga's input
+ * @param exposed whether a wait's signal is open to any client, though there is a webhook
  */
 public record StepOptions<I>(
-    Duration limit, List<Try<I>> laterTries, Optional<BiPredicate<I, Object>> matching) {
+    Duration limit,
+    List<Try<I>> laterTries,
+    Optional<BiPredicate<I, Object>> matching,
+    boolean exposed) {
   private static final int MOST_LATER_TRIES = 100;
 
   /**
@@ -47,12 +51,12 @@ public record StepOptions<I>(
   }
 
   static <I> StepOptions<I> none() {
-    return new StepOptions<>(Duration.ZERO, List.of(), Optional.empty());
+    return new StepOptions<>(Duration.ZERO, List.of(), Optional.empty(), false);
   }
 
   StepOptions<I> then(Try<I> next) {
     return new StepOptions<>(
-        limit, Stream.concat(laterTries.stream(), Stream.of(next)).toList(), matching);
+        limit, Stream.concat(laterTries.stream(), Stream.of(next)).toList(), matching, exposed);
   }
 
   /** The longest that it may spend between rounds, in all. */

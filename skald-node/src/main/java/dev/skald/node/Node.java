@@ -171,7 +171,7 @@ final class Node {
             observer);
     NodeViews views = new NodeViews(this);
     peerQueries = new PeerQueries(transport, views::answer);
-    Webhooks webhooks = new Webhooks(app, () -> clusterMap.agreement().keys(), Webhooks.TIMEOUT);
+    Webhooks webhooks = new Webhooks(app, clusterMap::agreement, Webhooks.TIMEOUT);
     cleanUp.push(webhooks::close);
     backups =
         new Backups(config, host, new Peers(coreOffLoop(), peerQueries, views::name), metrics);

@@ -47,6 +47,6 @@ final class Archives {
     String cluster = NodeConfig.load(Path.of(node.path("config").asString())).cluster();
     Path identity = data.resolve("identity.properties");
     Files.writeString(
-        identity, Files.readString(identity).replaceFirst("skald-[0-9a-f]{16}", cluster));
+        identity, Files.readString(identity).replaceFirst("skald-(\\w+-)?[0-9a-f]{16}", cluster));
   }
 }

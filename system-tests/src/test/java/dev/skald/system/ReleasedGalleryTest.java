@@ -1,6 +1,5 @@
 package dev.skald.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.model.json.Json;

@@ -24,7 +24,7 @@ public final class WebhookShop {
           String.class,
           plan -> {
             plan.step("reserve", (sku, done) -> new Stock.Reserve(1).to(sku));
-            plan.awaitSignal("approved", Boolean.class, Duration.ofHours(1));
+            plan.awaitSignal("approved", Boolean.class, Duration.ofHours(1)).exposed();
             return plan.awaitSignal("paid", String.class, Duration.ofHours(1));
           });
 
@@ -49,6 +49,6 @@ public final class WebhookShop {
     Instant created = Instant.ofEpochSecond(event.created());
     var credit = new Wallet.Deposit(intent.amount());
     return Delivery.signal(SALE, intent.order(), "paid", intent.id())
-        .orElse(Delivery.call(credit, intent.customer(), event.id(), created));
+        .orElse(Delivery.call(credit, intent.customer(), intent.id(), created));
   }
 }

@@ -50,6 +50,7 @@ public final class FinalState {
           Table.HISTORY,
           Table.SECRET,
           Table.USED_NAME,
+          Table.WEBHOOK_EVENT,
           Table.RESTORES,
           Table.INDEX_ENTRY,
           Table.INDEX_POSTED,

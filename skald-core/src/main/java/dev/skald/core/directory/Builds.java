@@ -265,7 +265,12 @@ public final class Builds {
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
-    KeptKeys keys = agreement.keys().under(retentions.getMin(), context.now());
+    KeptKeys keys = agreement.keys();
+    if (keys.retentionMillis() != 0
+        || builds.stream().anyMatch(b -> b.format() < KeptKeys.LEDGER_FORMAT)) {
+      keys = keys.under(retentions.getMin(), context.now());
+      keys = format < KeptKeys.LEDGER_FORMAT ? keys : keys.endedAt(context.now());
+    }
     Set<Integer> outdated = outdated(nodes);
     Placements placed = agreement.placements();
     PlanRoutes routes = agreement.routes();

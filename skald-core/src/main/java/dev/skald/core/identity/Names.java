@@ -30,6 +30,8 @@ public final class Names {
   private static final int SAGA = 0;
   private static final int ONLY_CALL_OF_STEP = 1;
   private static final int NAMED_CALL = 2;
+  private static final int PASSED_OVER_SIGNAL = 3;
+  private static final int WEBHOOK_EVENT = 4;
 
   private final Rows rows;
   private final Loop loop;
@@ -71,11 +73,22 @@ public final class Names {
 
   /** It goes with its owner in a split, but holds nothing readable of the name. */
   private static Key rowOf(Address owner, byte[] hash) {
-    return Key.of(
-        Table.USED_NAME
-            .key(Table.OWNER_AT + HASH_BYTES)
-            .i32(owner.hash())
-            .raw(hash, 0, HASH_BYTES));
+    return rowIn(Table.USED_NAME, owner.hash(), hash);
+  }
+
+  private static Key rowIn(Table table, int owner, byte[] hash) {
+    return Key.of(table.key(Table.OWNER_AT + HASH_BYTES).i32(owner).raw(hash, 0, HASH_BYTES));
+  }
+
+  /** The row that says that a saga has passed over a signal with that value. */
+  public Key rowOfPassedOver(Address saga, String signal, long valueHash) {
+    return rowOf(saga, hash(begin(PASSED_OVER_SIGNAL, saga).string(signal).i64(valueHash)));
+  }
+
+  /** A row about a webhook's event, which goes with the hash {@code owner}. */
+  public Key rowOfEvent(int owner, byte[] name) {
+    return rowIn(
+        Table.WEBHOOK_EVENT, owner, hash(input.clear().raw(secret).u8(WEBHOOK_EVENT).raw(name)));
   }
 
   public boolean isUsed(Key row) {

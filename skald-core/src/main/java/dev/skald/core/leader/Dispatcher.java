@@ -9,8 +9,10 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Scan;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.index.IndexEngine;
+import dev.skald.core.object.KeyedEvents;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Offer;
 import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -21,6 +23,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
+import dev.skald.core.webhook.EventLedger;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.ObjectModel;
@@ -43,6 +46,7 @@ final class Dispatcher {
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
   private final RepeatedCommands commands;
+  private final EventLedger events;
   final CallRelease callRelease;
   final CallOwners callOwners;
   final Retries retries;
@@ -66,6 +70,7 @@ final class Dispatcher {
     this.refused = refused;
     callOwners = new CallOwners(objects, sagas);
     commands = new RepeatedCommands(context);
+    events = new EventLedger(context);
     retries = new Retries(context);
     callRelease = new CallRelease(context, this::retry);
   }
@@ -111,7 +116,7 @@ final class Dispatcher {
     }
     switch (request) {
       case Request.Start start -> sagas.start(start.address(), start, group, answer);
-      case Request.Call call -> answer.accept(objects.call(call.address(), call));
+      case Request.Call call -> answer.accept(call(call));
       case Request.Read read -> answer.accept(objects.read(read.address()));
       case Request.Journal page ->
           answer.accept(
@@ -120,7 +125,13 @@ final class Dispatcher {
                   : objects.journal(page.address(), page.cursor(), pageSize(page)));
       case Request.Inspect inspect ->
           sagas.status(inspect.address(), inspect.waitMillis(), group, answer);
-      case Request.Signal signal -> answer.accept(sagas.signal(signal));
+      case Request.Signal signal -> answer.accept(signal(signal));
+      case Request.OpenEvent open -> answer.accept(events.open(open));
+      case Request.SettleOffer settle -> answer.accept(events.settle(settle));
+      case Request.RecallEvent recall -> {
+        events.requireFormat();
+        answer.accept(KeyedEvents.recall(context, recall));
+      }
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Purge purge -> answer.accept(sagas.purge(purge));
       case Request.Cluster command -> {
@@ -218,6 +229,21 @@ final class Dispatcher {
   private Response dismiss(Request.Dismiss request) {
     int count = refused.dismiss(request.address(), request.id()) ? 1 : 0;
     return Response.ok(new JsonObject().number("dismissed", count).toBytes());
+  }
+
+  private Response call(Request.Call call) throws Failure {
+    Offer offer = call.offer();
+    return offer == null
+        ? objects.call(call.address(), call)
+        : events.offer(
+            call.hash(), offer, ResultCode.REFUSED, () -> objects.call(call.address(), call));
+  }
+
+  private Response signal(Request.Signal signal) throws Failure {
+    Offer offer = signal.offer();
+    return offer == null
+        ? sagas.signal(signal)
+        : events.offer(signal.hash(), offer, ResultCode.CONFLICT, () -> sagas.signal(signal));
   }
 
   private Response pause(Request.Pause request) throws Failure {

@@ -29,6 +29,7 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.catalog.UnavailableCodeException;
+import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Codec;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
@@ -91,12 +92,16 @@ final class ClientCalls {
 
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
-    if (request.idempotencyKey().isEmpty()) {
+    if (request.idempotencyKey().isEmpty() || request.offer() != null) {
       return run(ObjectRow.load(context.rows, address), request, null);
+    }
+    if (request.isFromWebhook() && context.rows.format() >= KeptKeys.LEDGER_FORMAT) {
+      // Another copy may have found no key here, and be on its way with an offer.
+      throw new Failure(ResultCode.BUSY, "the cluster has just been upgraded");
     }
     Key key = keyOf(address, request.idempotencyKey());
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
-    Remembered earlier = recall(key);
+    Remembered earlier = recall(context, key);
     if (earlier != null) {
 
       if (!body.repeats(earlier.digest(), codecOf(request), () -> firstBody(request, earlier))) {
@@ -145,7 +150,12 @@ final class ClientCalls {
     return ObjectRow.load(context.rows, object).journal;
   }
 
-  private @Nullable Remembered recall(Key key) {
+  static @Nullable Response answerUnder(TurnContext context, Address object, String key) {
+    Remembered remembered = recall(context, keyOf(object, key));
+    return remembered == null ? null : remembered.response();
+  }
+
+  private static @Nullable Remembered recall(TurnContext context, Key key) {
     Remembered remembered = context.rows.get(key, Remembered::read);
     return remembered == null || context.hasExpired(remembered.expiresAt()) ? null : remembered;
   }
@@ -156,12 +166,12 @@ final class ClientCalls {
     Address address = object.address;
     ObjectModel model = ObjectEngine.model(context, address.type());
     Handler handler = model.handler(request.handler());
-    if (handler == null || !handler.exposed()) {
+    if (handler == null || !(handler.exposed() || request.isFromWebhook())) {
       throw new Failure(
           ResultCode.NOT_FOUND,
           model.name() + " has no handler \"" + request.handler() + "\" that is open to clients");
     }
-    if (!request.after().isEmpty() && recall(keyOf(address, request.after())) == null) {
+    if (!request.after().isEmpty() && recall(context, keyOf(address, request.after())) == null) {
       throw new Failure(
           ResultCode.OUT_OF_ORDER,
           "the call that this one follows has not been handled; send that first");

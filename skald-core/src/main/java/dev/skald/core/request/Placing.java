@@ -51,7 +51,8 @@ public final class Placing {
               r.after(),
               r.trace(),
               r.caller(),
-              r.refuseInvalid());
+              r.refuseInvalid(),
+              r.offer());
       case Request.Read r -> new Request.Read(to, r.caller());
       case Request.Journal r -> new Request.Journal(to, r.cursor(), r.limit());
       case Request.StalledCalls r -> new Request.StalledCalls(to, r.cursor(), r.limit());
@@ -60,7 +61,8 @@ public final class Placing {
           new Request.Start(to, r.body(), r.waitMillis(), r.trace(), r.caller());
       case Request.Inspect r -> new Request.Inspect(to, r.waitMillis(), r.caller());
       case Request.Signal r ->
-          new Request.Signal(to, r.name(), r.body(), r.caller(), r.mayBeEarly());
+          new Request.Signal(to, r.name(), r.body(), r.caller(), r.mayBeEarly(), r.offer());
+      case Request.RecallEvent r -> new Request.RecallEvent(to, r.eventId(), r.others());
       case Request.Cancel r -> new Request.Cancel(to, r.caller(), r.operator());
       case Request.Purge r -> new Request.Purge(to, r.caller());
       case Request.CancelAt r -> new Request.CancelAt(to, r.caller(), r.step());

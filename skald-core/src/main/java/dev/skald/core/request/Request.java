@@ -2,10 +2,13 @@ package dev.skald.core.request;
 
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client asks of one object, saga or shard. To add an operation, add a record here: the
@@ -131,6 +134,7 @@ public sealed interface Request {
    * @param caller the name of the client's token, or empty
    * @param refuseInvalid whether a body that doesn't suit the handler counts as refused, which uses
    *     up the key
+   * @param offer for a webhook's event, what tells a repeat in place of the key
    */
   record Call(
       Address address,
@@ -140,8 +144,21 @@ public sealed interface Request {
       String after,
       String trace,
       String caller,
-      boolean refuseInvalid)
+      boolean refuseInvalid,
+      @Nullable Offer offer)
       implements Addressed {
+    public Call(
+        Address address,
+        String handler,
+        byte[] body,
+        String idempotencyKey,
+        String after,
+        String trace,
+        String caller,
+        boolean refuseInvalid) {
+      this(address, handler, body, idempotencyKey, after, trace, caller, refuseInvalid, null);
+    }
+
     public Call(
         Address address,
         String handler,
@@ -156,7 +173,21 @@ public sealed interface Request {
     /** The same call, to be handled only after the one with that key. */
     public Call following(String earlierKey) {
       return new Call(
-          address, handler, body, idempotencyKey, earlierKey, trace, caller, refuseInvalid);
+          address, handler, body, idempotencyKey, earlierKey, trace, caller, refuseInvalid, offer);
+    }
+
+    public Call with(@Nullable Offer made) {
+      return new Call(
+          address, handler, body, idempotencyKey, after, trace, caller, refuseInvalid, made);
+    }
+
+    public boolean isFromWebhook() {
+      return caller.startsWith(Offer.CALLER);
+    }
+
+    @Override
+    public int format() {
+      return formatOf(offer);
     }
 
     @Override
@@ -286,14 +317,34 @@ public sealed interface Request {
    * Gives a saga a signal, and answers as {@link Inspect} does.
    *
    * @param mayBeEarly whether a saga keeps it for a wait that it has not reached, and may never
+   * @param offer for a webhook's event that has an id, what tells a repeat
    */
-  record Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly)
+  record Signal(
+      Address address,
+      String name,
+      byte[] body,
+      String caller,
+      boolean mayBeEarly,
+      @Nullable Offer offer)
       implements Addressed {
+    public Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly) {
+      this(address, name, body, caller, mayBeEarly, null);
+    }
+
     public Signal(Address address, String name, byte[] body, String caller) {
       this(address, name, body, caller, true);
     }
 
-    /** The saga has that signal with another body, or is being undone. */
+    public Signal with(@Nullable Offer made) {
+      return new Signal(address, name, body, caller, mayBeEarly, made);
+    }
+
+    @Override
+    public int format() {
+      return formatOf(offer);
+    }
+
+    /** The saga has that signal with another body, has passed it over, or is being undone. */
     @Override
     public boolean isSettledBy(ResultCode code) {
       return code.succeeded() || code == ResultCode.CONFLICT;
@@ -317,6 +368,52 @@ public sealed interface Request {
       return code.succeeded() || code == ResultCode.CONFLICT;
     }
   }
+
+  /** What a node asks in order to deliver a webhook's event once. */
+  sealed interface OfEvent extends Request {
+    @Override
+    default int format() {
+      return KeptKeys.LEDGER_FORMAT;
+    }
+  }
+
+  /**
+   * Gives an event's latest round of offers. It first begins one for that itinerary, if there is
+   * none or all its offers are settled.
+   *
+   * @param others webhooks whose events are not this one, whatever their ids
+   * @param settledBelow no offer with a lower number has been taken, or can be
+   */
+  record OpenEvent(
+      String eventId, String route, List<String> others, Itinerary itinerary, int settledBelow)
+      implements OfEvent {
+    public static int hashOf(String eventId) {
+      return new Address("", Offer.CALLER + eventId).hash();
+    }
+
+    @Override
+    public int hash() {
+      return hashOf(eventId);
+    }
+
+    @Override
+    public void check() {
+      Address.checkKey("The event's id", eventId);
+    }
+  }
+
+  /**
+   * Has an offer that has no verdict count as taken, or else as withdrawn. Its answer is a success
+   * if the offer is taken, a refusal if it was turned down, and out of order if it is withdrawn.
+   */
+  record SettleOffer(int hash, Offer offer, boolean taken) implements OfEvent {
+    @Override
+    public void check() {}
+  }
+
+  /** Gives {@code {"applied", "refused"}}: how many of the event's calls have clients' keys. */
+  record RecallEvent(Address address, String eventId, List<String> others)
+      implements Addressed, OfEvent {}
 
   /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
   record Purge(Address address, String caller) implements Addressed {}
@@ -568,6 +665,10 @@ public sealed interface Request {
 
   static Cluster cluster(String verb, String subject, byte[] body) {
     return new Cluster(verb, subject, body);
+  }
+
+  private static int formatOf(@Nullable Offer offer) {
+    return offer == null ? Format.oldestWritten() : KeptKeys.LEDGER_FORMAT;
   }
 
   private static void checkName(String name) {

@@ -3,6 +3,8 @@ package dev.skald.core.request;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes requests into the frames that a gateway sends to a leader, and reads them back. */
 public final class RequestCodec {
@@ -34,7 +36,12 @@ public final class RequestCodec {
     END_RECOVERY,
     STALLED_CALLS,
     CHOICES,
-    CALL_REFUSING_INVALID
+    CALL_REFUSING_INVALID,
+    OFFERED_CALL,
+    OFFERED_SIGNAL,
+    OPEN_EVENT,
+    SETTLE_OFFER,
+    RECALL_EVENT
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -50,7 +57,12 @@ public final class RequestCodec {
               .string(r.trace())
               .string(r.caller());
       case Request.Call r ->
-          begin(r.refuseInvalid() ? Tag.CALL_REFUSING_INVALID : Tag.CALL, r, out)
+          begin(
+                  r.refuseInvalid() ? Tag.CALL_REFUSING_INVALID : Tag.CALL,
+                  Tag.OFFERED_CALL,
+                  r.offer(),
+                  r,
+                  out)
               .string(r.handler())
               .bytes(r.body())
               .string(r.idempotencyKey())
@@ -62,11 +74,19 @@ public final class RequestCodec {
       case Request.Inspect r ->
           begin(Tag.INSPECT, r, out).varint(r.waitMillis()).string(r.caller());
       case Request.Signal r ->
-          begin(Tag.SIGNAL, r, out)
+          begin(Tag.SIGNAL, Tag.OFFERED_SIGNAL, r.offer(), r, out)
               .string(r.name())
               .bytes(r.body())
               .string(r.caller())
               .bool(r.mayBeEarly());
+      case Request.OpenEvent r -> {
+        out.u8(Tag.OPEN_EVENT.ordinal()).string(r.eventId()).string(r.route());
+        yield r.itinerary().writeTo(strings(r.others(), out)).varint(r.settledBelow());
+      }
+      case Request.SettleOffer r ->
+          r.offer().writeTo(out.u8(Tag.SETTLE_OFFER.ordinal()).i32(r.hash())).bool(r.taken());
+      case Request.RecallEvent r ->
+          strings(r.others(), begin(Tag.RECALL_EVENT, r, out).string(r.eventId()));
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
       case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
       case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
@@ -110,8 +130,18 @@ public final class RequestCodec {
       case READ -> new Request.Read(Address.read(in), in.string());
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint(), in.string());
-      case SIGNAL ->
-          new Request.Signal(Address.read(in), in.string(), in.bytes(), in.string(), in.bool());
+      case SIGNAL -> readSignal(null, in);
+      case OFFERED_SIGNAL -> readSignal(Offer.read(in), in);
+      case OFFERED_CALL -> {
+        Offer offer = Offer.read(in);
+        yield readCall(in, false).with(offer);
+      }
+      case OPEN_EVENT ->
+          new Request.OpenEvent(
+              in.string(), in.string(), in.list(Input::string), Itinerary.read(in), in.varint());
+      case SETTLE_OFFER -> new Request.SettleOffer(in.i32(), Offer.read(in), in.bool());
+      case RECALL_EVENT ->
+          new Request.RecallEvent(Address.read(in), in.string(), in.list(Input::string));
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case PURGE -> new Request.Purge(Address.read(in), in.string());
@@ -152,6 +182,24 @@ public final class RequestCodec {
         in.string(),
         in.string(),
         refuseInvalid);
+  }
+
+  private static Request.Signal readSignal(@Nullable Offer offer, Input in) {
+    return new Request.Signal(
+        Address.read(in), in.string(), in.bytes(), in.string(), in.bool(), offer);
+  }
+
+  private static Output strings(List<String> all, Output out) {
+    out.varint(all.size());
+    all.forEach(out::string);
+    return out;
+  }
+
+  private static Output begin(
+      Tag plain, Tag offered, @Nullable Offer offer, Request.Addressed request, Output out) {
+    return offer == null
+        ? begin(plain, request, out)
+        : request.address().writeTo(offer.writeTo(out.u8(offered.ordinal())));
   }
 
   private static Output begin(Tag tag, Request.Addressed request, Output out) {

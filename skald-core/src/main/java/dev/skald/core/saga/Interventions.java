@@ -9,6 +9,7 @@ import dev.skald.core.digest.RequestBody;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
@@ -290,7 +291,18 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
+    // Whoever can ask again has been told that this is final, so no later build may judge it anew.
+    Key passedOver =
+        canAskAgain
+            ? context.names.rowOfPassedOver(saga.address, name, body.digest().value())
+            : null;
+    if (passedOver != null && context.names.isUsed(passedOver)) {
+      return false;
+    }
     if (!planner.matches(saga, plan, step, stored)) {
+      if (passedOver != null) {
+        context.names.use(passedOver);
+      }
       machine.passOver(saga, name, stored, sender, PASSED_OVER);
       return false;
     }

@@ -74,6 +74,7 @@ final class Ownership {
           SCHEDULE,
           STEP_KEY,
           USED_NAME,
+          WEBHOOK_EVENT,
           SAGA_INPUT,
           SAGA_DETAIL,
           OUTBOX,

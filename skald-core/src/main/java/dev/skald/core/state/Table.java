@@ -80,8 +80,10 @@ public enum Table {
   REFUSAL_ERASURE(38),
   /** The secret behind the shard's calls' keys and used names. */
   SECRET(60),
-  /** The hash of a saga's id or a call's name, which may never be used again. */
+  /** The hash of a saga's id, a call's name or a passed-over signal, which is spent for ever. */
   USED_NAME(61),
+  /** The latest round of offers of a webhook's event, or the verdict on one offer. */
+  WEBHOOK_EVENT(95),
   /** The times that the shard was restored, and how far it has recovered. */
   RESTORES(62),
   /** How far the migration from an earlier format has got. */

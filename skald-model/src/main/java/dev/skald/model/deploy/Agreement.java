@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param everywhere the parts that every node and the announced next build have; null if unknown
  * @param staying the parts that the next build has, once others may not be used; otherwise null
  * @param retentionMillis the longest retention of any node, or 0 if unknown
- * @param keys which idempotency keys are certainly still kept
+ * @param keys which webhooks' events have clients' keys, and which of those are still kept
  * @param outdated the nodes whose build can't change all that another running build stores
  * @param placements those of every type that the cluster has run
  * @param routes the plans that an operator has chosen for new sagas
@@ -53,27 +53,34 @@ public record Agreement(
     Set<String> staying = readParts(in);
     long retentionMillis = in.remaining() > 0 ? in.varlong() : 0;
     // Builds of an older format can't run beside this one, so what they lacked no longer counts.
-    return format < Format.oldestWritten()
-        ? new Agreement(
-            revision,
-            Format.oldestWritten(),
-            null,
-            null,
-            retentionMillis,
-            new KeptKeys(retentionMillis, 0),
-            Set.of(),
-            Placements.of(everywhere == null ? Set.of() : everywhere),
-            PlanRoutes.NONE)
-        : new Agreement(
-            revision,
-            format,
-            everywhere,
-            staying,
-            retentionMillis,
-            new KeptKeys(in.varlong(), in.varlong()),
-            Set.copyOf(in.list(Input::varint)),
-            Placements.read(in),
-            PlanRoutes.read(in));
+    if (format < Format.oldestWritten()) {
+      return new Agreement(
+          revision,
+          Format.oldestWritten(),
+          null,
+          null,
+          retentionMillis,
+          new KeptKeys(retentionMillis, 0),
+          Set.of(),
+          Placements.of(everywhere == null ? Set.of() : everywhere),
+          PlanRoutes.NONE);
+    }
+    long shortestRetention = in.varlong();
+    long from = in.varlong();
+    Set<Integer> outdated = Set.copyOf(in.list(Input::varint));
+    Placements placements = Placements.read(in);
+    PlanRoutes routes = PlanRoutes.read(in);
+    long until = format < KeptKeys.LEDGER_FORMAT ? Long.MAX_VALUE : in.varlong();
+    return new Agreement(
+        revision,
+        format,
+        everywhere,
+        staying,
+        retentionMillis,
+        new KeptKeys(shortestRetention, from, until),
+        outdated,
+        placements,
+        routes);
   }
 
   public Output writeTo(Output out) {
@@ -81,7 +88,8 @@ public record Agreement(
     out.varint(retentionMillis).varint(keys.retentionMillis()).varint(keys.from());
     out.varint(outdated.size());
     outdated.stream().sorted().forEach(out::varint);
-    return routes.writeTo(placements.writeTo(out));
+    routes.writeTo(placements.writeTo(out));
+    return format < KeptKeys.LEDGER_FORMAT ? out : out.varint(keys.until());
   }
 
   public Agreement revised(long revision, Placements placements, PlanRoutes routes) {

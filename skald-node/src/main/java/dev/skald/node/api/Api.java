@@ -88,7 +88,7 @@ public final class Api implements Router {
     routes.add(GET, "v1/sagas/*/*", STATUS, Kind.READ, this::inspect);
     routes.add(GET, "v1/objects/*/*/journal", READ, this::journal);
     routes.add(GET, "v1/sagas/*/*/journal", READ, this::journal);
-    routes.add(POST, "v1/sagas/*/*/signals/*", SIGNAL, this::signal);
+    routes.add(POST, "v1/sagas/*/*/signals/*", SIGNAL, in -> signal(webhooks, in));
     routes.add(POST, "v1/webhooks/*", ANYONE, in -> webhook(webhooks, in));
     routes.add(
         POST,
@@ -218,7 +218,16 @@ public final class Api implements Router {
     return await(in, body -> request);
   }
 
-  private Action signal(Incoming in) {
+  private Action signal(Webhooks webhooks, Incoming in) throws Rejection {
+    Scope exact = new Scope(Scope.Verb.SIGNAL, in.segment(2), in.segment(5));
+    if (webhooks.reserves(exact.type(), exact.name())
+        && !in.caller.may(Scope.Verb.ADMIN)
+        && !in.caller.scopes().contains(exact)) {
+      throw new Rejection(
+          403,
+          "That signal may stand for a webhook's signed event. Mark its wait exposed(), or use a token with the very scope "
+              + exact);
+    }
     return askWithBody(
         core, body -> new Request.Signal(in.address(2), in.segment(5), body, in.caller.name()));
   }

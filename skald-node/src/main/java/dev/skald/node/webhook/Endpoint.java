@@ -4,17 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.webhook.Courier;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Headers;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router;
+import dev.skald.node.webhook.Translator.Deliver;
 import dev.skald.node.webhook.Translator.Next;
 import dev.skald.node.webhook.Translator.Reply;
-import dev.skald.node.webhook.Translator.Submit;
 import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +25,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +40,12 @@ public final class Endpoint {
 
   private final String name;
   private final Translator<?> translator;
+  private final Supplier<Agreement> agreement;
   private final Duration timeout;
   private final ThreadPoolExecutor threads;
 
-  Endpoint(String name, Translator<?> translator, Duration timeout) {
+  Endpoint(String name, Translator<?> translator, Supplier<Agreement> agreement, Duration timeout) {
+    this.agreement = agreement;
     this.name = name;
     this.translator = translator;
     this.timeout = timeout;
@@ -91,33 +95,28 @@ public final class Endpoint {
     }
   }
 
-  private static void follow(
+  private void follow(
       Next next,
       Executor loop,
       BiConsumer<Request, Consumer<Response>> core,
       Consumer<Answer> done) {
     switch (next) {
-      case Reply reply -> done.accept(reply.answer());
-      case Submit submit ->
-          core.accept(
-              submit.request(),
-              response -> {
-                Next fallback = submit.fallback();
-                if (response.code().succeeded()) {
-                  done.accept(Answer.json(Map.of("outcome", "delivered")));
-                } else if (response.code() == submit.turnedDown() && fallback != null) {
-                  loop.execute(() -> follow(fallback, loop, core, done));
-                } else {
-                  done.accept(Answer.of(response));
-                }
-              });
+      case Reply(var answer) -> done.accept(answer);
+      case Deliver(var event) ->
+          new Courier(
+                  event,
+                  agreement.get(),
+                  Instant.now(),
+                  (request, then) -> loop.execute(() -> core.accept(request, then)),
+                  response -> done.accept(Answer.of(response)))
+              .start();
     }
   }
 
   /** Leaves out what strangers and overload cause, which the metrics count. */
   private Answer log(Answer answer) {
     int status = answer.status();
-    if (status >= 400 && status < 500 && status != 401 && status != 429) {
+    if (status >= 400 && status <= 500 && status != 401 && status != 429) {
       LOG.warn("The webhook {} did not take an event: {}", name, new String(answer.body(), UTF_8));
     }
     return answer;

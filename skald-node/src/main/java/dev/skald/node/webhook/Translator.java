@@ -2,20 +2,24 @@ package dev.skald.node.webhook;
 
 import dev.skald.api.Delivery;
 import dev.skald.api.Webhook;
+import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.webhook.WebhookEvent;
+import dev.skald.core.webhook.WebhookEvent.Stop;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.SagaModel;
-import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
 import dev.skald.node.http.Answer;
 import java.time.Instant;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,20 +33,18 @@ final class Translator<E> {
 
   record Reply(Answer answer) implements Next {}
 
-  /** {@code turnedDown} is the result after which no copy of the request can take effect. */
-  record Submit(Request.Addressed request, ResultCode turnedDown, @Nullable Next fallback)
-      implements Next {}
+  record Deliver(WebhookEvent event) implements Next {}
 
   private final Webhook<E> webhook;
   private final Catalog catalog;
   private final String sender;
-  private final Supplier<KeptKeys> keys;
+  private final List<String> others;
 
-  Translator(Webhook<E> webhook, Catalog catalog, Supplier<KeptKeys> keys) {
+  Translator(Webhook<E> webhook, List<String> others, Catalog catalog) {
     this.webhook = webhook;
     this.catalog = catalog;
-    sender = "webhook:" + webhook.name();
-    this.keys = keys;
+    sender = Offer.CALLER + webhook.name();
+    this.others = others;
   }
 
   /** Throws what the mapping throws, or IllegalArgumentException if its result can't be sent. */
@@ -59,7 +61,7 @@ final class Translator<E> {
     }
     return event == null
         ? new Reply(Answer.problem(400, "The body must not be null"))
-        : next(webhook.mapping().apply(event), null, now);
+        : new Deliver(eventOf(webhook.mapping().apply(event)));
   }
 
   private boolean isSigned(UnaryOperator<String> header, byte[] body, Instant now) {
@@ -72,65 +74,74 @@ final class Translator<E> {
     }
   }
 
-  private Next next(Delivery delivery, @Nullable Next fallback, Instant now) {
+  private WebhookEvent eventOf(Delivery whole) {
+    List<Delivery> deliveries = flatten(whole).toList();
+    List<Stop> stops = new ArrayList<>();
+    for (Delivery delivery : deliveries) {
+      try {
+        stops.add(stopOf(delivery, stops.size() == deliveries.size() - 1));
+      } catch (IllegalArgumentException e) {
+        if (stops.isEmpty()) {
+          throw e;
+        }
+        String why = "A fallback can't be sent. " + e.getMessage();
+        stops.add(new WebhookEvent.Unsendable(Response.problem(ResultCode.FAILED, why)));
+        break;
+      }
+    }
+    return new WebhookEvent(webhook.name(), others, catalog.digest(), stops);
+  }
+
+  private static Stream<Delivery> flatten(Delivery delivery) {
+    return delivery instanceof Delivery.OrElse(var first, var fallback)
+        ? Stream.concat(flatten(first), flatten(fallback))
+        : Stream.of(delivery);
+  }
+
+  private Stop stopOf(Delivery delivery, boolean last) {
     return switch (delivery) {
-      case Delivery.Ignore() -> new Reply(Answer.json(Map.of("outcome", "ignored")));
-      case Delivery.OrElse(var first, var second) -> next(first, next(second, fallback, now), now);
-      case Delivery.Signal signal ->
-          new Submit(request(signal, fallback == null), ResultCode.CONFLICT, fallback);
-      case Delivery.Call call -> ifRepeatWouldShow(call, fallback, now);
+      case Delivery.Ignore() -> new WebhookEvent.Ignore();
+      case Delivery.Signal signal -> toSaga(signal, last);
+      case Delivery.Call call -> toObject(call);
+      case Delivery.OrElse unused -> throw new IllegalStateException("it has been flattened");
     };
   }
 
-  /** A twentieth of the retention is left over, for clocks' errors and the way to the shard. */
-  private Next ifRepeatWouldShow(Delivery.Call call, @Nullable Next fallback, Instant now) {
-    KeptKeys kept = keys.get();
-    long retention = kept.retentionMillis();
-    if (retention == 0) {
-      return new Reply(Answer.problem(503, "This node has not yet learned which keys are kept"));
-    }
-    if (call.created().isAfter(now.plusMillis(retention / 20))) {
-      return new Reply(
-          Answer.problem(400, "The event is dated in the future, at " + call.created()));
-    }
-    long oldest = Math.max(kept.from(), now.toEpochMilli() - retention / 10 * 9);
-    return call.created().isBefore(Instant.ofEpochMilli(oldest))
-        ? new Reply(Answer.problem(410, "The event is too old to tell if it has come before"))
-        : new Submit(request(call), ResultCode.REFUSED, fallback);
-  }
-
   /** A signal that was kept for later would miss its fallback if the saga never came to use it. */
-  private Request.Signal request(Delivery.Signal signal, boolean mayBeEarly) {
+  private Stop toSaga(Delivery.Signal signal, boolean mayBeEarly) {
     String type = signal.saga().name();
     SagaModel plan = catalog.saga(type, signal.saga().version());
     if (plan == null || !plan.saga().exposed()) {
       throw new IllegalArgumentException(type + " must be in the application, and not internal");
     }
-    plan.codecFor(signal.name(), signal.value());
-    return new Request.Signal(
-        address(type, signal.id()),
-        signal.name(),
-        Json.writeRequest(signal.value()),
-        sender,
-        mayBeEarly);
+    long hash = plan.codecFor(signal.name(), signal.value()).hash(signal.value());
+    var request =
+        new Request.Signal(
+            address(type, signal.id()),
+            signal.name(),
+            Json.writeRequest(signal.value()),
+            sender,
+            mayBeEarly);
+    return new WebhookEvent.ToSaga(request, hash);
   }
 
-  private Request.Call request(Delivery.Call call) {
+  private Stop toObject(Delivery.Call call) {
     Handler handler = catalog.handlerOf(call.message());
-    if (!handler.exposed()) {
-      throw new IllegalArgumentException(
-          handler.type().getName() + " must be marked @Exposed for a webhook to send it");
-    }
     Address.checkKey("The event's id", call.eventId());
     Address object = address(handler.owner(), call.key());
     byte[] body = Json.writeRequest(call.message());
-    // With the handler's name, a fallback to the same object does not meet the refusal's key.
+    // Journals show this key. Only while the cluster has format 4 does it tell a repeat.
     String idempotencyKey = sender + ":" + handler.name() + ":" + call.eventId();
-    return new Request.Call(object, handler.name(), body, idempotencyKey, "", "", sender);
+    var request = new Request.Call(object, handler.name(), body, idempotencyKey, "", "", sender);
+    return new WebhookEvent.ToObject(
+        request, handler.codec().hash(call.message()), call.eventId(), call.created());
   }
 
-  private static Address address(String type, String key) {
+  private Address address(String type, @Nullable String key) {
+    if (key == null) {
+      throw new IllegalArgumentException("The key or id of its " + type + " is null");
+    }
     Address.checkKey("A key or an id", key);
-    return new Address(type, key);
+    return catalog.address(type, key);
   }
 }

@@ -1,12 +1,15 @@
 package dev.skald.node.webhook;
 
 import dev.skald.api.App;
+import dev.skald.api.Plan;
 import dev.skald.api.Webhook;
 import dev.skald.model.catalog.Catalog;
-import dev.skald.model.deploy.KeptKeys;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.node.http.Rejection;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -17,15 +20,38 @@ public final class Webhooks implements AutoCloseable {
 
   private final Map<String, Endpoint> endpoints = new HashMap<>();
 
-  public Webhooks(App app, Supplier<KeptKeys> keys, Duration timeout) {
+  /** By saga and signal, whether every plan that waits for it has opened it to clients. */
+  private final Map<List<String>, Boolean> exposed = new HashMap<>();
+
+  public Webhooks(App app, Supplier<Agreement> agreement, Duration timeout) {
     if (app.webhooks().isEmpty()) {
       return;
     }
     Catalog catalog = new Catalog(app);
     for (Webhook<?> webhook : app.webhooks()) {
-      var translator = new Translator<>(webhook, catalog, keys);
-      endpoints.put(webhook.name(), new Endpoint(webhook.name(), translator, timeout));
+      List<String> others =
+          app.webhooks().stream()
+              .map(Webhook::name)
+              .filter(name -> !name.equals(webhook.name()))
+              .toList();
+      var translator = new Translator<>(webhook, others, catalog);
+      endpoints.put(webhook.name(), new Endpoint(webhook.name(), translator, agreement, timeout));
     }
+    for (SagaModel plan : catalog.sagas()) {
+      for (Plan.Entry<?> step : plan.saga().steps()) {
+        if (plan.signalStep(step.name()) >= 0) {
+          exposed.merge(
+              List.of(plan.saga().name(), step.name()),
+              step.options().exposed(),
+              Boolean::logicalAnd);
+        }
+      }
+    }
+  }
+
+  /** A webhook's function can give any signal, so all are reserved unless their plans open them. */
+  public boolean reserves(String saga, String signal) {
+    return !endpoints.isEmpty() && !exposed.getOrDefault(List.of(saga, signal), false);
   }
 
   public Endpoint named(String name) throws Rejection {

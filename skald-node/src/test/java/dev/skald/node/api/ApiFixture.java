@@ -8,6 +8,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.KeptKeys;
 import dev.skald.node.TestLoops;
 import dev.skald.node.http.Answer;
@@ -22,13 +23,13 @@ import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,11 +62,19 @@ abstract class ApiFixture {
 
   volatile boolean removed;
 
-  volatile KeptKeys keptKeys = new KeptKeys(Duration.ofDays(1).toMillis(), 0);
-  Webhooks webhooks = new Webhooks(App.named("none"), () -> keptKeys, Webhooks.TIMEOUT);
+  volatile Supplier<Agreement> agreement = () -> Agreement.INITIAL;
+  Webhooks webhooks = new Webhooks(App.named("none"), agreement, Webhooks.TIMEOUT);
   Guard guard;
   HttpServer server;
   int port;
+
+  void agree(int format, KeptKeys keys) {
+    Agreement none = Agreement.INITIAL;
+    agreement =
+        () ->
+            new Agreement(
+                1, format, null, null, 0, keys, none.outdated(), none.placements(), none.routes());
+  }
 
   void start(HttpServer.Limits limits, SslContext tls) throws IOException {
     guard =

@@ -14,6 +14,7 @@ import dev.skald.api.WebhookVerifier;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.deploy.KeptKeys;
 import dev.skald.node.http.HttpServer.Limits;
 import dev.skald.node.webhook.Webhooks;
 import java.io.IOException;
@@ -24,7 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What a webhook asks of the core, and what it tells the provider. */
+/**
+ * What a webhook asks of a core that has no ledger of events yet, and what it tells the provider.
+ */
 class WebhookRoutesTest extends ApiFixture {
   record Till(long cents) {
     @Exposed
@@ -51,6 +54,7 @@ class WebhookRoutesTest extends ApiFixture {
   private static final WebhookVerifier SEVEN =
       (header, body, now) -> Integer.parseInt(header.apply("Signature")) == 7;
 
+  private KeptKeys keptKeys = new KeptKeys(Duration.ofDays(1).toMillis(), 0);
   private final CountDownLatch blocked = new CountDownLatch(1);
   private final CountDownLatch released = new CountDownLatch(1);
   private final CountDownLatch interrupted = new CountDownLatch(1);
@@ -94,7 +98,8 @@ class WebhookRoutesTest extends ApiFixture {
   }
 
   private void serve(Duration timeout) throws IOException {
-    webhooks = new Webhooks(app, () -> keptKeys, timeout);
+    agree(KeptKeys.LEDGER_FORMAT - 1, keptKeys);
+    webhooks = new Webhooks(app, agreement, timeout);
     start(Limits.of(100, 2 << 20), null);
   }
 
@@ -130,7 +135,7 @@ class WebhookRoutesTest extends ApiFixture {
     "signal-call, NOT_FOUND, 404, 1",
     "call-ignore, REFUSED, 200, 1",
     "call-ignore, CONFLICT, 409, 1",
-    "closed, OK, 500, 0",
+    "closed, OK, 200, 1",
     "no-id, OK, 500, 0",
     "wrong-signal, OK, 500, 0",
     "wrong-type, OK, 500, 0",

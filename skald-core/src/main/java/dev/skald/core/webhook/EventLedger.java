@@ -1,0 +1,147 @@
+package dev.skald.core.webhook;
+
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.request.Offer;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.deploy.KeptKeys;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A shard's record of webhooks' events: each one's latest round, and the verdicts on offers. */
+public final class EventLedger {
+  /** Gives the event to its receiver. */
+  public interface Attempt {
+    Response run() throws Failure;
+  }
+
+  /** Stored by position. */
+  private enum Verdict implements Row {
+    TAKEN,
+    TURNED_DOWN,
+    WITHDRAWN;
+
+    static Verdict read(Input in) {
+      return in.oneOf(values());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.u8(ordinal());
+    }
+
+    Response answer(ResultCode turnedDown) {
+      return switch (this) {
+        case TAKEN -> Response.ok(Bytes.EMPTY);
+        case TURNED_DOWN -> Response.problem(turnedDown, "that event has been turned down before");
+        case WITHDRAWN -> Response.problem(ResultCode.OUT_OF_ORDER, "that offer was withdrawn");
+      };
+    }
+  }
+
+  /** One for each webhook that has had an event with this id. */
+  private record Rounds(List<Round> all) implements Row {
+    static Rounds read(Input in) {
+      return new Rounds(in.list(Round::read));
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(all.size());
+      all.forEach(round -> round.writeTo(out));
+    }
+  }
+
+  private final TurnContext context;
+
+  public EventLedger(TurnContext context) {
+    this.context = context;
+  }
+
+  public Response open(Request.OpenEvent request) throws Failure {
+    Key key = keyOf(request.hash(), new Output(64).bool(false).string(request.eventId()));
+    Rounds stored = context.rows.get(key, Rounds::read);
+    List<Round> rounds = new ArrayList<>(stored == null ? List.of() : stored.all());
+    // A webhook that the asker's build no longer has may be this one under an earlier name.
+    Round round =
+        rounds.stream()
+            .filter(each -> each.route().equals(request.route()))
+            .findFirst()
+            .or(
+                () ->
+                    rounds.stream().filter(r -> !request.others().contains(r.route())).findFirst())
+            .orElse(null);
+    if (round == null || round.end() == request.settledBelow()) {
+      rounds.remove(round);
+      round =
+          round == null
+              ? new Round(request.route(), 0, request.itinerary())
+              : new Round(round.route(), round.end(), request.itinerary());
+      rounds.add(round);
+      context.rows.put(key, new Rounds(rounds));
+    }
+    return Response.ok(Json.writeRequest(round));
+  }
+
+  /**
+   * Makes the attempt unless the offer has a verdict. Only success or {@code turnedDown} is one.
+   */
+  public Response offer(int hash, Offer offer, ResultCode turnedDown, Attempt attempt)
+      throws Failure {
+    Key key = keyOf(hash, offer);
+    Verdict earlier = context.rows.get(key, Verdict::read);
+    if (earlier != null) {
+      return earlier.answer(turnedDown);
+    }
+    Response response;
+    try {
+      response = attempt.run();
+    } catch (Failure failure) {
+      if (failure.code() != turnedDown) {
+        throw failure;
+      }
+      response = Response.problem(turnedDown, failure.reason());
+    }
+    if (response.code().succeeded()) {
+      context.rows.put(key, Verdict.TAKEN);
+    } else if (response.code() == turnedDown) {
+      context.rows.put(key, Verdict.TURNED_DOWN);
+    }
+    return response;
+  }
+
+  public Response settle(Request.SettleOffer request) throws Failure {
+    Key key = keyOf(request.hash(), request.offer());
+    Verdict verdict = context.rows.get(key, Verdict::read);
+    if (verdict == null) {
+      verdict = request.taken() ? Verdict.TAKEN : Verdict.WITHDRAWN;
+      context.rows.put(key, verdict);
+    }
+    return verdict.answer(ResultCode.REFUSED);
+  }
+
+  private Key keyOf(int hash, Offer offer) throws Failure {
+    return keyOf(hash, offer.writeTo(new Output(64).bool(true)));
+  }
+
+  private Key keyOf(int hash, Output name) throws Failure {
+    requireFormat();
+    return context.names.rowOfEvent(hash, name.toBytes());
+  }
+
+  /** From then on, no leader of this shard takes an event under a client's key. */
+  public void requireFormat() throws Failure {
+    if (context.rows.format() < KeptKeys.LEDGER_FORMAT) {
+      throw new Failure(
+          ResultCode.BUSY, "this shard has not yet heard that all nodes are upgraded");
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.skald.core.webhook;
+
+import dev.skald.core.request.Itinerary;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Output;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A provider's event, as one build has translated it.
+ *
+ * @param others the names of that build's other webhooks
+ * @param stops what to try, each only if the one before is turned down
+ */
+public record WebhookEvent(String route, List<String> others, long build, List<Stop> stops) {
+  /** One delivery. */
+  public sealed interface Stop {}
+
+  public record ToSaga(Request.Signal signal, long valueHash) implements Stop {}
+
+  public record ToObject(Request.Call call, long valueHash, String eventId, Instant created)
+      implements Stop {}
+
+  public record Ignore() implements Stop {}
+
+  /** A delivery that can't be sent, which matters only if it is reached. */
+  public record Unsendable(Response answer) implements Stop {}
+
+  /** Only calls name the event, and the first does so for all. */
+  List<ToObject> calls() {
+    return stops.stream().filter(ToObject.class::isInstance).map(ToObject.class::cast).toList();
+  }
+
+  String id() {
+    return calls().getFirst().eventId();
+  }
+
+  /** The shard that has an event's round also takes the offer to ignore it. */
+  int home() {
+    return Request.OpenEvent.hashOf(id());
+  }
+
+  Itinerary itinerary() {
+    List<Integer> receivers = new ArrayList<>();
+    Output sent = new Output(256);
+    for (Stop stop : stops) {
+      switch (stop) {
+        case ToSaga(var signal, var value) -> {
+          receivers.add(signal.hash());
+          signal.address().writeTo(sent).string(signal.name()).i64(value);
+        }
+        case ToObject(var call, var value, var unusedId, var unusedTime) -> {
+          receivers.add(call.hash());
+          call.address().writeTo(sent).string(call.handler()).i64(value);
+        }
+        case Ignore() -> receivers.add(home());
+        case Unsendable unused -> {}
+      }
+    }
+    return new Itinerary(receivers, build, (int) Bytes.hash(sent.array(), 0, sent.size()));
+  }
+}

@@ -1,0 +1,315 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Delivery;
+import dev.skald.api.Event;
+import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.deploy.KeptKeys;
+import dev.skald.model.json.Json;
+import dev.skald.node.http.HttpServer.Limits;
+import dev.skald.node.webhook.Webhooks;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One event has one outcome in a simulated cluster, whatever is deployed between its repeats. */
+class WebhookRepeatsTest extends ApiFixture {
+  record Till(long cents) {
+    record Add(long cents) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return new Till(till.cents + cents);
+      }
+    }
+
+    record Credit(long cents) implements Command<Till, Long> {
+      @Override
+      public Reply<Till, Long> apply(Till till, Turn<Till> turn) throws Refusal {
+        if (till.cents + cents < 0) {
+          throw new Refusal("too little");
+        }
+        return turn.reply(new Till(till.cents + cents), cents);
+      }
+    }
+  }
+
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private final Cluster cluster =
+      new Cluster(shop(0), new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+
+  private volatile Delivery delivery;
+  private Instant created = Instant.now();
+
+  private static Saga<Long, Long> sale(long leeway) {
+    return Saga.of(
+        "sale",
+        Long.class,
+        plan -> {
+          var paid = plan.awaitSignal("paid", Long.class, Duration.ofDays(9));
+          paid.matching((price, amount) -> amount >= price - leeway);
+          plan.awaitSignal("fetched", Long.class, Duration.ofDays(9)).exposed();
+          return paid;
+        });
+  }
+
+  private static App shop(long leeway) {
+    return App.named("shop").object("till", new Till(0)).saga(sale(leeway));
+  }
+
+  @BeforeEach
+  void connect() {
+    core = this::send;
+    agreement = () -> cluster.node(0).host().clusterMap().agreement();
+  }
+
+  @Test
+  void aRenamedHandlerOrRouteAppliesNoRepeat() throws IOException {
+    begin("psp");
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+
+    deploy(shop(0).object("purse", new Purse(0)), "provider");
+
+    assertThat(post("provider", credit("t1", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void twoWebhooksHaveIdsOfTheirOwn() throws IOException {
+    begin("psp", "bank");
+    for (String route : new String[] {"psp", "bank", "psp", "bank"}) {
+      assertThat(post(route, add("t1", 5))).isEqualTo(200);
+    }
+    assertThat(cents("t1")).isEqualTo(10);
+  }
+
+  @Test
+  void aBuildThatSendsItElsewhereAppliesNoRepeat() throws IOException {
+    begin("psp");
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(post("psp", add("t1", 6))).as("one build, and another message").isEqualTo(409);
+
+    deploy(shop(0).object("purse", new Purse(0)), "psp");
+
+    assertThat(post("psp", add("t2", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(5);
+    assertThat(cents("t2")).isZero();
+  }
+
+  @Test
+  void aDelayedCopyHasNoEffectOnceTheEventHasGoneElsewhere() throws IOException {
+    begin("psp");
+    core = r -> r instanceof Request.Call ? Response.problem(ResultCode.UNKNOWN, "late") : send(r);
+    assertThat(post("psp", add("t1", 5))).isEqualTo(503);
+    Request delayed = seen.getLast();
+    core = this::send;
+
+    assertThat(post("psp", add("t2", 5))).isEqualTo(200);
+
+    assertThat(send(delayed).code()).isEqualTo(ResultCode.OUT_OF_ORDER);
+    assertThat(cents("t1")).isZero();
+    assertThat(cents("t2")).isEqualTo(5);
+  }
+
+  @Test
+  void anEventIsDeliveredThoughAnotherBuildDiedAfterWithdrawingIt() throws IOException {
+    begin("psp");
+    Response lost = Response.problem(ResultCode.UNKNOWN, "lost");
+    core =
+        r ->
+            r instanceof Request.Call
+                    || (r instanceof Request.OpenEvent open && open.settledBelow() > 0)
+                ? lost
+                : send(r);
+    assertThat(post("psp", add("t1", 5).orElse(add("t3", 5)))).isEqualTo(503);
+    assertThat(post("psp", add("t2", 5))).isEqualTo(503);
+    core = this::send;
+
+    assertThat(post("psp", add("t1", 5).orElse(add("t3", 5)))).isEqualTo(200);
+
+    assertThat(cents("t1")).isEqualTo(5);
+    assertThat(cents("t2") + cents("t3")).isZero();
+  }
+
+  @Test
+  void aPassedOverSignalIsNotJudgedAnewByALaterBuild() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "102".getBytes(UTF_8), 0));
+    Delivery payment = paid(100).orElse(add("t1", 100));
+    Request fromClient = Request.signal("sale", "s1", "paid", "101".getBytes(UTF_8));
+    assertThat(post("psp", payment)).isEqualTo(200);
+    assertThat(send(fromClient).status()).isEqualTo(409);
+
+    deploy(shop(5), "psp");
+
+    assertThat(post("psp", payment)).isEqualTo(200);
+    assertThat(send(fromClient).status()).isEqualTo(409);
+    assertThat(step()).isEqualTo("paid");
+    assertThat(cents("t1")).isEqualTo(100);
+  }
+
+  @Test
+  void aTakenSignalHasNoFallbackThoughItsValueChanges() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    assertThat(post("psp", paid(100).orElse(add("t1", 100)))).isEqualTo(200);
+
+    deploy(shop(0).object("purse", new Purse(0)), "psp");
+
+    assertThat(post("psp", paid(101).orElse(add("t1", 100)))).isEqualTo(200);
+    assertThat(cents("t1")).isZero();
+  }
+
+  @Test
+  void aRefusalIsFinalAndItsFallbackMayGoToTheSameHandler() throws IOException {
+    begin("psp");
+    for (int copy = 0; copy < 2; copy++) {
+      assertThat(post("psp", credit("t1", -5).orElse(credit("t1", 7)))).isEqualTo(200);
+      assertThat(cents("t1")).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void anEventIsAppliedOnceHoweverOldItIs() throws IOException {
+    begin("psp");
+    created = created.minus(Duration.ofDays(3));
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void aFallbackThatCannotBeSentMattersOnlyIfItIsNeeded() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+
+    assertThat(post("psp", paid(1).orElse(add(null, 1)))).isEqualTo(500);
+    assertThat(post("psp", paid(100).orElse(add(null, 100)))).isEqualTo(200);
+
+    assertThat(step()).isEqualTo("fetched");
+  }
+
+  @Test
+  void theKeysOfFormat4TellTheirRepeatsUnderOtherNames() throws IOException {
+    AtomicBoolean rolling = new AtomicBoolean(true); // The format stays until all have reported.
+    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
+    cluster.time().runFor(5000);
+    Request applied = keyed("t1", "add", 5, "e1");
+    assertThat(send(keyed("t1", "add", 1, "e0")).status()).isEqualTo(200);
+    assertThat(send(applied).status()).isEqualTo(200);
+    assertThat(send(keyed("t2", "credit", -1, "e1")).status()).isEqualTo(422);
+    rolling.set(false);
+    begin("provider");
+    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
+
+    assertThat(post("provider", add("t2", 1))).as("refused then").isEqualTo(422);
+    assertThat(post("provider", add("t3", 1).orElse(credit("t1", 5)))).isEqualTo(200);
+    assertThat(send(keyed("t1", "add", 1, "late")).code()).isEqualTo(ResultCode.BUSY);
+    assertThat(post("provider", Delivery.call(new Till.Add(10), "t1", "e2", created)))
+        .isEqualTo(200);
+    created = created.minusMillis(DAY);
+    assertThat(post("provider", add("t3", 1))).as("its key may have expired").isEqualTo(410);
+
+    assertThat(cents("t1")).isEqualTo(16);
+    assertThat(cents("t2") + cents("t3")).isZero();
+  }
+
+  @Test
+  void clientsCannotSendWhatOnlyAWebhookShould() throws IOException {
+    namedTokens =
+        "[any] signal:sale/* any-0123456789abcdef\n[own] signal:sale/paid own-0123456789abcdef\n";
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    String signal = "POST /v1/sagas/sale/s1/signals/";
+
+    assertThat(ask(signal + "paid", CLIENT, "100").status()).isEqualTo(403);
+    assertThat(ask(signal + "paid", "any-0123456789abcdef", "100").status()).isEqualTo(403);
+    assertThat(ask("POST /v1/objects/till/t1/add", CLIENT, "{\"cents\":1}").status())
+        .isEqualTo(404);
+    assertThat(step()).isEqualTo("paid");
+
+    assertThat(ask(signal + "paid", "own-0123456789abcdef", "100").status()).isEqualTo(200);
+    assertThat(ask(signal + "fetched", CLIENT, "1").status()).isEqualTo(200);
+  }
+
+  /** As a node of 0.4.0 sends it. */
+  private static Request keyed(String till, String handler, long cents, String event) {
+    byte[] body = ("{\"cents\":" + cents + "}").getBytes(UTF_8);
+    String key = "webhook:psp:" + handler + ":" + event;
+    return new Request.Call(new Address("till", till), handler, body, key, "", "", "webhook:psp");
+  }
+
+  private void begin(String... routes) throws IOException {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(5000);
+    serve(shop(0), routes);
+  }
+
+  private void deploy(App build, String... routes) throws IOException {
+    for (Node node : cluster.nodes()) {
+      node.crash();
+      node.install(build);
+      node.start();
+      cluster.time().runUntil(cluster::healthy, 60_000);
+    }
+    cluster.time().runFor(5000);
+    serve(build, routes);
+  }
+
+  private void serve(App build, String... routes) throws IOException {
+    for (String route : routes) {
+      build = build.webhook(route, (header, body, now) -> true, byte[].class, body -> delivery);
+    }
+    webhooks.close();
+    webhooks = new Webhooks(build, () -> agreement.get(), Duration.ofMinutes(1));
+    start(Limits.of(100, 2 << 20), null);
+  }
+
+  private int post(String route, Delivery meaning) throws IOException {
+    delivery = meaning;
+    return ask("POST /v1/webhooks/" + route, "", "{}").status();
+  }
+
+  private Delivery add(String till, long cents) {
+    return Delivery.call(new Till.Add(cents), till, "e1", created);
+  }
+
+  private Delivery credit(String till, long cents) {
+    return Delivery.call(new Till.Credit(cents), till, "e1", created);
+  }
+
+  private static Delivery paid(long cents) {
+    return Delivery.signal(sale(0), "s1", "paid", cents);
+  }
+
+  private long cents(String till) {
+    return Json.tree(send(Request.read("till", till)).body()).at("/state/cents").asLong();
+  }
+
+  private String step() {
+    return Json.tree(send(Request.inspect("sale", "s1")).body()).path("step").asString();
+  }
+
+  private synchronized Response send(Request request) {
+    return cluster.ask(cluster.node(0), request);
+  }
+}
