@@ -1,7 +1,7 @@
 """A client subscribes after a backup, and is billed for her first period, by a call whose name is the schedule's due time.
 The cluster is restored, and she repeats her request during the recovery, so the schedule is set anew, for other times.
-The period must not be charged again, unless the manual's advice on names warns of schedules that count from their setting."""
-from harness import BASE, CHECKOUT, Cluster, javac, need, until, verdict
+The period must not be charged again."""
+from harness import BASE, Cluster, javac, need, until, verdict
 from restoring import Provider, back_up, lose_and_restore, operate
 
 provider = Provider()
@@ -14,6 +14,4 @@ lose_and_restore(c, backup)
 operate(c, "release-calls")
 need(c.call("account/ada/subscribe", {}, key="once")[0] == 200, "her repeat failed")
 need(until(lambda: c.state("account/ada")["periods"] >= 2, 20), "the schedule did not fire")
-advice = [part for part in open(CHECKOUT + "/docs/backup.md").read().split("\n\n") if "dueAt" in part]
-warned = not advice or any("every" in part for part in advice)
-verdict(len(provider.keys("period-1")) == 1 or warned, f"charged under {provider.keys('period-1')}; warned: {warned}")
+verdict(len(provider.keys("period-1")) == 1, f"charged under {provider.keys('period-1')}")

@@ -1,9 +1,8 @@
-"""A payment's webhook comes while its sale is at an earlier wait, which then times out. docs/sagas.md says that a signal
-answered with 200 is never lost to a time-out. Fails if it still says so, the provider got 200, and neither the sale nor the
-wallet has the payment. CONTROL=1 pays after the time-out."""
+"""A payment's webhook comes while its sale is at an earlier wait, which then times out. Fails if the provider got 200,
+and neither the sale nor the wallet has the payment. CONTROL=1 pays after the time-out."""
 import time
 
-from harness import CHECKOUT, CONTROL, need, until, verdict
+from harness import CONTROL, need, until, verdict
 from hooks import pay, start
 
 cluster = start()
@@ -14,8 +13,7 @@ first = pay(cluster, "ann", created)
 need(until(lambda: cluster.saga("sale/ann")["status"] == "compensated", 30), "the sale did not time out")
 repeat = pay(cluster, "ann", created)
 balance = cluster.state("wallet/ann")["balance"]
-promised = "with 200 is never lost to a time-out:" in open(CHECKOUT + "/docs/sagas.md").read()
 verdict(
-    first != 200 or balance == 100 or not promised,
+    200 not in (first, repeat) or balance == 100,
     f"the provider got {first} and {repeat}, the sale is {cluster.saga('sale/ann')}, and the wallet has {balance}",
 )

@@ -1,8 +1,8 @@
 """Tidewell is backed up on 0.3.0 and upgraded, and a checkout is charged. The operator goes back, by restoring that backup with 0.3.0,
-and the client repeats its checkout. The card must not be charged twice, unless the upgrade's page warns that keys differ.
+and the client repeats its checkout. The card must not be charged twice.
 OLD may name a built checkout of 0.3.0."""
 import json
-from harness import BASE, CHECKOUT, Cluster, need, verdict
+from harness import BASE, Cluster, need, verdict
 from restoring import Provider, back_up, earlier_release, lose_and_restore, operate
 
 provider, old = Provider(), earlier_release("2f0a96ce")
@@ -20,6 +20,4 @@ lose_and_restore(c, backup, checkout=old)
 print(operate(c, "release-calls", checkout=old))
 c.saga("checkout/17", cart, wait=10)
 keys = provider.keys("17", "/v1/charges")
-page = open(CHECKOUT + "/docs/compatibility.md").read()
-warned = any("back" in part and "charged" in part for part in page.split("\n\n"))
-verdict(len(keys) == 1 or warned, f"charged under {keys}; warned: {warned}")
+verdict(len(keys) == 1, f"charged under {keys}")

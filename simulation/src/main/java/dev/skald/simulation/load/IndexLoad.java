@@ -71,6 +71,17 @@ public final class IndexLoad implements Load {
     Invariant.EVERYTHING_ENDS.require(
         new Pace(cluster).deliver(Duration.ofMinutes(1)),
         () -> "Messages are left: " + cluster.describe());
+    long found = compareWithScans();
+    long entries = FinalState.count(cluster, Table.INDEX_ENTRY);
+    // Counting waits for checkpoints, and sagas may expire meanwhile. The scans must then show it.
+    for (long left; entries < found && (left = compareWithScans()) < found; found = left) {
+      entries = FinalState.count(cluster, Table.INDEX_ENTRY);
+    }
+    Invariant.INDEXES_AGREE.requireEqual("The number of entries", entries, found);
+  }
+
+  /** Gives the number of rows that all the look-ups have. */
+  private long compareWithScans() {
     long found = 0;
     Map<String, List<JsonNode>> scans = new HashMap<>();
     for (Probe probe : Indexes.PROBES) {
@@ -83,8 +94,7 @@ public final class IndexLoad implements Load {
       Invariant.INDEXES_AGREE.requireEqual(describe(probe), lookUp(probe), expected);
       found += expected.size();
     }
-    Invariant.INDEXES_AGREE.requireEqual(
-        "The number of entries", FinalState.count(cluster, Table.INDEX_ENTRY), found);
+    return found;
   }
 
   private List<String> lookUp(Probe probe) {
