@@ -228,15 +228,20 @@ record GeneratedShop(long build, boolean careless, Random random) {
           case RANDOM -> "" + random.nextLong();
           case DATED -> order.effect() + "-day" + attempt.number() / 3;
         };
-    return attempt.http(
-        Http.post(EffectLedger.ADDRESS.resolve(style.onePath ? "graphql" : order.effect()), order)
-            .header("Idempotency-Key", attempt.idempotencyKey() + "-" + name + variant),
-        answer ->
-            switch (answer.status()) {
-              case 200 -> "";
-              case 402 -> throw Refusal.keyChecked("declined");
-              default -> throw answer.retryLater();
-            });
+    CompletionStage<String> answered =
+        attempt.http(
+            Http.post(
+                    EffectLedger.ADDRESS.resolve(style.onePath ? "graphql" : order.effect()), order)
+                .header("Idempotency-Key", attempt.idempotencyKey() + "-" + name + variant),
+            answer ->
+                switch (answer.status()) {
+                  case 200 -> "";
+                  case 402 -> throw Refusal.keyChecked("declined");
+                  default -> throw answer.retryLater();
+                });
+    // Only these could be left by a decline, and they need no undo.
+    boolean movesMoney = order.effect().equals(CHARGE) || order.effect().equals(REFUND);
+    return movesMoney ? answered : attempt.harmless(answered);
   }
 
   /**

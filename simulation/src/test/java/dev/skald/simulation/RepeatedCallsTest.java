@@ -1108,7 +1108,8 @@ class RepeatedCallsTest {
     String oldKey = keys().getLast();
     answers(200);
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
-    recordAtSecondLook("sale", "s", Map.of("applied", false, "newKey", true));
+    assertThat(resolve("sale", "s", Map.of("applied", false, "newKey", true)).status())
+        .isEqualTo(200);
     pass(1);
     assertThat(status()).isEqualTo("compensated");
     assertThat(keys().getLast()).isNotEqualTo(oldKey);

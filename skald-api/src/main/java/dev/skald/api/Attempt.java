@@ -16,12 +16,15 @@ public interface Attempt {
    *
    * <p>A request other than a GET or HEAD is taken to change something. If it has no key in the
    * service's {@linkplain KeyPolicy#header header}, it is given this action's. Its method, path and
-   * body are saved before it leaves. The query and the headers are never saved, so credentials
-   * belong there.
+   * body are saved before it leaves. The values in its headers and query are never saved, so
+   * credentials belong there: see {@link KeyPolicy#withCredentialParameters}.
+   *
+   * <p>Unless the answer is a 2xx, the request has failed, and the action's result is not accepted.
+   * To accept another answer, pass a reader.
    *
    * @throws IllegalStateException if it could repeat an effect: it differs from the request that
-   *     was saved under its key, or its key is new, and a saved request has failed or has not been
-   *     asked for in this attempt. The attempt then fails, even if this is caught.
+   *     was saved under its key, or its key is new, and a saved request has failed, been abandoned
+   *     or not been asked for in this attempt. The attempt then fails, even if this is caught.
    */
   CompletionStage<Http.Response> http(Http.Request request);
 
@@ -30,7 +33,10 @@ public interface Attempt {
     T read(Http.Response response) throws Refusal;
   }
 
-  /** Sends a request, and gives what {@code reader} makes of the response, or what it throws. */
+  /**
+   * Sends a request, and gives what {@code reader} makes of the response, or what it throws. A
+   * result says that the request has done its job, which a 5xx, 408 or 429 never shows.
+   */
   <T> CompletionStage<T> http(Http.Request request, Reader<T> reader);
 
   /**
@@ -49,12 +55,25 @@ public interface Attempt {
   <T> CompletionStage<T> blocking(Callable<T> work);
 
   /**
+   * Declares that the call's outcome does not depend on a request or on blocking work: it needs no
+   * undo if the call is then refused, and the action may succeed without it. Examples are a read
+   * from a database, the registration of a customer, and an optional receipt.
+   *
+   * @param stage the very one that {@link #http} or {@link #blocking} has returned
+   * @return {@code stage}
+   */
+  default <T> CompletionStage<T> harmless(CompletionStage<T> stage) {
+    return stage;
+  }
+
+  /**
    * Hands the call over to another action of the same service. Return this stage as it is: once
    * this attempt has ended, Skald saves {@code next}, and from then on repeats only that, under a
    * key of its own. So put in its fields whatever this action has looked up or decided.
    *
-   * <p>The last action's result or refusal is the call's. A call may be handed over to one action
-   * several times only if each has another {@link Action#callName}.
+   * <p>The last action's result is the call's. So is its refusal, if all that was applied before it
+   * is {@link #harmless}; otherwise the call is listed as stalled. A call may be handed over to one
+   * action several times only if each has another {@link Action#callName}.
    *
    * @throws IllegalStateException unless this attempt has settled every request that the action has
    *     ever sent, and its own blocking work. The attempt then fails, even if this is caught.

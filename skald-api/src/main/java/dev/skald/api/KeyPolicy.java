@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How a {@link Service} treats idempotency keys, as its documentation says.
@@ -15,9 +17,19 @@ import java.util.regex.Pattern;
  *     a call in doubt is repeated only to the host that it first went to.
  * @param lateEffects whether it may yet apply a request that it has answered with a failure. If so,
  *     no operator can have a call in doubt sent under a key that the service would take for new.
+ * @param failuresAreFinal whether it is known never to do so. Only then can an operator give a new
+ *     key to a call that has been sent and is in doubt.
+ * @param credentialParameters the query parameters that may differ in a repeat, in lower case
+ * @param accountHeaders the headers that may not, in lower case
  */
 public record KeyPolicy(
-    String header, Duration lifetime, boolean sharedByHosts, boolean lateEffects) {
+    String header,
+    Duration lifetime,
+    boolean sharedByHosts,
+    boolean lateEffects,
+    boolean failuresAreFinal,
+    Set<String> credentialParameters,
+    Set<String> accountHeaders) {
   private static final Pattern HEADER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
 
   /** Headers that Skald or HTTP itself gives another value. */
@@ -34,7 +46,14 @@ public record KeyPolicy(
 
   /** {@code Idempotency-Key}, for 3 hours: no longer than any of the providers below keeps one. */
   public static final KeyPolicy DEFAULT =
-      new KeyPolicy("Idempotency-Key", Duration.ofHours(3), false, false);
+      new KeyPolicy(
+          "Idempotency-Key",
+          Duration.ofHours(3),
+          false,
+          false,
+          false,
+          Set.of("access_token", "api_key", "apikey", "key", "sig", "signature", "token"),
+          Set.of("paypal-auth-assertion", "stripe-account", "stripe-context"));
 
   /** Stripe keeps a key for 24 hours, and may complete a charge after it has answered 500. */
   public static final KeyPolicy STRIPE =
@@ -52,23 +71,93 @@ public record KeyPolicy(
       throw new IllegalArgumentException(
           "\"" + header + "\" can't be the name of an idempotency key's header");
     }
+    if (lateEffects && failuresAreFinal) {
+      throw new IllegalArgumentException(
+          "The failures of a service with late effects are not final");
+    }
+    credentialParameters = inLowerCase(credentialParameters);
+    accountHeaders = inLowerCase(accountHeaders);
   }
 
   public KeyPolicy withHeader(String header) {
-    return new KeyPolicy(header, lifetime, sharedByHosts, lateEffects);
+    return new KeyPolicy(
+        header,
+        lifetime,
+        sharedByHosts,
+        lateEffects,
+        failuresAreFinal,
+        credentialParameters,
+        accountHeaders);
   }
 
   public KeyPolicy withLifetime(Duration lifetime) {
-    return new KeyPolicy(header, lifetime, sharedByHosts, lateEffects);
+    return new KeyPolicy(
+        header,
+        lifetime,
+        sharedByHosts,
+        lateEffects,
+        failuresAreFinal,
+        credentialParameters,
+        accountHeaders);
   }
 
   /** Lets a call in doubt be repeated to another of the service's hosts. */
   public KeyPolicy withSharedHosts() {
-    return new KeyPolicy(header, lifetime, true, lateEffects);
+    return new KeyPolicy(
+        header,
+        lifetime,
+        true,
+        lateEffects,
+        failuresAreFinal,
+        credentialParameters,
+        accountHeaders);
   }
 
   /** Says that the service may yet apply a request that it has answered with a failure. */
   public KeyPolicy withLateEffects() {
-    return new KeyPolicy(header, lifetime, sharedByHosts, true);
+    return new KeyPolicy(
+        header, lifetime, sharedByHosts, true, false, credentialParameters, accountHeaders);
+  }
+
+  /** Says that it never does, so that an operator may give a call in doubt a new key. */
+  public KeyPolicy withoutLateEffects() {
+    return new KeyPolicy(
+        header, lifetime, sharedByHosts, false, true, credentialParameters, accountHeaders);
+  }
+
+  /**
+   * Adds query parameters that only prove who is calling, such as a signature or its time. A
+   * request in doubt is not repeated if any other has changed.
+   */
+  public KeyPolicy withCredentialParameters(String... names) {
+    return new KeyPolicy(
+        header,
+        lifetime,
+        sharedByHosts,
+        lateEffects,
+        failuresAreFinal,
+        inLowerCase(credentialParameters, names),
+        accountHeaders);
+  }
+
+  /**
+   * Adds headers that name the account in which the service keeps a key. A request in doubt is not
+   * repeated if one has changed.
+   */
+  public KeyPolicy withAccountHeaders(String... names) {
+    return new KeyPolicy(
+        header,
+        lifetime,
+        sharedByHosts,
+        lateEffects,
+        failuresAreFinal,
+        credentialParameters,
+        inLowerCase(accountHeaders, names));
+  }
+
+  private static Set<String> inLowerCase(Set<String> names, String... more) {
+    return Stream.concat(names.stream(), Stream.of(more))
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -44,7 +44,8 @@ class EndedAttemptTest {
             attempt
                 .http(Http.post(URI.create("http://bank.test/"), this), answer -> "ok")
                 .toCompletableFuture();
-        bank.stages.add(stage);
+        // So that the tests may begin blocking work while it is open.
+        bank.stages.add(attempt.harmless(stage).toCompletableFuture());
         bank.attempts.add(attempt);
         return stage;
       }

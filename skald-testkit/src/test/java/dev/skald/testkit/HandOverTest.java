@@ -52,7 +52,9 @@ class HandOverTest {
     record Register() implements Action<Bank, String> {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
-        return post(attempt, "/register").thenCompose(id -> attempt.then(new Post("/charge")));
+        return attempt
+            .harmless(post(attempt, "/register"))
+            .thenCompose(id -> attempt.then(new Post("/charge")));
       }
     }
 

@@ -7,6 +7,7 @@ import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.KeyPolicy;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.Service;
@@ -81,6 +82,7 @@ class RepeatedCommandsTest {
             .object("seller", new Seller())
             .service(
                 Service.of("bank", Bank.class, new Bank(attempts))
+                    .withKeys(KeyPolicy.DEFAULT.withoutLateEffects())
                     .withRetry(Retry.DEFAULT.withMaxAttempts(1))),
         new Layout(nodes, 1, 1, Settings.DEFAULT),
         1,

@@ -60,7 +60,7 @@ class ResolvingTest {
 
   @Test
   void aRepeatKeepsTheKeyAndOnlyANewKeyChangesIt() {
-    String first = stall(KeyPolicy.DEFAULT);
+    String first = stall(KeyPolicy.DEFAULT.withoutLateEffects());
     keys.clear();
     assertThat(resolve("repeat").status()).isEqualTo(200);
     assertThat(keys).containsOnly(first);
@@ -68,6 +68,15 @@ class ResolvingTest {
     assertThat(resolve(Map.of("applied", false, "newKey", true)).status()).isEqualTo(409);
     assertThat(resolve("newKey").status()).isEqualTo(200);
     assertThat(keys.getLast()).isNotEqualTo(first).isEqualTo(call());
+  }
+
+  @Test
+  void aCallInDoubtGetsNoNewKeyAtAServiceThatHasDeclaredNothing() {
+    String key = stall(KeyPolicy.DEFAULT);
+
+    assertThat(choices()).containsExactly("applied", "notApplied", "repeat");
+    assertThat(resolve("newKey").body()).asString(UTF_8).contains("may yet apply");
+    assertThat(keys).containsOnly(key);
   }
 
   @Test
@@ -140,7 +149,7 @@ class ResolvingTest {
   @ParameterizedTest
   @ValueSource(strings = {"repeat", "newKey"})
   void aStepOfASagaThatIsBeingUndoneIsNotMadeAgain(String again) {
-    stall(KeyPolicy.DEFAULT);
+    stall(KeyPolicy.DEFAULT.withoutLateEffects());
     assertThat(choices()).containsExactly("applied", "notApplied", "repeat", "newKey");
     ask(new Request.Cancel(SALE, "", true));
 
@@ -151,7 +160,7 @@ class ResolvingTest {
 
   @Test
   void theResultThatACallNeedsIsDescribedAndItsUndoNeedsNone() {
-    String key = stall(KeyPolicy.DEFAULT);
+    String key = stall(KeyPolicy.DEFAULT.withoutLateEffects());
     assertThat(described().path("result").toString())
         .isEqualTo("{\"type\":\"Receipt\",\"example\":{\"id\":\"a\",\"cents\":1}}");
     assertThat(resolve(Map.of("applied", true)).body())

@@ -11,6 +11,7 @@ import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.KeyPolicy;
 import dev.skald.api.Outcome;
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
@@ -526,7 +527,7 @@ class RestoreTest {
                     "fill", Basket.class, plan -> plan.step("pay", (in, done) -> new Till.Pay())))
             .service(
                 Service.of("till", Till.class, new Till(keys, troubles))
-                    .withKeyLifetime(keyLifetime));
+                    .withKeys(KeyPolicy.DEFAULT.withLifetime(keyLifetime).withoutLateEffects()));
     Cluster started = new Cluster(app, new Layout(nodes, 1, nodes, settings), seed, null, backup);
     started.network().trap(frame -> parcelsAreLost && frame.kind() == Frames.Kind.PARCEL);
     started.time().runUntil(started::healthy, 60_000);

@@ -25,6 +25,7 @@ final class ResolutionsFile {
           "result",
           "repeat",
           "newKey",
+          "undone",
           "afterAttempt",
           "what",
           "body",
@@ -59,7 +60,7 @@ final class ResolutionsFile {
                 line.get("call").asString(),
                 ((ObjectNode) line)
                     .deepCopy()
-                    .retain("applied", "result", "repeat", "newKey", "afterAttempt")
+                    .retain("applied", "result", "repeat", "newKey", "undone", "afterAttempt")
                     .toString()));
       } catch (BadJsonException | IllegalArgumentException e) {
         throw new IllegalArgumentException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
@@ -75,13 +76,13 @@ final class ResolutionsFile {
     }
     require(line.path("applied").isBoolean(), "\"applied\" must be true or false");
     boolean applied = line.get("applied").asBoolean();
-    for (String again : List.of("repeat", "newKey")) {
+    for (String flag : List.of("repeat", "newKey", "undone")) {
       require(
-          !line.hasNonNull(again) || line.get(again).isBoolean(),
-          "\"" + again + "\" must be true or false");
+          !line.hasNonNull(flag) || line.get(flag).isBoolean(),
+          "\"" + flag + "\" must be true or false");
       require(
-          !applied || !line.path(again).asBoolean(false),
-          "\"" + again + "\" is only for a call that was not applied");
+          !applied || !line.path(flag).asBoolean(false),
+          "\"" + flag + "\" is only for a call that was not applied");
     }
     require(
         !line.hasNonNull("afterAttempt") || line.get("afterAttempt").isInt(),

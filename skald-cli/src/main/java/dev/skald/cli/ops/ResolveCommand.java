@@ -54,11 +54,15 @@ final class ResolveCommand extends ClusterCommand {
 
   @Option(
       names = "--new-key",
-      description = {
-        "With --not-applied: make the call again under a new key, because the service has refused the old one for good.",
-        "Never after a 500 from Stripe, or from any service that may still complete the first."
-      })
+      description =
+          "With --not-applied: make the call again under a new key, because the service has refused the old one for good.")
   private boolean newKey;
+
+  @Option(
+      names = "--undone",
+      description =
+          "With --not-applied: you have undone whatever the call applied before it handed over.")
+  private boolean undone;
 
   @Option(
       names = "--after-attempt",
@@ -77,9 +81,10 @@ final class ResolveCommand extends ClusterCommand {
   protected JsonNode ask(Transport cluster) {
     if (applied == notApplied
         || (notApplied && result != null)
-        || (applied && (repeat || newKey))) {
+        || (applied && (repeat || newKey))
+        || (undone && (applied || repeat || newKey))) {
       throw new IllegalArgumentException(
-          "Give either --applied, with any --result, or --not-applied, alone or with --repeat or --new-key");
+          "Give either --applied, with any --result, or --not-applied, alone or with --repeat, --new-key or --undone");
     }
     ObjectNode outcome = JsonNodeFactory.instance.objectNode().put("applied", applied);
     if (repeat) {
@@ -87,6 +92,9 @@ final class ResolveCommand extends ClusterCommand {
     }
     if (newKey) {
       outcome.put("newKey", true);
+    }
+    if (undone) {
+      outcome.put("undone", true);
     }
     if (afterAttempt != null) {
       outcome.put("afterAttempt", afterAttempt);

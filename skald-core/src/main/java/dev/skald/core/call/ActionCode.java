@@ -93,7 +93,8 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
   }
 
-  Successor encodeSuccessor(Action<?, ?> next, Catalog catalog, Agreement agreement)
+  Successor encodeSuccessor(
+      Action<?, ?> next, Successor.Earlier earlier, Catalog catalog, Agreement agreement)
       throws Failure {
     ActionModel model = catalog.actionOf(next);
     if (!model.service().equals(serviceName)) {
@@ -110,7 +111,7 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
       throw Failure.duringDeploy(UnavailableCodeException.reason(part));
     }
     byte[] body = Failure.checkSize("the successor", model.codec().toStore(next), Request.MAX_BODY);
-    return Successor.after(successor(), model.name(), next.callName(), body);
+    return Successor.after(successor(), model.name(), next.callName(), body, earlier);
   }
 
   byte[] encodeResult(@Nullable Object value) throws Failure {

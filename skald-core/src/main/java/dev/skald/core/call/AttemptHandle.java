@@ -10,6 +10,8 @@ import dev.skald.core.call.outgoing.Fate;
 import dev.skald.core.call.outgoing.Outgoing;
 import dev.skald.core.call.outgoing.Requests;
 import dev.skald.core.port.NotSentException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class AttemptHandle implements Attempt {
   static final String NOTHING_FOLLOWS =
       "Nothing may follow attempt.then: return its stage as it is, and do the rest in the successor";
+
+  /** Tells threads apart. */
+  private static final ThreadLocal<Object> THREAD = ThreadLocal.withInitial(Object::new);
 
   private final CodeAttempt flight;
   private final Requests requests;
@@ -47,6 +52,24 @@ final class AttemptHandle implements Attempt {
   private @Nullable CompletionStage<?> lastChange;
 
   private boolean returnedLastChange;
+
+  /** Whether a look-up, or blocking work that may be one, has had an answer. */
+  private boolean lookedUp;
+
+  /** The last thing that the action asked for, if that is a request with no reader. */
+  private @Nullable Fate unread;
+
+  /** The threads on which the runtime is now running the action or its continuations. */
+  private final List<Object> entered = new ArrayList<>(1);
+
+  /** The thread that asked for the last request, unless it was one of {@link #entered}. */
+  private @Nullable Object lastOutsider;
+
+  /**
+   * The ends of look-ups and blocking work that wait for the open requests' answers. If they came
+   * first, the action could race them against a request, and go on without it unnoticed.
+   */
+  private final List<Runnable> heldBack = new ArrayList<>(0);
 
   AttemptHandle(CodeAttempt flight, Requests requests, Call call) {
     this.flight = flight;
@@ -74,6 +97,26 @@ final class AttemptHandle implements Attempt {
     if (closed || flight.tooLate()) {
       throw InFlightCall.heldUp();
     }
+  }
+
+  /** The runtime is about to run the action's code on this thread, until {@link #leave}. */
+  synchronized void enter() {
+    entered.add(THREAD.get());
+  }
+
+  synchronized void leave() {
+    entered.remove(THREAD.get());
+  }
+
+  /** The action's stage has completed normally. */
+  synchronized void gaveResult(boolean ofUndo) {
+    if (next == null && !closed) {
+      requests.checkResult(ofUndo, lookedUp);
+    }
+  }
+
+  synchronized @Nullable Fate unread() {
+    return unread;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -120,30 +163,55 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public CompletionStage<Http.Response> http(Http.Request request) {
-    return http(request, response -> response);
+    return send(request, response -> response, false);
   }
 
   @Override
   public <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
-    requireOpen();
+    return send(request, reader, true);
+  }
+
+  private <T> CompletionStage<T> send(Http.Request request, Reader<T> reader, boolean ownReader) {
+    goOn();
     if (Outgoing.changesNothing(request)) {
       return watch(flight.fetch(unsaved(request)), null, reader::read);
     }
     Requests.Asked asked = requests.ask(request, false);
-    CompletionStage<Http.Response> sent =
-        flight.sendOnceSaved(Outgoing.traced(asked.request(), trace));
-    return watch(sent, new Change(asked.fate(), NotSentException.class::isInstance), reader::read);
+    Fate fate = asked.fate();
+    synchronized (this) {
+      unread = ownReader ? null : fate;
+      lastOutsider = entered.contains(THREAD.get()) ? null : THREAD.get();
+    }
+    return watch(
+        flight.sendOnceSaved(Outgoing.traced(asked.request(), trace)),
+        new Change(fate, true, NotSentException.class::isInstance),
+        answer -> {
+          T result = reader.read(answer);
+          if (ownReader) {
+            fate.read(answer.status());
+          }
+          return result;
+        });
   }
 
   @Override
   public CompletionStage<Http.Response> fetch(Http.Request request) {
-    requireOpen();
+    goOn();
     return watch(flight.fetch(unsaved(request)), null, response -> response);
   }
 
   @Override
+  public <T> CompletionStage<T> harmless(CompletionStage<T> stage) {
+    if (!(stage instanceof WatchedStage<T> watched && watched.declareHarmless())) {
+      throw requests.mistake(
+          "attempt.harmless takes the very stage that attempt.http or attempt.blocking has returned");
+    }
+    return stage;
+  }
+
+  @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
-    requireOpen();
+    goOn();
     // What the work throws says nothing of its effects, even if it comes from an unsent request.
     AtomicBoolean began = new AtomicBoolean();
     Callable<T> noted =
@@ -154,7 +222,9 @@ final class AttemptHandle implements Attempt {
         };
     Change change =
         new Change(
-            requests.beginWork(), cause -> cause instanceof NotSentException && !began.get());
+            requests.beginWork(),
+            false,
+            cause -> cause instanceof NotSentException && !began.get());
     return watch(flight.block(noted), change, result -> result);
   }
 
@@ -171,6 +241,20 @@ final class AttemptHandle implements Attempt {
   /** The action that {@link #then} was given, or null. */
   synchronized @Nullable Action<?, ?> next() {
     return next;
+  }
+
+  /**
+   * The action asks for something more. Requests are open together only if the code that asked for
+   * one goes on to ask for the next, or an answer leads to it. Code that anything else has woken,
+   * such as a timer, may have given up on those that are open.
+   */
+  private synchronized void goOn() {
+    requireOpen();
+    unread = null;
+    Object asker = THREAD.get();
+    if (!entered.contains(asker) && !asker.equals(lastOutsider)) {
+      requests.passOpen();
+    }
   }
 
   /** It throws at once, or an action that tries again at each failure would never stop. */
@@ -192,12 +276,12 @@ final class AttemptHandle implements Attempt {
    *
    * @param neverLeft tells the failures by which it had none
    */
-  private record Change(Fate fate, Predicate<Throwable> neverLeft) {}
+  private record Change(Fate fate, boolean isRequest, Predicate<Throwable> neverLeft) {}
 
   /** Gives the action a stage whose continuations run in a turn. */
   private <A, T> CompletionStage<T> watch(
       CompletionStage<A> stage, @Nullable Change change, Converter<A, T> converter) {
-    CompletableFuture<T> watched = new CompletableFuture<>();
+    WatchedStage<T> watched = new WatchedStage<>(requests, change == null ? null : change.fate);
     if (change != null) {
       synchronized (this) {
         changes++;
@@ -209,8 +293,9 @@ final class AttemptHandle implements Attempt {
         (answer, cause) -> {
           int status = answer instanceof Http.Response response ? response.status() : 0;
           boolean neverLeft = change != null && cause != null && change.neverLeft.test(cause);
-          note(change != null, status, cause, neverLeft);
-          flight.continueInTurn(
+          boolean isRequest = change != null && change.isRequest;
+          note(change != null, isRequest, status, cause, neverLeft);
+          Runnable delivery =
               () -> {
                 T result = null;
                 Throwable failure = cause;
@@ -220,19 +305,52 @@ final class AttemptHandle implements Attempt {
                   failure = notApplied;
                 }
                 if (change != null) {
-                  change.fate.ended(status, failure, neverLeft);
+                  change.fate.ended(
+                      answer instanceof Http.Response response ? response : null,
+                      failure,
+                      neverLeft);
                 }
-                return failure == null
-                    ? watched.complete(result)
-                    : watched.completeExceptionally(failure);
-              });
+                watched.deliver(result, failure);
+              };
+          flight.continueInTurn(() -> deliver(delivery, isRequest));
         });
     return watched;
   }
 
+  /** Runs the action's continuations, unless they must be {@link #heldBack}. */
+  private boolean deliver(Runnable delivery, boolean isRequest) {
+    enter();
+    try {
+      if (isRequest) {
+        delivery.run();
+      }
+      release(isRequest ? null : delivery).forEach(Runnable::run);
+      return true;
+    } finally {
+      leave();
+    }
+  }
+
+  private synchronized List<Runnable> release(@Nullable Runnable latest) {
+    if (latest != null) {
+      heldBack.add(latest);
+    }
+    if (heldBack.isEmpty() || requests.anyAwaited()) {
+      return List.of();
+    }
+    List<Runnable> released = List.copyOf(heldBack);
+    heldBack.clear();
+    return released;
+  }
+
   private synchronized void note(
-      boolean isChange, int status, @Nullable Throwable cause, boolean neverLeft) {
+      boolean isChange,
+      boolean isRequest,
+      int status,
+      @Nullable Throwable cause,
+      boolean neverLeft) {
     overload |= Ending.showsOverload(status, cause);
+    lookedUp |= !isRequest && cause == null && !Fate.asksForRetry(status);
     if (isChange) {
       unsent += neverLeft ? 1 : 0;
       answered += Ending.tellsOutcome(status, cause) ? 1 : 0;

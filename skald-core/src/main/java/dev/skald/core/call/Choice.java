@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.api.KeyPolicy;
 import dev.skald.core.context.Context;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.openapi.OpenApi;
@@ -18,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 enum Choice {
   APPLIED("applied", "applied"),
   NOT_APPLIED("notApplied", "not applied"),
+  UNDONE("undone", "not applied, and what came before its hand-over has been undone"),
   REPEAT("repeat", "not applied, and is made again under the same key"),
   NEW_KEY("newKey", "not applied, and is made again under a new key");
 
@@ -40,8 +42,11 @@ enum Choice {
 
   /** Why this can't work for that call, or null. */
   @Nullable String whyNot(Context context, String service, Call call, Calls.Listener listener) {
-    if (this == NOT_APPLIED && !call.mayBeRefused()) {
+    if ((this == NOT_APPLIED || this == UNDONE) && !call.mayBeRefused()) {
       return "that call must be applied in the end, so it can't be treated as refused. If it can't be made again, do it by hand and resolve it as applied";
+    }
+    if (this == NOT_APPLIED && call.history().trail().earlierMayStand()) {
+      return "an action of that call may have been applied before it handed over. Undo that by hand, if it needs it, and say so with --not-applied --undone. Or finish the call by hand, and resolve it as applied";
     }
     if (!makesAnotherCall()) {
       return null;
@@ -54,8 +59,13 @@ enum Choice {
     }
     // Even the same key is new to a service that has forgotten it, or to another of its hosts.
     ServiceModel model = context.env.catalog().service(service);
-    boolean unsafe = this == NEW_KEY ? call.history().inDoubt() : failedInDoubt(call);
-    return model != null && model.service().keys().lateEffects() && unsafe
+    KeyPolicy keys = model == null ? KeyPolicy.DEFAULT : model.service().keys();
+    History history = call.history();
+    boolean unsafe =
+        this == NEW_KEY
+            ? history.inDoubt() && !keys.failuresAreFinal()
+            : failedInDoubt(call) && keys.lateEffects();
+    return unsafe
         ? "the service %s may yet apply a request that has failed, so the call is not made afresh. Retry it as it is, or find out from the service what became of it"
             .formatted(service)
         : null;
@@ -88,6 +98,9 @@ enum Choice {
     List<String> choices = new ArrayList<>();
     List<JsonObject> barred = new ArrayList<>();
     for (Choice choice : values()) {
+      if (choice == UNDONE && !call.history().trail().earlierMayStand()) {
+        continue;
+      }
       String why = choice == APPLIED ? noResult : choice.whyNot(context, service, call, listener);
       if (why == null) {
         choices.add(choice.label);

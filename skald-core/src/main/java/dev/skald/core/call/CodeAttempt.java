@@ -6,6 +6,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.Requests;
 import dev.skald.core.call.outgoing.SavedRequest;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.environment.Environment;
@@ -111,7 +112,8 @@ final class CodeAttempt extends InFlightCall {
             slowCode.ran(name, owner, loop.nanos() - began);
           }
         };
-    return block(timed).thenCompose(stage -> stage);
+    // This is not the blocking work of the action, which a later attempt would have to repeat.
+    return beginBlocking(timed).thenCompose(stage -> stage);
   }
 
   private CompletionStage<?> open() throws Failure {
@@ -120,7 +122,13 @@ final class CodeAttempt extends InFlightCall {
     } catch (NotSentException late) {
       return CompletableFuture.failedFuture(late);
     }
-    CompletionStage<?> stage = runAction();
+    CompletionStage<?> stage;
+    attempt.enter();
+    try {
+      stage = runAction();
+    } finally {
+      attempt.leave();
+    }
     attempt.returned(stage);
     return stage;
   }
@@ -261,6 +269,10 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
+    if (thrown == null) {
+      // Now, since an answer that comes before the loop gets to the result is no part of it.
+      attempt.gaveResult(code.call().purpose() == Call.Purpose.UNDO);
+    }
     Runnable task =
         () -> {
           value = result;
@@ -288,8 +300,10 @@ final class CodeAttempt extends InFlightCall {
     if (value != null) {
       throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
     }
+    Successor.Earlier earlier =
+        Successor.Earlier.after(trail().successor(), requests.anyStands(), format());
     return new Ending.HandedOver(
-        code.encodeSuccessor(next, env.catalog(), home().context().agreement()));
+        code.encodeSuccessor(next, earlier, env.catalog(), home().context().agreement()));
   }
 
   @Override
@@ -351,5 +365,10 @@ final class CodeAttempt extends InFlightCall {
   @Override
   boolean metOverload() {
     return attempt.metOverload();
+  }
+
+  @Override
+  @Nullable String againstRefusal(boolean inDoubt) {
+    return requests.againstRefusal(inDoubt, attempt.unread());
   }
 }

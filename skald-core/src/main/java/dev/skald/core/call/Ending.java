@@ -22,9 +22,13 @@ sealed interface Ending {
   /**
    * The action threw a refusal.
    *
-   * @param conclusive whether it shows that no attempt at the call was applied
+   * @param doubt why it does not show that nothing of the call was applied, or null if it does
    */
-  record Refused(String reason, boolean conclusive) implements Ending {}
+  record Refused(String reason, @Nullable String doubt) implements Ending {
+    boolean conclusive() {
+      return doubt == null;
+    }
+  }
 
   /**
    * It settled nothing.

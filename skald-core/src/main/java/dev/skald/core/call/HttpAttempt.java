@@ -7,6 +7,7 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
+import dev.skald.core.call.outgoing.Fate;
 import dev.skald.core.call.outgoing.Outgoing;
 import dev.skald.core.call.outgoing.Requests;
 import dev.skald.core.call.outgoing.SavedRequest;
@@ -66,7 +67,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   private Http.Request save(Http.Request built) {
     SavedRequest fresh = SavedRequest.of(built, calls().keys(), key, true);
     if (saved.isEmpty() && !restored && Requests.isSmall(fresh)) {
-      saved = List.of(fresh);
+      saved = List.of(fresh.inFormat(format()));
       return fresh.rebuild(built, fresh);
     }
     Http.Request allowed = requests().ask(built, fresh).request();
@@ -132,6 +133,16 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     } catch (Refusal | RuntimeException notApplied) {
       return failure(requireNonNull(Ending.unwrap(notApplied)));
     }
+    if (Fate.asksForRetry(status) && !Outgoing.changesNothing(requireNonNull(request))) {
+      return failure(response.retryLater());
+    }
+    if (requests != null) {
+      requests.checkAllAsked();
+      Exception skipped = requests.objection();
+      if (skipped != null) {
+        return failure(skipped);
+      }
+    }
     return new Ending.Applied(code.encodeResult(result));
   }
 
@@ -178,6 +189,12 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   @Override
   boolean metOverload() {
     return Ending.showsOverload(status, unanswered);
+  }
+
+  /** Only a deploy leaves it with saved requests beside its own. */
+  @Override
+  @Nullable String againstRefusal(boolean inDoubt) {
+    return saved.size() > 1 ? "another request of it may have been applied" : null;
   }
 
   @Override

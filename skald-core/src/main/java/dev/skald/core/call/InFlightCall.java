@@ -7,6 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.context.Context;
@@ -131,6 +132,13 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
 
   abstract boolean metOverload();
 
+  /**
+   * What else of the action may have had an effect though a part of it was refused, or null.
+   *
+   * @param inDoubt whether the refusal is of one key, and others may have unknown outcomes
+   */
+  abstract @Nullable String againstRefusal(boolean inDoubt);
+
   /** The call as it is saved now. */
   Call call() {
     return call;
@@ -171,7 +179,17 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   /** What holds this attempt to the rules for repeats. */
   final Requests newRequests() {
     return new Requests(
-        code.key(), calls.keys(), code.call().history().trail(), earlierInDoubt, restored);
+        code.key(),
+        calls.keys(),
+        code.call().history().trail(),
+        earlierInDoubt,
+        restored,
+        format());
+  }
+
+  /** The version in which the call is saved. */
+  final int format() {
+    return home.context.rows.format();
   }
 
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
@@ -325,11 +343,22 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
       noteLeftOpen();
     }
     if (cause instanceof Refusal refusal) {
-      return new Ending.Refused(
-          Failure.shorten(refusal.getMessage()),
-          refusal.isKeyChecked() || !(earlierInDoubt || leftInDoubt()));
+      return new Ending.Refused(Failure.shorten(refusal.getMessage()), doubtOf(refusal));
     }
     return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt && sentNothing());
+  }
+
+  /** Why that refusal does not settle the call, or null if nothing of the call can stand. */
+  private @Nullable String doubtOf(Refusal refusal) {
+    if (trail().earlierMayStand()) {
+      return "an action before the hand-over may have been applied. " + Successor.FINISH_OR_UNDO;
+    }
+    boolean inDoubt = earlierInDoubt || leftInDoubt();
+    String otherPart = againstRefusal(inDoubt && refusal.isKeyChecked());
+    if (otherPart != null) {
+      return otherPart;
+    }
+    return inDoubt && !refusal.isKeyChecked() ? "an earlier attempt may have been applied" : null;
   }
 
   long timeout() {

@@ -65,7 +65,16 @@ final class KeyAges {
   /** Whether the service might take a repeat of this call for a new one. */
   boolean mayBeForgotten(ServiceQueue service, Call call) {
     return mayHaveAnotherKey(call)
-        || (call.history().inDoubt() && most(call) >= service.oldestKeyMillis);
+        || (call.history().inDoubt() && most(call) >= service.oldestKeyMillis)
+        || hasOldRefusal(service, call);
+  }
+
+  /** An operator may be doing it by hand, and counts on its key to keep it refused. */
+  private boolean hasOldRefusal(ServiceQueue service, Call call) {
+    return call.id().seenAt() != 0
+        && !call.mayBeRefused()
+        && call.history().failures() > 0
+        && context.time.latest() - call.id().seenAt() >= service.oldestKeyMillis;
   }
 
   /** Whether a cluster that was lost may have made this call under a key that is unknown. */

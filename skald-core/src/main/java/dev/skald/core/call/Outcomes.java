@@ -51,14 +51,14 @@ final class Outcomes {
         String reason =
             refused.conclusive()
                 ? "it was refused, but must be applied: " + refused.reason()
-                : "it was refused, but an earlier attempt may have been applied: "
-                    + refused.reason();
+                : "it was refused, but " + refused.doubt() + ": " + refused.reason();
         // After a restore, a call can be old at its first attempt.
         long longest = Math.min(250L << Math.min(history.attempts(), 20), LONGEST_REFUSED_MILLIS);
         long wait = Math.min(ages.least(call) / 4, longest);
+        Call tried = call.with(history.failed(reason));
         failed(
             flight,
-            call.with(history.failed(reason)),
+            refused.conclusive() ? outOfDoubt(tried) : tried,
             Math.max(wait, restMillis),
             0,
             true,
@@ -79,6 +79,14 @@ final class Outcomes {
         failed(flight, call.with(history), restMillis, failed.waitMillis(), stalled, listener);
       }
     }
+  }
+
+  /** No attempt was applied, though the service may count the key's life from the first. */
+  private Call outOfDoubt(Call refused) {
+    Call call = ages.correct(refused);
+    ages.end(call);
+    History history = call.history();
+    return call.with(history.neverApplied()).with(call.id().seenAt(history.firstAt()));
   }
 
   /** Queues the successor as a new call. Its first attempt can be marked in the same batch. */

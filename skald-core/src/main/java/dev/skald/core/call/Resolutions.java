@@ -38,6 +38,7 @@ final class Resolutions {
    *
    * @param repeat whether a call that was not applied is to be made again, under the same key
    * @param newKey whether it is to be made again under a new one
+   * @param undone whether what its earlier actions applied has been undone
    * @param afterAttempt the attempt after which the call had been stopped when they looked
    */
   private record Finding(
@@ -45,6 +46,7 @@ final class Resolutions {
       @Nullable JsonNode result,
       @Nullable Boolean repeat,
       @Nullable Boolean newKey,
+      @Nullable Boolean undone,
       @Nullable Integer afterAttempt) {
     Choice choice() throws Failure {
       Choice unapplied =
@@ -53,6 +55,13 @@ final class Resolutions {
               : Boolean.TRUE.equals(repeat) ? Choice.REPEAT : Choice.NOT_APPLIED;
       if (applied && unapplied.makesAnotherCall()) {
         throw new Failure(ResultCode.INVALID, "only a call that was not applied can be repeated");
+      }
+      if (Boolean.TRUE.equals(undone)) {
+        if (applied || unapplied.makesAnotherCall()) {
+          throw new Failure(
+              ResultCode.INVALID, "a call that was undone is neither applied nor repeated");
+        }
+        return Choice.UNDONE;
       }
       return applied ? Choice.APPLIED : unapplied;
     }
@@ -226,9 +235,10 @@ final class Resolutions {
 
   /** Whether an attempt may have been applied since the operator looked. */
   private static boolean isOutdated(Resolution resolution, Call call) {
+    History history = call.history();
     return !resolution.applied()
-        && call.history().inDoubt()
-        && resolution.afterAttempt != call.history().allAttempts();
+        && (history.inDoubt() || history.trail().earlierMayStand())
+        && resolution.afterAttempt != history.allAttempts();
   }
 
   /**

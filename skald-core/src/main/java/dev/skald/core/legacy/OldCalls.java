@@ -4,6 +4,7 @@ import dev.skald.core.call.AskedWait;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.History;
 import dev.skald.core.call.outgoing.SavedRequest;
+import dev.skald.core.call.outgoing.Scope;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
@@ -94,7 +95,16 @@ final class OldCalls implements Migration.Step {
     // Format 3 set other flags on any request that was not all that its action did.
     boolean sole = (flags & ~DIGESTED) == 0;
     return new SavedRequest(
-        key, "Idempotency-Key", "", method, path, contentType, body, (flags & DIGESTED) != 0, sole);
+        key,
+        "Idempotency-Key",
+        "",
+        method,
+        path,
+        contentType,
+        body,
+        (flags & DIGESTED) != 0,
+        sole,
+        Scope.UNKNOWN);
   }
 
   /** A call that is in doubt with no saved request may be so by its blocking work. */

@@ -16,6 +16,7 @@ import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
 import java.net.URI;
 import java.util.Map;
@@ -107,7 +108,7 @@ class MigratedCallsTest {
       row.i64(7);
     }
     History history = migrated(row).get(Key.of(rowKey())).history();
-    return new Requests("call", KeyPolicy.DEFAULT, history.trail(), true, false);
+    return new Requests("call", KeyPolicy.DEFAULT, history.trail(), true, false, Format.newest());
   }
 
   /** A call up to its callback. */

@@ -22,6 +22,7 @@ export function resolveButton(row) {
 
 const NOT_APPLIED = {
   notApplied: { applied: false },
+  undone: { applied: false, undone: true },
   repeat: { applied: false, repeat: true },
   newKey: { applied: false, newKey: true },
 };

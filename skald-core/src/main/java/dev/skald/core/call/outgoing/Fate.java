@@ -1,8 +1,7 @@
 package dev.skald.core.call.outgoing;
 
+import dev.skald.api.Http;
 import dev.skald.api.Refusal;
-import dev.skald.api.RetryLater;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +14,23 @@ public final class Fate {
   private boolean refused;
   private boolean refusedForGood;
   private boolean inDoubt;
+  private boolean abandoned;
+  private boolean harmless;
   private @Nullable Throwable failure;
+
+  /** Whether a reader has made a result of its answer, as of a 400 for "already refunded". */
+  private boolean accepted;
 
   /**
    * @param inDoubt whether an earlier attempt may have had this effect
    */
   Fate(boolean inDoubt) {
     this.inDoubt = inDoubt;
+  }
+
+  /** Whether an answer says that the service could not deal with the request, whoever reads it. */
+  public static boolean asksForRetry(int status) {
+    return status >= 500 || status == 408 || status == 429;
   }
 
   /** It is on its way. An action may send one request several times. */
@@ -32,20 +41,39 @@ public final class Fate {
   /**
    * The action is about to hear how it ended.
    *
-   * @param status the answer's, or 0 for blocking work or if there was none
+   * @param answer null for blocking work, or if there was none
    * @param thrown why there was no answer, or what its reader or the work threw
    */
-  public synchronized void ended(int status, @Nullable Throwable thrown, boolean neverLeft) {
+  public synchronized void ended(
+      Http.@Nullable Response answer, @Nullable Throwable thrown, boolean neverLeft) {
     open--;
-    if (thrown == null && (status == 0 || status / 100 == 2)) {
+    int status = answer == null ? 0 : answer.status();
+    if (thrown != null) {
+      failure = thrown;
+    } else if (answer != null && status / 100 != 2) {
+      failure = answer.retryLater();
+    } else {
       applied = true;
       return;
     }
-    failure =
-        thrown != null ? thrown : new RetryLater("the service answered " + status, Duration.ZERO);
     refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
     inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);
+  }
+
+  /** The action's own reader has returned a result for an answer with that status. */
+  public synchronized void read(int status) {
+    accepted |= !asksForRetry(status);
+  }
+
+  /** The action has declared that the call's outcome does not depend on it. */
+  public synchronized void declareHarmless() {
+    harmless = true;
+  }
+
+  /** The action has stopped waiting for it, so nothing that it does next rests on the answer. */
+  public synchronized void abandon() {
+    abandoned = true;
   }
 
   /** Why it was not applied, or is not known to be; or null if it was, or has yet to end. */
@@ -58,6 +86,38 @@ public final class Fate {
    * settled: a decision that rested on that would come out otherwise after a restore.
    */
   synchronized boolean settled() {
-    return applied || refusedForGood || (refused && open == 0 && !inDoubt);
+    return !isAbandoned() && (applied || refusedForGood || (refused && open == 0 && !inDoubt));
+  }
+
+  synchronized boolean isHarmless() {
+    return harmless;
+  }
+
+  synchronized boolean isAbandoned() {
+    return abandoned && !harmless;
+  }
+
+  /** Whether the action has yet to hear of it, and must. */
+  synchronized boolean isAwaited() {
+    return open > 0 && !harmless;
+  }
+
+  /** Whether the action has given up on it unsettled, so that a later attempt may apply it. */
+  synchronized boolean isLeftUnsettled() {
+    return isAbandoned() || (failure() != null && !allowsResult(false));
+  }
+
+  /** An action may make a result of a refusal, but an undo that was refused has undone nothing. */
+  synchronized boolean allowsResult(boolean ofUndo) {
+    return harmless || (!abandoned && (applied || accepted || (!ofUndo && settled())));
+  }
+
+  /** Whether it has had an effect that a refusal of the call would leave behind. */
+  synchronized boolean stands() {
+    return applied && !harmless;
+  }
+
+  synchronized boolean isRefusedForGood() {
+    return refusedForGood;
   }
 }

@@ -8,9 +8,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * requests are a list that only grows, and two different requests are never taken for one.
  *
  * <ol>
- *   <li>A saved key is sent again only with the same method, path and body, in the same header, and
- *       to the same host. An {@code HttpAction}'s saved request takes the place of a new one.
+ *   <li>A saved key is sent again only with the same method, path, {@link Scope} and body, in the
+ *       same header, and to the same host. An {@code HttpAction}'s saved request takes the place of
+ *       a new one.
  *   <li>A new key is sent only after this attempt has asked for every saved one.
- *   <li>No new key is sent after a request has failed.
+ *   <li>No new key is sent after a request has failed or been abandoned.
  *   <li>The call is handed over only once this attempt has settled every saved request.
+ *   <li>A result or a refusal must agree with the {@link Fates} of the requests.
  * </ol>
  *
  * An action may call from any thread.
@@ -46,8 +46,8 @@ public final class Requests {
   private final KeyPolicy keys;
   private final boolean earlierInDoubt;
   private final boolean restored;
-  private final Map<String, Fate> fates = new LinkedHashMap<>(2);
-  private final List<Fate> work = new ArrayList<>(0);
+  private final Fates fates = new Fates();
+  private final int format;
   private List<SavedRequest> saved;
 
   /** Whether the action's key has been given to a request that had none. */
@@ -62,9 +62,16 @@ public final class Requests {
   /**
    * @param earlierInDoubt whether an earlier attempt at the action may have been applied
    * @param restored whether a lost cluster may have run the action, and saved other requests
+   * @param format the version in which requests are saved
    */
   public Requests(
-      String actionKey, KeyPolicy keys, Trail trail, boolean earlierInDoubt, boolean restored) {
+      String actionKey,
+      KeyPolicy keys,
+      Trail trail,
+      boolean earlierInDoubt,
+      boolean restored,
+      int format) {
+    this.format = format;
     this.restored = restored;
     this.actionKey = actionKey;
     this.keys = keys;
@@ -109,9 +116,9 @@ public final class Requests {
         if (restored && !fresh.key().contains(actionKey)) {
           throw mistake("A request has a key of its own, so " + Restores.KEY_UNKNOWN);
         }
-        save(fresh);
+        save(fresh.inFormat(format));
       }
-      fate = fates.computeIfAbsent(sent.key(), unused -> new Fate(earlierInDoubt));
+      fate = fates.ofRequest(sent.key(), earlierInDoubt);
       fate.begun();
     }
     return new Asked(sent.rebuild(request, fresh), fate);
@@ -121,11 +128,10 @@ public final class Requests {
    * Notes blocking work, which Skald can't save, but which must also be settled for a hand-over.
    */
   public synchronized Fate beginWork() {
-    Fate fate = new Fate(earlierInDoubt);
+    requireNoFallback();
+    Fate fate = fates.ofNewWork(earlierInDoubt);
     fate.begun();
     skipsBlockingWork = false;
-    work.removeIf(Fate::settled);
-    work.add(fate);
     return fate;
   }
 
@@ -133,7 +139,7 @@ public final class Requests {
   private synchronized SavedRequest match(Http.Request request, SavedRequest fresh) {
     requireNoObjection();
     if (!fresh.sole() && Outgoing.header(request, keys.header()) == null) {
-      if (keyLent || fates.containsKey(actionKey)) {
+      if (keyLent || fates.wasAskedFor(actionKey)) {
         throw mistake(
             "An action that makes several requests must give each its own %s header, such as attempt.idempotencyKey() + \"-receipt\""
                 .formatted(keys.header()));
@@ -179,36 +185,104 @@ public final class Requests {
           "A request in doubt is not sent to another host, which may not know its key. Go back to the first, resolve the call, or declare in the service's KeyPolicy that its hosts share keys. It went to %s, and would now go to %s"
               .formatted(earlier.host(), fresh.host()));
     }
+    String changed = earlier.scope().differenceFrom(fresh.scope(), keys);
+    if (changed != null) {
+      throw mistake(
+          "A request in doubt is not sent with a change to its %s, since that may name an account that does not know its key. Go back to the first value, resolve the call, or declare a credential with KeyPolicy.withCredentialParameters"
+              .formatted(changed));
+    }
   }
 
   private void requireRoomForNewKey() {
-    for (Fate fate : fates.values()) {
+    for (Fate fate : fates.ofRequests()) {
       if (fate.failure() != null) {
         throw after(
             fate,
             "A request is not sent after another has failed. Let the failure end the action, hand over with attempt.then(next), or make one call for each request");
       }
     }
+    requireNoFallback();
     requireAllAsked("A request with a new key could be applied twice");
+  }
+
+  /** What takes the place of something unsettled could be applied as well as it. */
+  private void requireNoFallback() {
+    Fate left = fates.leftUnsettled();
+    if (left != null) {
+      throw after(
+          left,
+          "Nothing new begins once the action has gone on without a request or blocking work that may yet be applied. Wait for its end, and let a failure end the action");
+    }
+  }
+
+  /** The action has stopped waiting for one of its stages, which may depend on anything open. */
+  public synchronized void abandonOpen() {
+    fates.abandonOpen();
+  }
+
+  /** The action has gone on from elsewhere, as from a timer, though requests may be open. */
+  public synchronized void passOpen() {
+    fates.passOpen();
+  }
+
+  /** Whether the action has yet to hear of a request that bears on its outcome. */
+  public synchronized boolean anyAwaited() {
+    return fates.awaitedRequest() != null;
+  }
+
+  /**
+   * The action has given a result. This objects if that does not agree with its requests.
+   *
+   * @param lookedUp whether it has had an answer that could show a saved request to be done
+   */
+  public synchronized void checkResult(boolean ofUndo, boolean lookedUp) {
+    if (objection != null) {
+      return;
+    }
+    Fate against = fates.againstResult(ofUndo);
+    if (against != null) {
+      objection =
+          retryAfter(
+              against,
+              "The action returned a result, but a request or blocking work of it has not succeeded. Wait for each, and pass attempt.http a reader to accept an answer such as 404");
+    } else if (!lookedUp) {
+      checkAllAsked();
+    }
+  }
+
+  /** Objects to a result if a saved request has been left out, whose fate is therefore unknown. */
+  public synchronized void checkAllAsked() {
+    SavedRequest skipped = firstUnasked();
+    if (skipped != null) {
+      objection =
+          new Failure(ResultCode.FAILED, notAsked("The action's result is not accepted", skipped));
+    }
+  }
+
+  /** Why that refusal does not show that all of the action is without effect, or null. */
+  public synchronized @Nullable String againstRefusal(boolean anyInDoubt, @Nullable Fate unread) {
+    int unasked = (int) saved.stream().filter(each -> !fates.wasAskedFor(each.key())).count();
+    return fates.againstRefusal(anyInDoubt, unasked, unread);
   }
 
   /** Lets the action hand over, or throws IllegalStateException. */
   public synchronized void requireAllSettled() {
     requireNoObjection();
-    for (Fate fate : fates.values()) {
+    for (Fate fate : fates.ofRequests()) {
       if (!fate.settled()) {
         throw after(
             fate,
             "An action can't hand over until each request is settled. Its reader must accept a 2xx answer or throw a Refusal, which must be Refusal.keyChecked if the request may have been applied");
       }
     }
-    for (Fate fate : work) {
+    for (Fate fate : fates.ofWork()) {
       if (!fate.settled()) {
         throw after(
             fate,
             "An action can't hand over while its blocking work may have had an effect. That must first return, or throw a Refusal: Refusal.keyChecked after an attempt in doubt");
       }
     }
+    requireNoFallback();
     if (skipsBlockingWork) {
       throw mistake(
           "The action can't hand over, since this attempt has skipped blocking work that an earlier one began. Decide in one action, and do that work in its successor");
@@ -216,14 +290,30 @@ public final class Requests {
     requireAllAsked("The action can't hand over");
   }
 
+  /** Whether the action has had an effect that it has not declared harmless. */
+  public synchronized boolean anyStands() {
+    return fates.anyStands(null);
+  }
+
   private void requireAllAsked(String otherwise) {
+    SavedRequest skipped = firstUnasked();
+    if (skipped != null) {
+      throw mistake(notAsked(otherwise, skipped));
+    }
+  }
+
+  private @Nullable SavedRequest firstUnasked() {
     for (SavedRequest request : saved) {
-      if (!fates.containsKey(request.key())) {
-        throw mistake(
-            "%s, since this attempt has not asked for a saved request. %s. The saved key is %s"
-                .formatted(otherwise, SAVE_THE_DECISION, request.key()));
+      if (!fates.wasAskedFor(request.key())) {
+        return request;
       }
     }
+    return null;
+  }
+
+  private static String notAsked(String consequence, SavedRequest request) {
+    return "%s, since this attempt has not asked for a saved request. %s. The saved key is %s"
+        .formatted(consequence, SAVE_THE_DECISION, request.key());
   }
 
   private void requireNoObjection() {
@@ -240,24 +330,27 @@ public final class Requests {
 
   /** Objects to something that the next attempt may not ask for, if its request fares better. */
   private IllegalStateException after(Fate fate, String rule) {
+    objection = retryAfter(fate, rule);
+    return new IllegalStateException(objection.getMessage());
+  }
+
+  private static RetryLater retryAfter(Fate fate, String rule) {
     Throwable failure = fate.failure();
     String reason = rule + (failure == null ? "" : ". It failed with " + Failure.describe(failure));
-    objection =
-        new RetryLater(reason, failure instanceof RetryLater later ? later.delay() : Duration.ZERO);
-    return new IllegalStateException(reason);
+    return new RetryLater(
+        reason, failure instanceof RetryLater later ? later.delay() : Duration.ZERO);
   }
 
   /** Whether an action's first request can be saved as it is. */
   public static boolean isSmall(SavedRequest request) {
-    int weight = request.weight();
-    return weight <= MOST_SAVED_BYTES && weight - request.body().length <= MOST_HEAD_CHARS;
+    return request.weight() <= MOST_SAVED_BYTES && request.headLength() <= MOST_HEAD_CHARS;
   }
 
   private void save(SavedRequest request) {
     if (saved.size() == MOST_REQUESTS) {
       throw mistake("An action may make up to " + MOST_REQUESTS + " requests");
     }
-    if (request.weight() - request.body().length > MOST_HEAD_CHARS) {
+    if (request.headLength() > MOST_HEAD_CHARS) {
       throw mistake(
           "A request's host, path, key and content type may have %d characters"
               .formatted(MOST_HEAD_CHARS));

@@ -35,7 +35,8 @@ public record SavedRequest(
     String contentType,
     byte[] body,
     boolean digested,
-    boolean sole) {
+    boolean sole,
+    Scope scope) {
   // Rows hold these flags in place of what is usual.
   private static final int DIGESTED = 1;
   private static final int SOLE = 2;
@@ -43,6 +44,8 @@ public record SavedRequest(
   private static final int USUAL_HEADER = 8;
   private static final int POST_OF_JSON = 16;
   private static final int KEY_IS_CALLS = 32;
+  private static final int SCOPE_KNOWN = 64;
+  private static final int SCOPE_FOLLOWS = 128;
   private static final String USUAL_KEY_HEADER = "Idempotency-Key";
 
   /** Describes {@code request}, which is given {@code callKey} if it has no key of its own. */
@@ -54,8 +57,9 @@ public record SavedRequest(
       throw new IllegalArgumentException("A URI must start with http://HOST or https://HOST");
     }
     String ownKey = Outgoing.header(request, keys.header());
+    String key = ownKey == null ? callKey : ownKey;
     return new SavedRequest(
-        ownKey == null ? callKey : ownKey,
+        key,
         keys.header(),
         authority.substring(authority.lastIndexOf('@') + 1).toLowerCase(Locale.ROOT),
         request.method(),
@@ -63,7 +67,16 @@ public record SavedRequest(
         Outgoing.contentType(request),
         Outgoing.body(request),
         false,
-        sole);
+        sole,
+        Scope.of(request, keys, key));
+  }
+
+  /** As much of it as that format can hold. */
+  public SavedRequest inFormat(int format) {
+    return format >= Scope.FORMAT
+        ? this
+        : new SavedRequest(
+            key, keyHeader, host, method, path, contentType, body, digested, sole, Scope.UNKNOWN);
   }
 
   /** Most bodies are the action itself, and most keys the call's, which are stored already. */
@@ -81,7 +94,10 @@ public record SavedRequest(
             ? Arrays.copyOfRange(actionBody, Stored.HEADER, actionBody.length)
             : in.bytes(),
         (flags & DIGESTED) != 0,
-        (flags & SOLE) != 0);
+        (flags & SOLE) != 0,
+        (flags & SCOPE_FOLLOWS) != 0
+            ? Scope.read(in)
+            : (flags & SCOPE_KNOWN) != 0 ? Scope.EMPTY : Scope.UNKNOWN);
   }
 
   void writeTo(Output out, byte[] actionBody, String callKey) {
@@ -94,6 +110,8 @@ public record SavedRequest(
     out.u8(
         (digested ? DIGESTED : 0)
             | (sole ? SOLE : 0)
+            | (scope.isKnown() ? SCOPE_KNOWN : 0)
+            | (scope.hasParts() ? SCOPE_FOLLOWS : 0)
             | (keyIsCalls ? KEY_IS_CALLS : 0)
             | (isAction ? BODY_IS_ACTION : 0)
             | (usualHeader ? USUAL_HEADER : 0)
@@ -115,11 +133,17 @@ public record SavedRequest(
     if (!isAction) {
       out.bytes(body);
     }
+    if (scope.hasParts()) {
+      scope.writeTo(out);
+    }
   }
 
   int weight() {
-    int head = key.length() + host.length() + method.length() + path.length();
-    return head + contentType.length() + body.length;
+    return headLength() + scope.weight() + body.length;
+  }
+
+  int headLength() {
+    return key.length() + host.length() + method.length() + path.length() + contentType.length();
   }
 
   /** Whether both have the same method and path. */
@@ -144,7 +168,8 @@ public record SavedRequest(
   /** This request with only the digest of its body. */
   SavedRequest digest() {
     byte[] digest = Sha256.of(body);
-    return new SavedRequest(key, keyHeader, host, method, path, contentType, digest, true, sole);
+    return new SavedRequest(
+        key, keyHeader, host, method, path, contentType, digest, true, sole, scope);
   }
 
   /**

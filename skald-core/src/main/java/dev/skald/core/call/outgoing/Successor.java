@@ -16,8 +16,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param names a hash of the action and the call name of each of the call's successors, which ends
  *     with this one's. No two are the same, so no two successors share a key.
+ * @param earlier what the actions before it have left
  */
-public record Successor(String action, byte[] body, List<Long> names) {
+public record Successor(String action, byte[] body, List<Long> names, Earlier earlier) {
+  /** The effects of a call's earlier actions, apart from those declared harmless. */
+  public enum Earlier {
+    /** There are some, or a format before 5 saved the hand-over. */
+    MAY_STAND,
+    NONE,
+    /** There are none, but the agreed format can't say so. It is saved as {@link #MAY_STAND}. */
+    NONE_UNSAVED;
+
+    private static final int FORMAT = 5;
+
+    /** For the successor of {@code last}, or of the first action if that is null. */
+    public static Earlier after(@Nullable Successor last, boolean anyStands, int format) {
+      if (anyStands || (last != null && last.earlier == MAY_STAND)) {
+        return MAY_STAND;
+      }
+      return format >= FORMAT ? NONE : NONE_UNSAVED;
+    }
+  }
+
+  /** What to do about a call that was refused after a part of it had been applied. */
+  public static final String FINISH_OR_UNDO =
+      "Finish the call or undo that part by hand, and resolve it. Pass a part that needs no undo to attempt.harmless";
+
   private static final int MOST = 1000;
 
   /** As 26 hexadecimal digits, these fit the shortest keys that providers allow. */
@@ -25,7 +49,11 @@ public record Successor(String action, byte[] body, List<Long> names) {
 
   /** The one that follows {@code last} or, if that is null, the call's first action. */
   public static Successor after(
-      @Nullable Successor last, String action, @Nullable String callName, byte[] body)
+      @Nullable Successor last,
+      String action,
+      @Nullable String callName,
+      byte[] body,
+      Earlier earlier)
       throws Failure {
     Output named = new Output(64).string(action).string(callName == null ? "" : callName);
     long name = Bytes.getLong(Sha256.of(named.toBytes()), 0);
@@ -42,11 +70,11 @@ public record Successor(String action, byte[] body, List<Long> names) {
           "A call can be handed over up to " + MOST + " times. Go on in another call");
     }
     names.add(name);
-    return new Successor(action, body, List.copyOf(names));
+    return new Successor(action, body, List.copyOf(names), earlier);
   }
 
-  static Successor read(Input in) {
-    return new Successor(in.name(), in.bytes(), in.list(Input::i64));
+  static Successor read(Input in, Earlier earlier) {
+    return new Successor(in.name(), in.bytes(), in.list(Input::i64), earlier);
   }
 
   void writeTo(Output out) {

@@ -24,8 +24,18 @@ public record Trail(
 
   private static final int MOST_SHOWN_CHARS = 2000;
 
+  // The first byte.
+  private static final int FIRST_ACTION = 0;
+  private static final int AFTER_EFFECTS = 1;
+  private static final int AFTER_NO_EFFECT = 2;
+
   public static Trail read(Input in, byte[] actionBody, String callKey) {
-    Successor successor = in.bool() ? Successor.read(in) : null;
+    Successor successor =
+        switch (in.u8()) {
+          case FIRST_ACTION -> null;
+          case AFTER_NO_EFFECT -> Successor.read(in, Successor.Earlier.NONE);
+          default -> Successor.read(in, Successor.Earlier.MAY_STAND);
+        };
     byte[] body = successor == null ? actionBody : successor.body();
     return new Trail(
         successor,
@@ -35,8 +45,10 @@ public record Trail(
   }
 
   public void writeTo(Output out, byte[] actionBody, String callKey) {
-    out.bool(successor != null);
-    if (successor != null) {
+    if (successor == null) {
+      out.u8(FIRST_ACTION);
+    } else {
+      out.u8(successor.earlier() == Successor.Earlier.NONE ? AFTER_NO_EFFECT : AFTER_EFFECTS);
       successor.writeTo(out);
     }
     out.varint(requests.size());
@@ -61,6 +73,11 @@ public record Trail(
   /** How often the call has been handed over. */
   public int handOvers() {
     return successor == null ? 0 : successor.names().size();
+  }
+
+  /** Whether an action before the present one may have had an effect that needs an undo. */
+  public boolean earlierMayStand() {
+    return successor != null && successor.earlier() == Successor.Earlier.MAY_STAND;
   }
 
   /** The idempotency key of the action that now runs. */

@@ -1,0 +1,527 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedStage;
+import static java.util.concurrent.CompletableFuture.failedStage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
+import dev.skald.api.KeyPolicy;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Delay;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.SecondLook;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A call's outcome agrees with what became of its requests, whatever its action returns. */
+class CallOutcomesTest {
+  private static final URI BANK = URI.create("http://bank.test/");
+  private static final Address SALE = new Address("sale", "s");
+
+  /** A 200 that takes three seconds. */
+  private static final int SLOW = -1;
+
+  /** Its fields are the application's code. */
+  static final class Bank {
+    Function<Attempt, CompletionStage<String>> run = attempt -> post(attempt, "/charge");
+    Function<Attempt, CompletionStage<?>> undo = attempt -> post(attempt, "/refund");
+    Function<Attempt, Http.Request> last = attempt -> request(attempt, "/last");
+
+    record Pay() implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return bank.run.apply(attempt);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String result, Attempt attempt) {
+        return bank.undo.apply(attempt);
+      }
+    }
+
+    record PassOn() implements Action<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return attempt.then(new Last());
+      }
+    }
+
+    /** It takes whatever is not a refusal for success. */
+    record Last() implements HttpAction<Bank, String> {
+      @Override
+      public Http.Request request(Bank bank, Attempt attempt) {
+        return bank.last.apply(attempt);
+      }
+
+      @Override
+      public String read(Http.Response answer) throws Refusal {
+        return answer.status() < 500 ? outcome(answer) : "done";
+      }
+    }
+  }
+
+  /** A sale that is not kept is undone after its payment. */
+  private static final Saga<Boolean, String> PLAN =
+      Saga.of(
+          "sale",
+          Boolean.class,
+          plan -> {
+            plan.deadline(Duration.ofHours(1));
+            var paid =
+                plan.step("pay", (kept, done) -> new Bank.Pay())
+                    .retryRefusals(Duration.ofMillis(100));
+            plan.require("kept", (kept, done) -> kept, "it was sent back");
+            return paid;
+          });
+
+  private final Bank bank = new Bank();
+  private final Cluster cluster =
+      new Cluster(
+          App.named("shop")
+              .saga(PLAN)
+              .service(
+                  Service.of("bank", Bank.class, bank)
+                      .withKeys(KeyPolicy.STRIPE.withCredentialParameters("nonce"))),
+          new Layout(1, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  /** Each path's answers in turn, of which the last is kept. Any other path gets 200. */
+  private final Map<String, List<Integer>> scripts = new HashMap<>();
+
+  /** The path of every request that was applied, by its key. */
+  private final Map<String, String> applied = new LinkedHashMap<>();
+
+  @BeforeEach
+  void open() {
+    cluster.outside().serve("bank.test", request -> answer(new FakeRequest(request)));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+  }
+
+  private CompletionStage<Http.Response> answer(FakeRequest request) {
+    List<Integer> script = scripts.getOrDefault(request.path(), List.of(200));
+    int status = script.size() > 1 ? script.removeFirst() : script.getFirst();
+    if (status == 200 || status == SLOW) {
+      request.header("Idempotency-Key").ifPresent(key -> applied.put(key, request.path()));
+    }
+    return status == SLOW
+        ? after(3000).thenApply(late -> FakeResponse.status(200))
+        : completedStage(FakeResponse.status(status));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no reader", "careless reader", "caught", "successor"})
+  void anUndoIsRepeatedUntilItsRequestSucceeds(String style) {
+    answers("/refund", 503, 200);
+    bank.last = attempt -> request(attempt, "/refund");
+    bank.undo =
+        attempt ->
+            switch (style) {
+              case "no reader" -> attempt.http(request(attempt, "/refund"));
+              case "careless reader" -> attempt.http(request(attempt, "/refund"), answer -> "done");
+              case "caught" -> post(attempt, "/refund").exceptionally(failure -> "done");
+              default -> attempt.then(new Bank.Last());
+            };
+
+    assertThat(sell(false)).isEqualTo("compensated");
+    assertThat(applied.values()).containsExactly("/charge", "/refund");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no reader", "caught", "not awaited", "skipped", "blocking"})
+  void anUndoThatHasNotSucceededIsListed(String style) {
+    answers("/refund", style.equals("skipped") ? 500 : 400);
+    bank.undo =
+        attempt ->
+            switch (style) {
+              case "no reader" -> attempt.http(request(attempt, "/refund"));
+              case "caught" -> post(attempt, "/refund").exceptionally(failure -> "done");
+              case "not awaited" -> completedStage(post(attempt, "/refund"));
+              case "skipped" ->
+                  attempt.number() == 1 ? post(attempt, "/refund") : completedStage("done");
+              default -> failingWork(attempt).exceptionally(failure -> "done");
+            };
+
+    assertThat(sell(false)).isEqualTo("compensating");
+    assertThat(stalled().toString()).contains("undo of pay", "result");
+  }
+
+  @Test
+  void aReaderMayAcceptAnAnswerThatSaysThereIsNothingToUndo() {
+    answers("/refund", 404);
+    bank.undo = attempt -> attempt.http(request(attempt, "/refund"), Http.Response::status);
+
+    assertThat(sell(false)).isEqualTo("compensated");
+  }
+
+  @Test
+  void anActionMaySucceedWithoutAHarmlessRequest() {
+    answers("/receipt", 503);
+    bank.run =
+        attempt ->
+            post(attempt, "/charge")
+                .thenCompose(
+                    id -> attempt.harmless(post(attempt, "/receipt")).exceptionally(failure -> id));
+
+    assertThat(sell(true)).isEqualTo("completed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "successor,400",
+    "successor,402",
+    "third,402",
+    "second request,400",
+    "second request,402",
+    "parallel,402",
+    "blocking,402"
+  })
+  void aCallIsNotRefusedWhileAPartOfItStands(String style, int refusal) {
+    answers("/last", refusal);
+    bank.run =
+        attempt -> {
+          CompletionStage<String> charged =
+              style.equals("blocking")
+                  ? attempt.blocking(
+                      () -> applied.merge(attempt.idempotencyKey(), "/charge", (was, now) -> was))
+                  : post(attempt, "/charge");
+          return switch (style) {
+            case "third" -> charged.thenCompose(id -> attempt.then(new Bank.PassOn()));
+            case "second request" -> charged.thenCompose(id -> post(attempt, "/last"));
+            case "parallel" -> charged.thenCombine(post(attempt, "/last"), String::concat);
+            default -> charged.thenCompose(id -> attempt.then(new Bank.Last()));
+          };
+        };
+    sell(false);
+    restart();
+
+    assertThat(status()).isEqualTo("running");
+    assertThat(stalled().toString()).contains("undo that part by hand");
+    answers("/last", 200);
+    ask(new Request.Retry(SALE));
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(applied.values()).containsExactly("/charge", "/last", "/refund");
+  }
+
+  @Test
+  void aRefusalOfOneKeySaysNothingOfAnother() {
+    answers("/charge", 500);
+    answers("/last", 402);
+    bank.run =
+        attempt -> post(attempt, "/last").thenCombine(post(attempt, "/charge"), String::concat);
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("another request");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"look-up", "harmless", "second card"})
+  void aDeclineThatLeavesNothingNeedsNoOperatorEvenAfterARestart(String style) {
+    answers("/charge", 402);
+    answers("/last", 503);
+    bank.run =
+        attempt -> {
+          CompletionStage<?> first =
+              switch (style) {
+                case "look-up" -> attempt.fetch(Http.post(BANK, "who"));
+                case "harmless" -> attempt.harmless(post(attempt, "/register"));
+                default -> post(attempt, "/charge").exceptionally(declined -> "");
+              };
+          return first.thenCompose(any -> attempt.then(new Bank.Last()));
+        };
+    sell(true);
+    restart();
+    answers("/last", 402);
+    ask(new Request.Retry(SALE));
+
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void anActionWithNoReaderMayFindADeclineInA200() {
+    bank.run =
+        attempt ->
+            attempt
+                .http(request(attempt, "/charge"))
+                .thenCompose(answer -> failedStage(new Refusal("declined")));
+
+    assertThat(sell(true)).isEqualTo("compensated");
+  }
+
+  @Test
+  void anOperatorMustSayThatWhatCameBeforeARefusedSuccessorIsUndone() {
+    answers("/last", 400);
+    bank.run = attempt -> post(attempt, "/charge").thenCompose(id -> attempt.then(new Bank.Last()));
+    sell(true);
+    ask(new Request.Cancel(SALE, "", true));
+
+    assertThat(resolve(Map.of("applied", false)).body()).asString(UTF_8).contains("--undone");
+    assertThat(status()).isEqualTo("compensating");
+    resolve(Map.of("applied", false, "undone", true));
+    assertThat(status()).isEqualTo("compensated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFindingFromBeforeAHandOverIsNotRecorded(boolean undone) {
+    answers("/charge", 503);
+    bank.run = attempt -> post(attempt, "/charge").thenCompose(id -> attempt.then(new Bank.Last()));
+    bank.last = attempt -> Http.post(URI.create("http://unreachable.test/"), 1);
+    sell(true);
+    String call = stalled().at("/0/call").asString();
+    Response stopped = ask(new Request.Resolve(SALE, call, Json.write(Map.of("applied", false))));
+    answers("/charge", 200);
+    ask(new Request.Retry(SALE));
+    cluster.time().runFor(5000);
+
+    Request stale =
+        new Request.Resolve(SALE, call, Json.write(Map.of("applied", false, "undone", undone)));
+    assertThat(ask(SecondLook.confirming(stale, stopped)).status()).isEqualTo(409);
+  }
+
+  @Test
+  void anActionThatIsBegunOffTheLoopCanHandOverAfterAFailure() {
+    answers("/who", 503, 503, 503, 503, 503, 503, 503, 503, 200);
+    bank.run =
+        attempt -> {
+          Delay.thisTurn(15_000);
+          return attempt
+              .http(Http.get(BANK.resolve("/who")), CallOutcomesTest::outcome)
+              .thenCompose(found -> attempt.then(new Bank.Last()));
+        };
+    sell(true);
+    cluster.time().runFor(60_000);
+
+    assertThat(status()).isEqualTo("completed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "derived", "cancelled", "enclosing", "timer", "look-up"})
+  void aSpareCardIsNotChargedBesideARequestThatTheActionGaveUpOn(String style) {
+    answers("/charge", SLOW, 200);
+    bank.run =
+        attempt ->
+            impatient(attempt, post(attempt, "/charge").toCompletableFuture(), style)
+                .exceptionallyCompose(
+                    late ->
+                        attempt
+                            .fetch(Http.get(BANK))
+                            .thenCompose(token -> post(attempt, "/spare")));
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  /** Fails unless {@code charge} is prompt. */
+  private CompletionStage<String> impatient(
+      Attempt attempt, CompletableFuture<String> charge, String style) {
+    CompletableFuture<String> waited =
+        switch (style) {
+          case "derived" -> charge.thenApply(String::strip);
+          case "enclosing" -> CompletableFuture.allOf(charge).thenApply(all -> "done");
+          case "timer" -> charge.applyToEither(failing(after(500)), id -> id);
+          case "look-up" -> charge.applyToEither(failing(attempt.fetch(Http.get(BANK))), id -> id);
+          default -> charge;
+        };
+    cluster
+        .time()
+        .afterMillis(
+            1000,
+            style.equals("cancelled")
+                ? () -> waited.cancel(false)
+                : () -> waited.completeExceptionally(new TimeoutException()));
+    return waited;
+  }
+
+  private static CompletionStage<String> failing(CompletionStage<?> timer) {
+    return timer.thenCompose(late -> failedStage(new TimeoutException()));
+  }
+
+  @Test
+  void norBesideBlockingWorkThatFailed() {
+    bank.run =
+        attempt -> failingWork(attempt).exceptionallyCompose(failure -> post(attempt, "/spare"));
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(applied).isEmpty();
+  }
+
+  @Test
+  void aResultThatTookThePlaceOfAnAnswerIsNotAcceptedOnceThatHasCome() {
+    answers("/charge", SLOW, 200);
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          cluster.time().afterMillis(1000, () -> charge.complete("not charged"));
+          return charge.thenCombine(after(3500), String::concat);
+        };
+    sell(true);
+
+    assertThat(ask(Request.inspect("sale", "s")).body())
+        .asString(UTF_8)
+        .contains("completed")
+        .doesNotContain("not charged");
+  }
+
+  @Test
+  void chainsOfRequestsRunSideBySide() {
+    answers("/slow", SLOW);
+    bank.run =
+        attempt ->
+            after(10)
+                .thenCompose(
+                    token ->
+                        post(attempt, "/first")
+                            .thenCompose(id -> attempt.fetch(Http.get(BANK)))
+                            .thenCompose(found -> post(attempt, "/second"))
+                            .thenCombine(post(attempt, "/slow"), String::concat));
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactlyInAnyOrder("/first", "/second", "/slow");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "?merchant=a, ?merchant=b, running",
+    "'', ?merchant=b, running",
+    "?merchant=a, '', running",
+    "?merchant=a&nonce=1, ?nonce=2&merchant=a, completed",
+    "?access_token=1, ?access_token=2, completed"
+  })
+  void onlyCredentialsMayChangeInTheQueryOfARepeat(String first, String later, String status) {
+    assertThat(
+            repeatAs(
+                Http.post(BANK.resolve("/last" + first), 1),
+                Http.post(BANK.resolve("/last" + later), 1)))
+        .isEqualTo(status);
+    assertThat(applied).hasSize(status.equals("completed") ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Stripe-Account, running", "Authorization, completed"})
+  void aRepeatIsNotSentForAnotherAccount(String header, String status) {
+    Http.Request request = Http.post(BANK.resolve("/last"), 1);
+
+    assertThat(repeatAs(request.header(header, "a"), request.header(header, "b")))
+        .isEqualTo(status);
+  }
+
+  private String repeatAs(Http.Request first, Http.Request later) {
+    answers("/last", 504);
+    bank.run = attempt -> attempt.then(new Bank.Last());
+    bank.last = attempt -> first;
+    sell(true);
+    bank.last = attempt -> later;
+    restart();
+    answers("/last", 200);
+    ask(new Request.Retry(SALE));
+    return status();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 200", "402, 200", "500, 409"})
+  void onlyAnUndoThatWasRefusedGetsANewKeyWhereEffectsMayBeLate(int answer, int status) {
+    answers("/refund", answer);
+    sell(false);
+
+    assertThat(resolve(Map.of("applied", false, "newKey", true)).status()).isEqualTo(status);
+  }
+
+  private static String outcome(Http.Response answer) throws Refusal {
+    return switch (answer.status()) {
+      case 200 -> "done";
+      case 400 -> throw new Refusal("bad request");
+      case 402 -> throw Refusal.keyChecked("declined");
+      default -> throw answer.retryLater();
+    };
+  }
+
+  private static Http.Request request(Attempt attempt, String path) {
+    return Http.post(BANK.resolve(path), path)
+        .header("Idempotency-Key", attempt.idempotencyKey() + path);
+  }
+
+  private static CompletionStage<String> post(Attempt attempt, String path) {
+    return attempt.http(request(attempt, path), CallOutcomesTest::outcome);
+  }
+
+  private static CompletionStage<String> failingWork(Attempt attempt) {
+    return attempt.blocking(
+        () -> {
+          throw new IOException("timed out");
+        });
+  }
+
+  private CompletableFuture<String> after(long millis) {
+    CompletableFuture<String> timer = new CompletableFuture<>();
+    cluster.time().afterMillis(millis, () -> timer.complete(""));
+    return timer;
+  }
+
+  private void answers(String path, Integer... answers) {
+    scripts.put(path, new ArrayList<>(List.of(answers)));
+  }
+
+  private String sell(boolean kept) {
+    ask(new Request.Start(SALE, Json.write(kept), 0, "", ""));
+    cluster.time().runFor(10_000);
+    return status();
+  }
+
+  private void restart() {
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(20_000);
+  }
+
+  private String status() {
+    return Json.tree(ask(Request.inspect("sale", "s")).body()).path("status").asString();
+  }
+
+  private JsonNode stalled() {
+    return Json.tree(ask(new Request.StalledCalls(SALE, "", 0)).body()).path("stalled");
+  }
+
+  private Response resolve(Map<String, ?> finding) {
+    String call = stalled().at("/0/call").asString();
+    return SecondLook.resolve(this::ask, new Request.Resolve(SALE, call, Json.write(finding)));
+  }
+
+  private Response ask(Request request) {
+    Response answer = cluster.ask(cluster.node(0), request);
+    cluster.time().runFor(1000);
+    return answer;
+  }
+}
