@@ -8,6 +8,7 @@ import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.digest.FirstAnswers;
 import dev.skald.core.digest.RequestBody;
 import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.journal.Entry;
@@ -108,7 +109,10 @@ final class ClientCalls {
         throw new Failure(
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
-      return earlier.response();
+      Handler handler = handlerOf(request);
+      return handler == null
+          ? earlier.response()
+          : new FirstAnswers(context).ofCall(address, handler, earlier.response());
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
     Response response = runOrRefuse(object, request, body);
@@ -130,9 +134,13 @@ final class ClientCalls {
     }
   }
 
-  private List<Codec<Object>> codecOf(Request.Call request) {
+  private @Nullable Handler handlerOf(Request.Call request) {
     ObjectModel model = context.catalog.object(request.address().type());
-    Handler handler = model == null ? null : model.handler(request.handler());
+    return model == null ? null : model.handler(request.handler());
+  }
+
+  private List<Codec<Object>> codecOf(Request.Call request) {
+    Handler handler = handlerOf(request);
     return handler == null || !handler.exposed() ? List.of() : List.of(handler.codec());
   }
 

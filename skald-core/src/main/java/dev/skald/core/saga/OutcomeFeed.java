@@ -17,7 +17,6 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 
 /**
  * The feed of sagas' outcomes. The journal says only which sagas ended, and in what order. Each is
@@ -43,6 +42,10 @@ final class OutcomeFeed {
     }
   }
 
+  interface Describer {
+    JsonObject apply(SagaRow saga) throws Failure;
+  }
+
   private final TurnContext context;
   private final SagaStore store;
   private final ChangeFeed feed;
@@ -65,8 +68,7 @@ final class OutcomeFeed {
     }
   }
 
-  Response page(String type, String cursor, int limit, Function<SagaRow, JsonObject> describe)
-      throws Failure {
+  Response page(String type, String cursor, int limit, Describer describe) throws Failure {
     Long first = since.get(type);
     if (first == null) {
       throw new Failure(

@@ -21,6 +21,7 @@ import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
+import dev.skald.model.catalog.KeptResults;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.ServiceModel;
@@ -55,6 +56,9 @@ final class Planner {
    * rows.
    */
   private static final int MAX_DECIDED_BRANCHES = 100_000;
+
+  /** The first format in which a saga keeps the classes of its result. */
+  private static final int CLASSES_FORMAT = 5;
 
   private static final Address SIGNAL = new Address("signal", "");
 
@@ -218,7 +222,7 @@ final class Planner {
   }
 
   /** Work that the next build could neither do nor undo waits for that build to plan it afresh. */
-  private void requireStaying(SagaRow saga, List<Piece> pieces) throws Failure {
+  private void requireStaying(SagaRow saga, List<Piece> pieces) throws Refusal, Failure {
     Agreement agreement = context.agreement();
     if (agreement.staying() == null) {
       return;
@@ -227,7 +231,7 @@ final class Planner {
         pieces.stream()
             .filter(
                 piece -> !piece.branch().isWait() && piece.branch().kind != Branch.Kind.CHILDREN)
-            .map(piece -> partOf(saga, piece))
+            .flatMap(piece -> partsOf(saga, piece))
             .filter(agreement::isLeaving)
             .toList();
     if (!leaving.isEmpty() && !holdsUpDeploy(saga, agreement)) {
@@ -236,7 +240,7 @@ final class Planner {
   }
 
   /** The deploy waits for such a saga to end, so it must not wait for the deploy. */
-  private boolean holdsUpDeploy(SagaRow saga, Agreement agreement) {
+  private boolean holdsUpDeploy(SagaRow saga, Agreement agreement) throws Refusal, Failure {
     for (int i = 0; i < saga.branches.size(); i++) {
       int index = i;
       Branch branch = saga.branches.get(i);
@@ -248,13 +252,38 @@ final class Planner {
         }
       }
     }
+    return mayUndoLeavingStep(saga, agreement);
+  }
+
+  /** Only their objects know the handlers of its applied steps, so it asks its plan again. */
+  private boolean mayUndoLeavingStep(SagaRow saga, Agreement agreement) throws Refusal, Failure {
+    SagaModel model = planOf(saga);
+    if (model == null || saga.status != SagaRow.Status.RUNNING) {
+      return false;
+    }
+    Set<Integer> asked = new HashSet<>();
+    for (Branch branch : saga.branches) {
+      if (branch.kind == Branch.Kind.OBJECT
+          && branch.state == Branch.State.APPLIED
+          && branch.tryNumber() == 0
+          && asked.add(branch.step)) {
+        List<Piece> sent =
+            ifKnown(() -> addPieces(saga, model, branch.step, new ArrayList<>()), List.of());
+        if (sent.stream().flatMap(piece -> partsOf(saga, piece)).anyMatch(agreement::isLeaving)) {
+          return true;
+        }
+      }
+    }
     return false;
   }
 
-  private static String partOf(SagaRow saga, Piece piece) {
+  private static Stream<String> partsOf(SagaRow saga, Piece piece) {
     Branch branch = piece.branch();
     boolean undoable = branch.kind == Branch.Kind.OBJECT && saga.status == SagaRow.Status.RUNNING;
-    return undoable ? Parts.undo(branch.target.type(), piece.name()) : branch.part(piece.name());
+    String own = branch.part(piece.name());
+    return undoable
+        ? Stream.of(Parts.undo(branch.target.type(), piece.name()), own)
+        : Stream.of(own);
   }
 
   /**
@@ -477,6 +506,10 @@ final class Planner {
     Result<?> result = model.saga().result();
     Object value = result == null ? null : NoResult.hidden(new Done(saga, model).value(result));
     saga.resultHash = value == null ? 0 : catalog.answerTypes().hashOfValue(value);
+    saga.resultClasses =
+        value == null || context.agreement().format() < CLASSES_FORMAT
+            ? List.of()
+            : KeptResults.namesIn(value);
     return value == null ? Bytes.EMPTY : checkSize("the saga's result", encodeResult(saga, value));
   }
 

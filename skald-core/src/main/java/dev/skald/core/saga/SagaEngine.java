@@ -11,6 +11,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.digest.FirstAnswers;
 import dev.skald.core.digest.RequestBody;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
@@ -48,6 +49,7 @@ public final class SagaEngine {
   private static final String AMBIGUOUS =
       "the saga completed, but format 2 did not store whether \"@version\" is part of its result";
 
+  private static final Response NO_RESULT = Response.ok(Bytes.EMPTY);
   private static final Response COMPLETED =
       Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
 
@@ -205,17 +207,29 @@ public final class SagaEngine {
       return Response.problem(
           ResultCode.GONE, AMBIGUOUS + ": " + new String(Stored.json(saga.result), UTF_8));
     }
-    return new Response(
-        saga.ended() ? ResultCode.OK : ifRunning,
-        published.describe(saga, describe(saga, new JsonObject())).toBytes());
+    try {
+      return new Response(
+          saga.ended() ? ResultCode.OK : ifRunning,
+          published.describe(saga, describe(saga, resultOf(saga), new JsonObject())).toBytes());
+    } catch (Failure unmigrated) {
+      return unmigrated.toResponse();
+    }
   }
 
-  private JsonObject describe(SagaRow saga, JsonObject json) {
+  private Response resultOf(SagaRow saga) throws Failure {
+    return saga.result.length == 0 || saga.resultIsAmbiguous
+        ? NO_RESULT
+        : new FirstAnswers(context)
+            .ofSaga(
+                saga.address, saga.endedVersion, saga.result, saga.resultClasses, saga.resultHash);
+  }
+
+  private JsonObject describe(SagaRow saga, Response result, JsonObject json) {
     if (saga.resultIsAmbiguous) {
       return json.text("status", saga.status.label).text("reason", AMBIGUOUS);
     }
-    json.text("status", saga.status.label).json("result", Stored.json(saga.result));
-    json.text("typeHash", AnswerTypes.text(saga.result.length == 0 ? 0 : saga.resultHash));
+    json.text("status", saga.status.label).json("result", result.body());
+    json.text("typeHash", AnswerTypes.text(result.typeHash()));
     if (saga.purged) {
       json.json("purged", Json.write(true));
     }
@@ -248,6 +262,7 @@ public final class SagaEngine {
     SagaRow saga = running(address);
     return describe(
         saga,
+        NO_RESULT,
         new JsonObject()
             .text("type", address.type())
             .text("id", address.key())
@@ -283,7 +298,7 @@ public final class SagaEngine {
   }
 
   public Response outcomes(String type, String cursor, int limit) throws Failure {
-    return outcomes.page(type, cursor, limit, this::rowOf);
+    return outcomes.page(type, cursor, limit, this::rowInFeed);
   }
 
   private @Nullable JsonObject match(Search.Sagas search, Address address) {
@@ -296,6 +311,26 @@ public final class SagaEngine {
   }
 
   private JsonObject rowOf(SagaRow saga) {
+    try {
+      return rowOf(saga, resultOf(saga));
+    } catch (Failure unmigrated) {
+      return rowOf(saga, NO_RESULT).text("error", unmigrated.reason());
+    }
+  }
+
+  /** A follower gets each row once, so it waits out a failure that may pass. */
+  private JsonObject rowInFeed(SagaRow saga) throws Failure {
+    try {
+      return rowOf(saga, resultOf(saga));
+    } catch (Failure unmigrated) {
+      if (unmigrated.code().isTransient()) {
+        throw unmigrated;
+      }
+      return rowOf(saga);
+    }
+  }
+
+  private JsonObject rowOf(SagaRow saga, Response result) {
     Address address = saga.address;
     JsonObject json = new JsonObject().text("type", address.type()).text("id", address.key());
     if (saga.startedAt != 0) {
@@ -304,7 +339,7 @@ public final class SagaEngine {
     if (saga.startedAt != 0 && saga.ended()) {
       json.number("endedAt", saga.phaseAt);
     }
-    return describe(saga, json);
+    return describe(saga, result, json);
   }
 
   public Response journal(Address address, String cursor, int limit) throws Failure {

@@ -59,6 +59,10 @@ final class SagaRow implements Row {
   private static final int WAIT_IS_SPREAD = 8;
   private static final int HAS_PAGES = 16;
 
+  // The flags that follow a result.
+  private static final int IS_AMBIGUOUS = 1;
+  private static final int HAS_CLASSES = 2;
+
   static final int NOT_RESIDENT = -1;
 
   private static final Status[] STATUSES = Status.values();
@@ -89,6 +93,11 @@ final class SagaRow implements Row {
 
   /** The hash of its result's type, for the Java client. */
   long resultHash;
+
+  /**
+   * The application's classes in its result, by which a later migration is found. Since format 5.
+   */
+  List<String> resultClasses = List.of();
 
   /** Whether format 2 left it unknown if the first key of its result belongs to it. */
   boolean resultIsAmbiguous;
@@ -455,7 +464,9 @@ final class SagaRow implements Row {
     result = in.bytes();
     if (result.length > 0) {
       resultHash = in.varlong();
-      resultIsAmbiguous = in.bool();
+      int flags = in.u8();
+      resultIsAmbiguous = (flags & IS_AMBIGUOUS) != 0;
+      resultClasses = (flags & HAS_CLASSES) != 0 ? in.list(Input::string) : List.of();
     }
     purged = in.bool();
     signals = in.list(each -> new Signal(each.varint(), each.string(), RequestDigest.read(each)));
@@ -464,7 +475,12 @@ final class SagaRow implements Row {
   private void writeOutcome(Output out) {
     out.string(failedStep).string(reason).bytes(result);
     if (result.length > 0) {
-      out.varint(resultHash).bool(resultIsAmbiguous);
+      out.varint(resultHash)
+          .u8((resultIsAmbiguous ? IS_AMBIGUOUS : 0) | (resultClasses.isEmpty() ? 0 : HAS_CLASSES));
+      if (!resultClasses.isEmpty()) {
+        out.varint(resultClasses.size());
+        resultClasses.forEach(out::string);
+      }
     }
     out.bool(purged).varint(signals.size());
     for (Signal signal : signals) {

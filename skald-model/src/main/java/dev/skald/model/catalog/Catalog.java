@@ -52,6 +52,7 @@ public final class Catalog {
   private final Codecs codecs;
   private final Measures measures = new Measures();
   private final AnswerTypes answerTypes;
+  private final KeptResults keptResults;
   private final Manifest manifest;
   private final long digest;
   private final long indexStamp;
@@ -70,6 +71,7 @@ public final class Catalog {
     this.code = code;
     codecs = new Codecs(app);
     answerTypes = new AnswerTypes(codecs::versionOf);
+    keptResults = new KeptResults(codecs, answerTypes);
     for (ObjectType<?> type : app.objects()) {
       ObjectModel model = new ObjectModel(type, codecs);
       Declarations.putOnce(objects, type.name(), model, "object type");
@@ -236,6 +238,10 @@ public final class Catalog {
   /** Whether the feed of changes has that object type's states, or that saga's outcomes. */
   public boolean isInFeed(String type) {
     return !inFeed.isEmpty() && inFeed.contains(type);
+  }
+
+  public KeptResults keptResults() {
+    return keptResults;
   }
 
   public AnswerTypes answerTypes() {

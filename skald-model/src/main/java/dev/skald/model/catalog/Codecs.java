@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 
 /** Makes an application's codecs, with its conversions and its records' migrations. */
@@ -43,6 +44,11 @@ final class Codecs {
 
   boolean has(Class<?> type) {
     return declared.containsKey(type);
+  }
+
+  /** The records that have migrations, states included. */
+  List<Class<?>> migrated() {
+    return Stream.concat(declared.keySet().stream(), states.keySet().stream()).toList();
   }
 
   /** The number of its migrations. */

@@ -38,9 +38,25 @@ public final class AnswerTypes {
 
   /** The hash of a saga's result, which has no declared type: that of its class, or its items'. */
   public long hashOfValue(@Nullable Object value) {
+    return hashOfAll(classesOf(value));
+  }
+
+  /** The class of a value, or those of its items. */
+  public static Set<Class<?>> classesOf(@Nullable Object value) {
     Set<Class<?>> classes = new HashSet<>();
     addClasses(value, classes);
+    return classes;
+  }
+
+  /** The hash of a value that has those {@link #classesOf classes}. */
+  public long hashOfAll(Collection<Class<?>> classes) {
     return classes.stream().mapToLong(this::hashOf).distinct().sum();
+  }
+
+  /** The hash that a type has in a build that knows of that many of its migrations. */
+  public long hashAt(JavaType type, int version) {
+    return TypeHash.of(type, each -> type.hasRawClass(each) ? version : migrations.applyAsInt(each))
+        .value();
   }
 
   /** A hash as answers have it. They leave out 0, which gives no text. */

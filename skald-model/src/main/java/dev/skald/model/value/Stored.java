@@ -35,6 +35,16 @@ public final class Stored {
     return bytes[from + 1] & 0xFF;
   }
 
+  /**
+   * Whether it has a version and can be read, unlike one that an earlier format stored or that is
+   * only shown.
+   */
+  public static boolean isVersioned(byte[] stored) {
+    return stored.length > HEADER
+        && hasHeader(stored, 0, stored.length)
+        && stored[HEADER] != Marker.SHOWN;
+  }
+
   /** Any stored value as plain JSON. JSON that was never stored is left as it is. */
   public static byte[] json(byte[] stored) {
     if (!hasHeader(stored, 0, stored.length)) {

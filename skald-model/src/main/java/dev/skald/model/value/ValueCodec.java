@@ -187,6 +187,11 @@ public final class ValueCodec {
     return requireNonNull(state);
   }
 
+  /** Takes a value of the type that it had at that version through the later migrations. */
+  public @Nullable Object migrateFrom(int version, Object value) {
+    return migrate(version, codec -> value);
+  }
+
   private @Nullable Object decode(byte[] bytes, int from, int length, @Nullable Leftovers read) {
     int start = from + Stored.HEADER;
     try {

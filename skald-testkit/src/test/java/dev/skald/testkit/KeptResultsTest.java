@@ -1,0 +1,137 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Exposed;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.Search;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A result that is kept for clients meets a later migration. */
+class KeptResultsTest {
+  record Receipt(long amount) {}
+
+  record Euros(long amount) {}
+
+  record Wrapped(Receipt receipt) {}
+
+  record Till() {
+    @Exposed
+    record Pay() implements Command<Till, Receipt> {
+      @Override
+      public Reply<Till, Receipt> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, new Receipt(5));
+      }
+    }
+
+    @Exposed
+    record Many() implements Command<Till, Map<String, List<Receipt>>> {
+      @Override
+      public Reply<Till, Map<String, List<Receipt>>> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, Map.of("a", List.of(new Receipt(5))));
+      }
+    }
+
+    @Exposed
+    record Wrap() implements Command<Till, Wrapped> {
+      @Override
+      public Reply<Till, Wrapped> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, new Wrapped(new Receipt(5)));
+      }
+    }
+  }
+
+  private static final App FIRST =
+      App.named("shop")
+          .object("till", new Till())
+          .saga(
+              Saga.of(
+                  "one",
+                  String.class,
+                  plan ->
+                      plan.pointOfNoReturn().finish("pay", (key, done) -> new Till.Pay().to(key))))
+          .saga(
+              Saga.of(
+                  "list",
+                  String.class,
+                  plan ->
+                      plan.pointOfNoReturn()
+                          .finish("pay", (key, done) -> new Till.Pay().to(key))
+                          .map(List::of)));
+  private static final App MIGRATED =
+      FIRST.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount));
+
+  private final Cluster cluster =
+      new Cluster(FIRST, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+
+  private Response askOn(App build, Request request) {
+    cluster.node(0).crash();
+    cluster.node(0).install(build);
+    cluster.node(0).start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000);
+    return cluster.ask(cluster.node(0), request);
+  }
+
+  private Response repeated(Request request) {
+    assertThat(askOn(FIRST, request).body()).asString(UTF_8).contains("{\"amount\":5}");
+    return askOn(MIGRATED, request);
+  }
+
+  private static Request call(String handler, String key) {
+    return Request.call("till", "a", handler, Json.write(Map.of()), key);
+  }
+
+  private static Request start(String type, String id) {
+    return Request.start(type, id, Json.write("a"), 5000);
+  }
+
+  @Test
+  void aRepeatedCallsResultIsMigratedOnce() {
+    Response repeat = repeated(call("pay", "old"));
+    Response fresh = askOn(MIGRATED, call("pay", "new"));
+
+    assertThat(repeat.body()).asString(UTF_8).isEqualTo("{\"amount\":500}");
+    assertThat(repeat.typeHash()).isEqualTo(fresh.typeHash());
+    assertThat(askOn(MIGRATED, call("pay", "new")).body()).isEqualTo(fresh.body());
+    assertThat(repeated(call("many", "k")).body())
+        .asString(UTF_8)
+        .isEqualTo("{\"a\":[{\"amount\":500}]}");
+  }
+
+  @Test
+  void oneThatCannotBeSaysThatTheCallWasApplied() {
+    Response repeat = repeated(call("wrap", "k"));
+
+    assertThat(repeat.status()).isEqualTo(410);
+    assertThat(repeat.body()).asString(UTF_8).contains("was applied", "amount");
+  }
+
+  @Test
+  void soIsAnEndedSagasInAStatusAndInAScan() {
+    assertThat(repeated(start("list", "old")).body())
+        .asString(UTF_8)
+        .contains("[{\"amount\":500}]");
+    assertThat(repeated(start("one", "old")).body()).asString(UTF_8).contains("{\"amount\":500}");
+    Search all = new Search.Sagas("one", "", "", Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(askOn(MIGRATED, new Request.Find(0, all, "", 10)).body())
+        .asString(UTF_8)
+        .contains("{\"amount\":500}");
+    assertThat(askOn(MIGRATED, start("one", "new")).body())
+        .asString(UTF_8)
+        .contains("{\"amount\":5}");
+  }
+}
