@@ -51,7 +51,8 @@ public final class RestoreCheck {
       if (!build.parts().contains(part)) {
         obstacles.add("Stored work needs " + part + ".");
       } else if (changedCommands.contains(part)) {
-        obstacles.add("Stored work needs a migration of " + Schema.resultOf(part) + ".");
+        obstacles.add(
+            "Stored work needs a migration of " + Schema.resultOf(part) + " (or its former kind).");
       }
     }
     return obstacles;

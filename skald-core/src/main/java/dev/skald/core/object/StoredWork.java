@@ -1,6 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.state.Key;
@@ -11,6 +12,7 @@ import dev.skald.core.state.Table;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.Input;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which handler a row of objects' pending work will run. */
 public final class StoredWork {
@@ -39,9 +41,13 @@ public final class StoredWork {
       case Envelope.Step step when step.undoable() ->
           stepNeeds(step.to().type(), step.handler(), needed);
       case Envelope.ForHandler any -> needed.accept(Parts.handler(any.to().type(), any.handler()));
-      case Envelope.Start start ->
-          needed.accept(
-              Parts.plan(start.saga().type(), start.terms().version(), start.terms().shape()));
+      case Envelope.Start start -> {
+        needed.accept(
+            Parts.plan(start.saga().type(), start.terms().version(), start.terms().shape()));
+        callbackNeeds(start.replyTo(), needed);
+      }
+      case Envelope.Signal signal -> callbackNeeds(signal.replyTo(), needed);
+      case Envelope.Cancel cancel -> callbackNeeds(cancel.replyTo(), needed);
       case Envelope.ChildStart start ->
           needed.accept(
               Parts.plan(start.child().type(), start.terms().version(), start.terms().shape()));
@@ -56,6 +62,12 @@ public final class StoredWork {
 
   static void residentNeeds(ResidentKeys keys, Consumer<String> needed) {
     keys.all().forEach(key -> keyNeeds(key.taken(), needed));
+  }
+
+  private static void callbackNeeds(@Nullable ReplyTo callback, Consumer<String> needed) {
+    if (callback != null) {
+      needed.accept(Parts.handler(callback.object().type(), callback.handler()));
+    }
   }
 
   private static void keyNeeds(byte[] encoded, Consumer<String> needed) {

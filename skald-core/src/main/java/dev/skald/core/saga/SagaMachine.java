@@ -170,13 +170,20 @@ final class SagaMachine {
     if (saga.status != SagaRow.Status.RUNNING) {
       return;
     }
-    saga.restartDeadline(nextAttempt);
     Branch branch = saga.branches.get(index);
     SagaModel model = planner.planOf(saga);
     if (branch.attempt != null && model != null) {
       long limit = model.step(branch.step).options().limit().toMillis();
       branch.attempt = branch.attempt.postponedTo(nextAttempt + limit);
     }
+    restartDeadlines(saga, nextAttempt);
+  }
+
+  private void restartDeadlines(SagaRow saga, long nextAttempt) {
+    if (saga.status != SagaRow.Status.RUNNING) {
+      return;
+    }
+    saga.restartDeadline(nextAttempt);
     byte[] time = new Output(Long.BYTES).i64(nextAttempt).toBytes();
     family.report(saga, Envelope.ChildReport.News.AWAITS_UPGRADE, time);
   }
@@ -488,6 +495,9 @@ final class SagaMachine {
       decideToUndo(saga, step, failure.reason());
     } else if (failure.needsAnotherBuild()) {
       stall(saga, failure.reason());
+      if (!context.agreement().outdated().isEmpty() || context.agreement().staying() != null) {
+        restartDeadlines(saga, saga.retryAt);
+      }
     } else {
       stall(saga, "its plan failed: " + failure.reason());
       decideToUndo(saga, "", saga.stall);

@@ -1,9 +1,13 @@
 package dev.skald.model.catalog;
 
+import dev.skald.api.ExternalStep;
+import dev.skald.model.deploy.Duty;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.deploy.Schema.Use;
 import dev.skald.model.json.Codec;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Lists a build's stored values in its schema, by names that outlast their classes. */
@@ -11,6 +15,7 @@ record StoredTypes(Schema schema) {
   void add(ObjectModel object, Function<Class<?>, Codec<?>> entryCodecs) {
     add(Schema.stateOf(object.name()), Use.STATE, object.codec());
     for (Handler handler : object.handlers()) {
+      addDuties(handler.part(), dutiesOf(handler.kind()), handler.resultCodec());
       if (handler.kind() != Handler.Kind.QUERY) {
         add("the message of " + handler.part(), Use.MESSAGE, handler.codec());
         add(
@@ -31,6 +36,8 @@ record StoredTypes(Schema schema) {
 
   void add(ActionModel action) {
     String part = Parts.action(action.service(), action.name());
+    boolean undoes = ExternalStep.class.isAssignableFrom(action.type());
+    addDuties(part, undoes ? Set.of(Duty.UNDO) : Set.of(), action.resultCodec());
     add("the fields of " + part, Use.MESSAGE, action.codec());
     add(Schema.resultOf(part), Use.MESSAGE, action.resultCodec());
   }
@@ -42,6 +49,24 @@ record StoredTypes(Schema schema) {
       String signal = what + plan.step(step).name() + " of " + plan.part();
       add(signal, Use.MESSAGE, plan.signalCodec(step));
     }
+  }
+
+  private static Set<Duty> dutiesOf(Handler.Kind kind) {
+    return switch (kind) {
+      case EVENT -> Set.of(Duty.EVENT, Duty.STEP);
+      case COMMAND -> Set.of(Duty.STEP);
+      case STEP, STEP_WITH_RESULT -> Set.of(Duty.STEP, Duty.UNDO);
+      case CALLBACK -> Set.of(Duty.CALLBACK);
+      case QUERY -> Set.of();
+    };
+  }
+
+  private void addDuties(String part, Set<Duty> ofKind, Codec<?> result) {
+    Set<Duty> duties = new HashSet<>(ofKind);
+    if (result.type().hasRawClass(Void.class)) {
+      duties.add(Duty.NO_RESULT);
+    }
+    schema.addDuties(part, duties);
   }
 
   private void add(String what, Use use, Codec<?> codec) {

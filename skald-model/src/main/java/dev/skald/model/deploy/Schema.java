@@ -27,6 +27,11 @@ public record Schema(
     SortedMap<String, Migrated> migrated) {
   private static final String RESULT = "the result of ";
 
+  /**
+   * As long as {@link #RESULT}, since a directory of release 0.4.0 cuts either off by its length.
+   */
+  private static final String DUTIES = "the duties of ";
+
   /** The most paths that one sentence names. */
   private static final int MAX_PATHS = 10;
 
@@ -37,7 +42,10 @@ public record Schema(
     ENTRY,
     /** Anything else that is stored, which is only ever read. */
     MESSAGE,
-    /** It is stored only while a saga holds it, and most commands only answer clients. */
+    /**
+     * It matters only while stored work needs its handler or action. A command's result is such,
+     * since most commands only answer clients, and so are anyone's duties.
+     */
     COMMAND_RESULT
   }
 
@@ -111,6 +119,18 @@ public record Schema(
     values.put(what, new Value(use, versions, initial));
   }
 
+  /**
+   * Says what stored work may ask of a handler or an action. They are compared as an enum's
+   * constants are, so a build may add to them, but drops one only once no work needs the part.
+   */
+  public void addDuties(String part, Set<Duty> duties) {
+    String id = ShapeGraph.addConstants(duties.stream().map(Duty::name).toList(), shapes);
+    values.put(
+        DUTIES + part,
+        new Value(
+            Use.COMMAND_RESULT, List.of(new TreeSet<>(Set.of(id))), List.of(new TreeSet<>())));
+  }
+
   public void addRecord(String javaName, String storedName, int migrations) {
     migrated.merge(
         javaName, new Migrated(migrations, new TreeSet<>(Set.of(storedName))), Migrated::union);
@@ -144,7 +164,12 @@ public record Schema(
   /** This history, once sagas hold no command's result that {@code build} can't read. */
   public Schema withResultsOf(Schema build) {
     Schema rest = union(empty());
-    commandsUnreadableBy(build).forEach(command -> rest.values.remove(resultOf(command)));
+    commandsUnreadableBy(build)
+        .forEach(
+            command -> {
+              rest.values.remove(resultOf(command));
+              rest.values.remove(DUTIES + command);
+            });
     return rest.union(build);
   }
 
@@ -166,7 +191,10 @@ public record Schema(
     return rest.union(build);
   }
 
-  /** The commands whose results, in some form that they have had, {@code build} could not read. */
+  /**
+   * The commands whose results, in some form that they have had, {@code build} could not read, and
+   * the handlers and actions of which it drops a duty.
+   */
   public List<String> commandsUnreadableBy(Schema build) {
     List<String> commands = new ArrayList<>();
     build.values.forEach(
@@ -176,7 +204,7 @@ public record Schema(
             commands.add(what.substring(RESULT.length()));
           }
         });
-    return commands;
+    return commands.stream().distinct().toList();
   }
 
   /**

@@ -17,6 +17,7 @@ import dev.skald.model.value.StoredType.Struct;
 import dev.skald.model.wire.Bytes;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -51,6 +52,14 @@ final class ShapeGraph {
   static String add(@Nullable StoredType type, Map<String, Shape> shapes) {
     ShapeGraph graph = new ShapeGraph(shapes);
     return graph.file(type == null ? new Node() : graph.nodeOf(type));
+  }
+
+  /** The same for an enum with those constants. */
+  static String addConstants(List<String> names, Map<String, Shape> shapes) {
+    Node node = new Node();
+    node.kind = Kind.ENUM;
+    node.names.addAll(names);
+    return new ShapeGraph(shapes).file(node);
   }
 
   /**

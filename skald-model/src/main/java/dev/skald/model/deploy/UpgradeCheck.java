@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -49,12 +50,21 @@ public final class UpgradeCheck {
    * Stops new work that the build could not do, and waits for what is left of it to end. On success
    * the build stays announced until every node runs it.
    *
-   * @param firmTimeoutMillis bounds the last wait, during which some handlers' turns are put off
+   * @param timeoutMillis bounds the wait for the plans and handlers that the build lacks
+   * @param firmTimeoutMillis bounds the last wait, which is for all the rest
    */
   public void run(long timeoutMillis, long firmTimeoutMillis) {
     try {
-      // Running sagas may need any part in order to end, so at first only clients are held back.
-      drain(false, timeoutMillis, part -> lacks(part) && !Parts.isAction(part));
+      long deadline = cluster.millis() + timeoutMillis;
+      Predicate<String> missing = part -> lacks(part) && !Parts.isAction(part);
+      // Running work may need any part in order to end, so at first only clients are held back.
+      if (obstacleAfter(false, timeoutMillis / 2, missing) != null) {
+        if (obstacleAfter(false, deadline - cluster.millis(), missing.and(Parts::isPlan)) != null) {
+          drain(false, 0, missing); // Its refusal names the handlers too.
+        }
+        // The plans and handlers that stay may be making such work as fast as it ends.
+        drain(true, Math.max(firmTimeoutMillis, deadline - cluster.millis()), missing);
+      }
       drain(true, firmTimeoutMillis, part -> true);
     } catch (Refused refused) {
       cluster.withdraw();
@@ -68,11 +78,20 @@ public final class UpgradeCheck {
   }
 
   private void drain(boolean firm, long timeoutMillis, Predicate<String> counts) {
+    String obstacle = obstacleAfter(firm, timeoutMillis, counts);
+    if (obstacle != null) {
+      throw new Refused(obstacle);
+    }
+  }
+
+  /** Null as soon as no work needs a part that {@code counts}. */
+  private @Nullable String obstacleAfter(
+      boolean firm, long timeoutMillis, Predicate<String> counts) {
     long deadline = cluster.millis() + timeoutMillis;
     while (true) {
       BuildsView view = cluster.announce(new Announcement(build, firm, false));
       if (view.leaving().isEmpty()) {
-        return;
+        return null;
       }
       Predicate<String> leaving = counts.and(part -> lacks(part) || view.leaving().contains(part));
       Map<String, Long> stranded = stranded(leaving);
@@ -81,11 +100,12 @@ public final class UpgradeCheck {
         stranded = stranded(leaving);
       }
       if (view.heard() && stranded.isEmpty()) {
-        return;
+        return null;
       }
       if (cluster.millis() >= deadline) {
-        throw new Refused(
-            stranded.isEmpty() ? "Some nodes have not heard of the new build." : explain(stranded));
+        return stranded.isEmpty()
+            ? "Some nodes have not heard of the new build."
+            : explain(stranded);
       }
       cluster.sleep(POLL_MILLIS);
     }
@@ -112,7 +132,7 @@ public final class UpgradeCheck {
   }
 
   private String describe(String part) {
-    return lacks(part) ? part : "a migration of the result of " + part;
+    return lacks(part) ? part : "a migration of the result of " + part + " (or its former kind)";
   }
 
   private String explain(Map<String, Long> stranded) {

@@ -1,0 +1,229 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.StepWithResult;
+import dev.skald.api.Turn;
+import dev.skald.api.Work;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.SagaRun.Status;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Fault;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Nemesis;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A build that is accepted finishes all stored work, and its roll undoes no sound saga. */
+@SuppressWarnings("SameNameButDifferent") // Builds of one application share their names.
+class UpgradeCheckTest {
+  record Amount(long cents) {}
+
+  record Euros(long cents) {}
+
+  record Old() {
+    record Fee() implements Event<Old> {
+      @Override
+      public Old apply(Old state, Turn<Old> turn) {
+        return state;
+      }
+    }
+
+    record Reserve() implements Step<Old> {
+      @Override
+      public Old apply(Old state, Turn<Old> turn) {
+        return state;
+      }
+
+      @Override
+      public Old undo(Old state, Turn<Old> turn) {
+        return state;
+      }
+    }
+
+    @Exposed
+    record Open() implements Event<Old> {
+      @Override
+      public Old apply(Old state, Turn<Old> turn) {
+        turn.schedule("fee", turn.now().plusSeconds(3600), new Fee());
+        return state;
+      }
+    }
+
+    record Quote() implements StepWithResult<Old, Amount> {
+      @Override
+      public Reply<Old, Amount> apply(Old state, Turn<Old> turn) {
+        return turn.reply(state, new Amount(5));
+      }
+
+      @Override
+      public Old undo(Old state, Amount quote, Turn<Old> turn) {
+        return state;
+      }
+    }
+  }
+
+  record New() {
+    record Fee() implements Step<New> {
+      @Override
+      public New apply(New state, Turn<New> turn) {
+        return state;
+      }
+
+      @Override
+      public New undo(New state, Turn<New> turn) {
+        return state;
+      }
+    }
+  }
+
+  private static final App OLD = App.named("shop").object("desk", new Old());
+  private static final App NEW = App.named("shop").object("desk", new New());
+
+  @Test
+  void aHandlerChangesItsKindOnlyOnceNoWorkNeedsIt() throws Exception {
+    Sim sim = Sim.of(OLD);
+    sim.send(new Old.Open(), "a");
+
+    assertThatThrownBy(() -> sim.upgrade(NEW)).hasMessageContainingAll("desk.fee", "kind");
+
+    sim.advance(Duration.ofHours(2));
+    sim.upgrade(NEW);
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  record Bank() {
+    record Charge() implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return CompletableFuture.completedFuture("c");
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String charge, Attempt attempt) {
+        return CompletableFuture.completedFuture("r");
+      }
+    }
+  }
+
+  record NextBank() {
+    record Charge() implements Action<NextBank, String> {
+      @Override
+      public CompletionStage<String> run(NextBank bank, Attempt attempt) {
+        return CompletableFuture.completedFuture("c");
+      }
+    }
+  }
+
+  /** Does the work, waits that long, and does it again. */
+  private static <R> Saga<String, R> twice(Work<R> work, Duration wait) {
+    return Saga.of(
+        "buy",
+        String.class,
+        plan -> {
+          plan.step("first", (in, done) -> work);
+          plan.awaitSignalOrContinue("go", Boolean.class, wait);
+          return plan.step("second", (in, done) -> work);
+        });
+  }
+
+  @Test
+  void anActionKeepsItsUndoWhileASagaMayNeedIt() {
+    Saga<String, String> buy = twice(new Bank.Charge(), Duration.ofDays(1));
+    Sim sim = Sim.of(OLD.saga(buy).service(Service.of("bank", Bank.class, new Bank())));
+    sim.start(buy, "a", "");
+
+    assertThatThrownBy(
+            () ->
+                sim.upgrade(
+                    OLD.saga(buy).service(Service.of("bank", NextBank.class, new NextBank()))))
+        .hasMessageContainingAll("action bank.charge", "kind");
+  }
+
+  private static final Saga<String, Void> RESERVING =
+      twice(new Old.Reserve().to("a"), Duration.ofSeconds(5));
+
+  record Shopper(int visits) {
+    @Exposed
+    record Visit() implements Event<Shopper> {
+      @Override
+      public Shopper apply(Shopper shopper, Turn<Shopper> turn) {
+        turn.start(RESERVING, "s" + shopper.visits, "");
+        turn.schedule("next", turn.now().plusSeconds(1), this);
+        return new Shopper(shopper.visits + 1);
+      }
+    }
+  }
+
+  @Test
+  void aStepsHandlerIsReplacedUnderLoadAndASlowRollUndoesNoSaga() throws Exception {
+    Sim sim = Sim.of(OLD.object("shopper", new Shopper(0)).saga(RESERVING));
+    sim.send(new Shopper.Visit(), "a");
+    sim.advance(Duration.ofSeconds(2));
+
+    Deployment roll =
+        sim.deploy(
+            NEW.object("shopper", new Shopper(0))
+                .saga(twice(new New.Fee().to("a"), Duration.ofSeconds(5))));
+    sim.advance(Duration.ofMinutes(2));
+    roll.finish();
+    int started = sim.state(Shopper.class, "a").visits();
+    sim.advance(Duration.ofMinutes(2));
+
+    assertThat(IntStream.range(0, started).mapToObj(i -> sim.saga(RESERVING, "s" + i).status()))
+        .containsOnly(Status.COMPLETED);
+  }
+
+  @Test
+  void aSagaThatMeetsAMigratedValueOutlastsItsDeadline() {
+    Saga<String, Amount> quote =
+        Saga.of(
+            "quote",
+            String.class,
+            plan ->
+                plan.deadline(Duration.ofSeconds(10))
+                    .step("ask", (key, done) -> new Old.Quote().to(key)));
+    Cluster cluster = new Cluster(OLD.saga(quote), new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, EnumSet.noneOf(Fault.class), 1000));
+    Deployment roll =
+        new Deployment(
+            cluster,
+            caller,
+            cluster.app().migration(Amount.class, Euros.class, old -> new Amount(old.cents)));
+    roll.nextNode();
+    cluster.time().runFor(30_000);
+    List<Request> starts =
+        IntStream.range(0, 20)
+            .<Request>mapToObj(i -> Request.start("quote", "s" + i, Json.write("desk" + i), 0))
+            .toList();
+    starts.forEach(caller::expectSuccess);
+    cluster.time().runFor(2000);
+    assertThat(caller.stalled()).isNotEmpty();
+
+    cluster.time().runFor(60_000);
+    roll.finish();
+    cluster.time().runFor(5000);
+
+    assertThat(starts)
+        .map(start -> caller.expectSuccess(start).path("status").asString())
+        .containsOnly("completed");
+  }
+}
