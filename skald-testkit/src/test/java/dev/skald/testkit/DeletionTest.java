@@ -22,6 +22,7 @@ import dev.skald.api.Turn;
 import dev.skald.api.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,23 @@ class DeletionTest {
       }
     }
 
+    /** Its undo always deletes if the step opened the purse, and otherwise never. */
+    public record Use(boolean opens) implements Step<Purse> {
+      @Override
+      public Purse apply(Purse purse, Turn<Purse> turn) {
+        return new Purse(purse.coins + 1);
+      }
+
+      @Override
+      public Purse undo(Purse purse, Turn<Purse> turn) {
+        turn.send(new Fill(1), "undos");
+        if (opens) {
+          turn.delete();
+        }
+        return new Purse(purse.coins - 1);
+      }
+    }
+
     public record Discard() implements Step<Purse> {
       @Override
       public Purse apply(Purse purse, Turn<Purse> turn) {
@@ -155,6 +173,20 @@ class DeletionTest {
             return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
           });
 
+  public record Uses(List<String> joins, List<String> opens) {}
+
+  private static final Saga<Uses, Boolean> USE =
+      Saga.of(
+          "use",
+          Uses.class,
+          plan -> {
+            plan.all(
+                "join", (uses, done) -> uses.joins.stream().map(new Purse.Use(false)::to).toList());
+            plan.all(
+                "open", (uses, done) -> uses.opens.stream().map(new Purse.Use(true)::to).toList());
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
   private static Result<Boolean> addAndWait(Plan<Change> plan, Duration wait) {
     plan.all(
         "add",
@@ -170,6 +202,7 @@ class DeletionTest {
         .saga(RETIRE)
         .saga(RASH)
         .saga(TOUR)
+        .saga(USE)
         .saga(BRIEF);
   }
 
@@ -259,6 +292,66 @@ class DeletionTest {
   }
 
   @Test
+  void anUndoDeletesThoughASagaThatHoldsItsObjectWaitsToDeleteAnother() throws Refusal {
+    SagaRun<?> a = use("a", List.of(), List.of("p"));
+    SagaRun<?> b = use("b", List.of("p"), List.of("q"));
+    SagaRun<?> c = use("c", List.of("q"), List.of());
+
+    for (SagaRun<?> run : List.of(b, a, c)) {
+      run.cancel();
+      sim.advance(Duration.ofSeconds(1));
+    }
+
+    List.of(a, b, c).forEach(run -> assertThat(run.await()).isEqualTo(COMPENSATED));
+    assertDeleted();
+    assertUndos(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 900})
+  void anUndoDeletesThoughEarlierStepsOfItsSagaHoldTheObject(int earlier) throws Refusal {
+    SagaRun<?> run = use("a", Collections.nCopies(earlier, "p"), List.of("p"));
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertDeleted();
+    assertUndos(earlier + 1);
+  }
+
+  @Test
+  void butNotIfItDecidesOtherwiseOnceTheyAreUndone() {
+    SagaRun<?> run = start(CHANGE, "a", 5L, -15L, 5L);
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
+  }
+
+  @Test
+  void sagasThatHoldWhatEachOtherOpenedDeleteBothWhateverFails() {
+    Sim.explore(
+        10,
+        DeletionTest::app,
+        faulty -> {
+          faulty.send(new Purse.Fill(0), "p");
+          faulty.send(new Purse.Fill(0), "q");
+          List<SagaRun<?>> both =
+              List.of(
+                  faulty.start(USE, "a", new Uses(List.of("p"), List.of("q"))),
+                  faulty.start(USE, "b", new Uses(List.of("q"), List.of("p"))));
+          faulty.advance(Duration.ofSeconds(20));
+
+          both.forEach(SagaRun::cancel);
+
+          both.forEach(run -> assertThat(run.await()).isEqualTo(COMPENSATED));
+          assertThat(faulty.call(new Purse.Exists(), "p")).isFalse();
+          assertThat(faulty.call(new Purse.Exists(), "q")).isFalse();
+        });
+  }
+
+  @Test
   void sagasWhoseUndosWouldDeleteTwoObjectsInOppositeOrdersBothEnd() {
     Sim.explore(
         20,
@@ -306,5 +399,16 @@ class DeletionTest {
   private void assertDeleted() throws Refusal {
     assertThat(sim.state(Purse.class, "p").coins).isZero();
     assertThat(sim.call(new Purse.Exists(), "p")).isFalse();
+  }
+
+  private SagaRun<?> use(String id, List<String> joins, List<String> opens) {
+    SagaRun<?> run = sim.start(USE, id, new Uses(joins, opens));
+    sim.advance(Duration.ofSeconds(10));
+    return run;
+  }
+
+  private void assertUndos(int count) {
+    sim.advance(Duration.ofSeconds(5));
+    assertThat(sim.state(Purse.class, "undos").coins).isEqualTo(count);
   }
 }

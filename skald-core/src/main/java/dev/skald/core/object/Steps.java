@@ -14,7 +14,6 @@ import dev.skald.core.object.Taken.StepId;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
-import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
@@ -34,6 +33,7 @@ final class Steps {
   private final Outbox outbox;
   private final StepKeys keys;
   private final Parking parking;
+  private final Undos undos;
 
   Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
     this.parking = parking;
@@ -41,6 +41,7 @@ final class Steps {
     this.turns = turns;
     this.outbox = outbox;
     this.keys = keys;
+    undos = new Undos(context, turns, keys);
   }
 
   void apply(Envelope.Step step) {
@@ -178,24 +179,11 @@ final class Steps {
       keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
       withdrawIfParked(undo);
     } else if (taken.object() != null) {
-      ObjectRow object = ObjectRow.load(context.rows, undo.to());
       try {
-        Turns.Done done = reverse(object, undo, taken);
-        if (done.turn().deletes() && !spareOtherSteps(undo, done.turn())) {
+        if (!undos.run(undo, key, taken)) {
           putOff(undo, key, taken);
           return;
         }
-        keys.replace(key, Taken.CLOSED);
-        turns.apply(
-            object,
-            done,
-            entry(
-                undo.saga(),
-                undo.key(),
-                taken.handler(),
-                taken.body(),
-                Entry.Verdict.UNDONE,
-                Bytes.EMPTY));
       } catch (Refusal | Failure failure) {
         reply(undo, Envelope.StepReply.Kind.UNDO_FAILED, Failure.reasonOf(failure));
         return;
@@ -217,39 +205,6 @@ final class Steps {
 
   private void reply(Envelope.Undo undo, Envelope.StepReply.Kind kind, byte[] reason) {
     outbox.post(new Envelope.StepReply(undo.saga(), undo.key(), kind, "", reason));
-  }
-
-  @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
-  private Turns.Done reverse(ObjectRow object, Envelope.Undo undo, Taken taken)
-      throws Refusal, Failure {
-    Handler handler = turns.handler(object.address, taken.handler());
-    return turns.runUnguarded(
-        object,
-        handler,
-        UserCode.inputOf("undo", taken.body(), taken.result()),
-        (state, turn) -> {
-          Object message = handler.codec().fromStore(taken.body());
-          turn.inEpoch(undo.epoch());
-          return handler.kind() == Handler.Kind.STEP
-              ? ((Step<Object>) message).undo(state, turn)
-              : ((StepWithResult<Object, Object>) message)
-                  .undo(state, handler.resultCodec().fromStore(taken.result()), turn);
-        });
-  }
-
-  /**
-   * Returns false if an undo that would delete must wait for other sagas' steps on its object. It
-   * must not wait for its own saga, or for one that waits in turn, so it leaves the deletion to
-   * them.
-   */
-  private boolean spareOtherSteps(Envelope.Undo undo, BufferedTurn turn) throws Failure {
-    StepId own = new StepId(undo.to().hash(), undo.key());
-    if (!keys.anyUndoable(undo.to(), (step, other) -> !step.equals(own))) {
-      return true;
-    }
-    turn.keepObject();
-    return !keys.anyUndoable(
-        undo.to(), (step, other) -> step.nonce() != own.nonce() && !other.waiting());
   }
 
   /** Makes the undo wait. Only the first reply says so, since that has the saga mark its steps. */

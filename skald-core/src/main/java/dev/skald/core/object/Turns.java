@@ -93,6 +93,14 @@ final class Turns {
     return handler;
   }
 
+  /** Fails a handler that takes a result where an earlier build stored none. */
+  static void requireResult(Handler handler, byte[] stored) throws Failure {
+    if (stored.length == 0 && !handler.resultCodec().type().hasRawClass(Void.class)) {
+      throw Failure.wrongBuild(
+          "in this build, " + handler.name() + " takes a result, but none was stored");
+    }
+  }
+
   /** Runs a stored event. {@code cause} tells its turn what has led to it. */
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
   Done runEvent(ObjectRow object, Handler handler, byte[] body, UnaryOperator<BufferedTurn> cause)
