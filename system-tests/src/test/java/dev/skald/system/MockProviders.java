@@ -13,8 +13,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
@@ -27,7 +30,11 @@ import tools.jackson.databind.JsonNode;
  *   <li>{@code DECLINED}: the card is declined.
  *   <li>{@code LOST}: each request's answer is lost, and its first repeat finds it in progress.
  *   <li>{@code BROKEN}: Stripe stores a 500.
- *   <li>{@code PENDING}: PayPal's capture is pending at first.
+ *   <li>{@code PENDING}: PayPal's capture, or Stripe's refund, is pending at first.
+ *   <li>{@code ERROR}: Adyen's result is an error, or PayPal's payer must act.
+ *   <li>{@code GONE}: PayPal has no such order.
+ *   <li>{@code TWO}: PayPal's order has a second unit, which is captured.
+ *   <li>{@code HALF}: it has a second unit, which is declined.
  *   <li>{@code FAILED}: PayPal completes the order, with a capture that was declined.
  * </ul>
  */
@@ -55,6 +62,7 @@ final class MockProviders implements AutoCloseable {
   final List<Throwable> mistakes = new CopyOnWriteArrayList<>();
 
   private final Map<String, Stored> byKey = new HashMap<>();
+  private final Set<String> lookedUp = new HashSet<>();
   private final HttpServer server;
 
   MockProviders() throws IOException {
@@ -82,7 +90,9 @@ final class MockProviders implements AutoCloseable {
               ? adyen(path, headers, body)
               : path.startsWith("/v2/") || path.equals("/v1/oauth2/token")
                   ? paypal(path, headers, body)
-                  : stripe(path, headers, body);
+                  : path.startsWith("/v1/refunds/")
+                      ? stripeRefund(path)
+                      : stripe(path, headers, body);
       if (!answer.equals(LOST)) {
         byte[] json = Json.write(answer.body);
         exchange.sendResponseHeaders(answer.status, json.length);
@@ -143,7 +153,10 @@ final class MockProviders implements AutoCloseable {
         stripeError(409, "idempotency_key_in_use"),
         () -> {
           if (path.equals("/v1/refunds")) {
-            return moved("-" + form.get("payment_intent"), stripeObject("re_1", "refund"));
+            String payment = String.valueOf(form.get("payment_intent"));
+            return payment.contains("PENDING")
+                ? () -> pendingRefund(payment)
+                : moved("-" + payment, stripeObject("re_1", "refund"));
           }
           assertThat(path).isEqualTo("/v1/payment_intents");
           assertThat(form)
@@ -159,6 +172,18 @@ final class MockProviders implements AutoCloseable {
           }
           return moved("+" + id, stripeObject(id, "payment_intent"));
         });
+  }
+
+  /** A pending refund succeeds at the second look. */
+  private Answer stripeRefund(String path) {
+    String payment = path.substring("/v1/refunds/re_".length());
+    return lookedUp.add(payment)
+        ? pendingRefund(payment)
+        : moved("-" + payment, stripeObject("re_" + payment, "refund")).get();
+  }
+
+  private static Answer pendingRefund(String payment) {
+    return new Answer(200, Map.of("id", "re_" + payment, "status", "pending"));
   }
 
   private static Answer stripeObject(String id, String kind) {
@@ -189,6 +214,9 @@ final class MockProviders implements AutoCloseable {
           assertThat(request.at("/amount/value").asLong()).isEqualTo(1500);
           assertThat(request.propertyNames()).contains("paymentMethod", "returnUrl");
           String id = "psp_" + request.path("reference").asString();
+          if (id.contains("ERROR")) {
+            return () -> new Answer(200, Map.of("resultCode", "Error"));
+          }
           return id.contains("DECLINED")
               ? () -> new Answer(200, Map.of("resultCode", "Refused", "refusalReason", "Refused"))
               : moved(
@@ -222,21 +250,36 @@ final class MockProviders implements AutoCloseable {
           String id = "cap_" + subject;
           if (id.contains("DECLINED")) {
             return () -> paypalError(422, "INSTRUMENT_DECLINED");
-          } else if (id.contains("FAILED")) {
-            return () -> paypalOrder(id, "DECLINED");
+          } else if (id.contains("ERROR")) {
+            return () -> paypalError(422, "PAYER_ACTION_REQUIRED");
+          } else if (id.contains("GONE")) {
+            return () -> paypalError(404, "INVALID_RESOURCE_ID");
           }
-          ledger.add("+" + id);
+          Map<String, Boolean> paid = new TreeMap<>(Map.of(id, !id.contains("FAILED")));
+          if (id.contains("TWO") || id.contains("HALF")) {
+            paid.put(id + "2", id.contains("TWO"));
+          }
+          paid.keySet().stream().filter(paid::get).forEach(capture -> ledger.add("+" + capture));
           int[] asked = {0};
           return () ->
-              paypalOrder(id, id.contains("PENDING") && asked[0]++ == 0 ? "PENDING" : "COMPLETED");
+              paypalOrder(
+                  paid, id.contains("PENDING") && asked[0]++ == 0 ? "PENDING" : "COMPLETED");
         });
   }
 
-  private static Answer paypalOrder(String capture, String status) {
-    Object payments = Map.of("captures", List.of(Map.of("id", capture, "status", status)));
-    return new Answer(
-        201,
-        Map.of("status", "COMPLETED", "purchase_units", List.of(Map.of("payments", payments))));
+  /**
+   * {@code paid} has each unit's capture, and says whether that has {@code status} or was declined.
+   */
+  private static Answer paypalOrder(Map<String, Boolean> paid, String status) {
+    List<?> units =
+        paid.entrySet().stream()
+            .map(
+                each ->
+                    Map.of("id", each.getKey(), "status", each.getValue() ? status : "DECLINED"))
+            .map(capture -> Map.of("payments", Map.of("captures", List.of(capture))))
+            .toList();
+    boolean mixed = Set.copyOf(paid.values()).size() > 1;
+    return new Answer(mixed ? 207 : 201, Map.of("status", "COMPLETED", "purchase_units", units));
   }
 
   private static Answer paypalError(int status, String issue) {

@@ -59,8 +59,25 @@ public final class Recipes {
     sell("adyen", "LOSTDECLINED", "compensated");
     sell("paypal", "PENDING", "completed", "+");
     sell("paypal", "LOSTFAILED", "compensated");
+    sell("adyen", "ERROR", "compensated");
+    sell("paypal", "ERROR", "compensated");
+    sell("paypal", "GONE", "compensated");
+    sell("stripe", "PENDINGUNDONE", "compensated", "+", "-");
     stripeCompletesAChargeAfterItsStored500();
     assertThat(providers.ledger).containsExactlyElementsOf(expected);
+    sellTwoUnits("TWO", "completed", "+%s", "+%s2");
+    sellTwoUnits("LOSTTWOUNDONE", "compensated", "+%s", "+%s2", "-%s", "-%s2");
+    sellTwoUnits("FAILEDTWO", "compensated", "+%s2", "-%s2");
+    sellTwoUnits("LOSTHALF", "compensated", "+%s", "-%s");
+  }
+
+  /** Each movement has {@code %s} for the first unit's capture. Refunds come in any order. */
+  private void sellTwoUnits(String order, String end, String... movements) throws Exception {
+    providers.ledger.clear();
+    assertThat(endOf("paypal", order)).as(order).isEqualTo(end);
+    assertThat(providers.ledger)
+        .map(movement -> movement.replace("cap_" + order, "%s"))
+        .containsExactlyInAnyOrder(movements);
   }
 
   private void sell(String provider, String order, String end, String... movements)
