@@ -3,7 +3,9 @@ package dev.skald.api;
 import static java.net.URLEncoder.encode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.net.URI;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,15 +24,43 @@ public final class Http {
 
   /**
    * A POST of {@code fields} as an HTML form. They are sorted by name, so that equal maps give
-   * equal bodies.
+   * equal bodies. A number is written with no exponent.
+   *
+   * @throws IllegalArgumentException if a value has no text of its own, as a list or an {@code
+   *     Optional} has none
    */
   public static Request form(URI uri, Map<String, ?> fields) {
     StringJoiner body = new StringJoiner("&");
     new TreeMap<String, Object>(Map.copyOf(fields))
         .forEach(
-            (name, value) -> body.add(encode(name, UTF_8) + "=" + encode(value.toString(), UTF_8)));
+            (name, value) ->
+                body.add(encode(name, UTF_8) + "=" + encode(textOf(name, value), UTF_8)));
     return post(uri, body.toString().getBytes(UTF_8))
         .header("Content-Type", "application/x-www-form-urlencoded");
+  }
+
+  private static String textOf(String field, Object value) {
+    String text = value.toString();
+    if (value instanceof BigDecimal decimal) {
+      return decimal.toPlainString();
+    }
+    boolean floats = value instanceof Double || value instanceof Float;
+    if (floats && Double.isFinite(((Number) value).doubleValue())) {
+      return text.contains("E") ? new BigDecimal(text).stripTrailingZeros().toPlainString() : text;
+    }
+    // These are how Java prints an object, an array, a record and an Optional.
+    Class<?> type = value.getClass();
+    boolean describesItself =
+        !(value instanceof CharSequence)
+            && (text.startsWith(type.getName() + "@")
+                || text.startsWith(type.getSimpleName() + "[")
+                || text.equals(type.getSimpleName() + ".empty"));
+    if (floats || describesItself || value instanceof Collection<?> || value instanceof Map<?, ?>) {
+      throw new IllegalArgumentException(
+          "The form's field %s has a %s that is no single value. Give it as text, and each part of it as a field of its own"
+              .formatted(field, type.getSimpleName()));
+    }
+    return text;
   }
 
   /** A GET. */

@@ -6,14 +6,18 @@ import dev.skald.api.Http;
 import dev.skald.model.catalog.TraceContext;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
+import java.nio.charset.Charset;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request that an action has built into what its service is sent. */
 public final class Outgoing {
   static final String CONTENT_TYPE = "Content-Type";
   static final String JSON = "application/json";
+  private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s;\"]+)");
 
   private Outgoing() {}
 
@@ -26,9 +30,20 @@ public final class Outgoing {
     return switch (request.body()) {
       case null -> Bytes.EMPTY;
       case byte[] raw -> raw.clone();
-      case String text when header(request, CONTENT_TYPE) != null -> text.getBytes(UTF_8);
+      case String text when header(request, CONTENT_TYPE) != null ->
+          inCharset(text, contentType(request));
       case Object value -> Json.writeForService(value);
     };
+  }
+
+  /** Throws IllegalArgumentException if the type's charset is unknown, or lacks a character. */
+  private static byte[] inCharset(String text, String contentType) {
+    Matcher declared = CHARSET.matcher(contentType);
+    Charset charset = declared.find() ? Charset.forName(declared.group(1)) : UTF_8;
+    if (!charset.equals(UTF_8) && !charset.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("The request's body can't be written in " + charset);
+    }
+    return text.getBytes(charset);
   }
 
   /** That of the {@link #body}, or empty. */
