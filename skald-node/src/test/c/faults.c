@@ -1,6 +1,7 @@
 // Preloaded into a JVM, it fails chosen file operations under $FAULT_ROOT. The program steers it by
 // calling access() on paths that do not exist:
 //   /skald-fault/arm/SKIP/COUNT/ERRNO/KIND  lets SKIP operations of that kind (or "any") pass, and fails the next COUNT
+//   /skald-fault/again/GAP                  also fails one more, after GAP others have passed
 //   /skald-fault/seen/N                     succeeds if at least N have been made since then
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -14,7 +15,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-static _Atomic long seen, skip, count;
+static _Atomic long seen, skip, count, again;
 static _Atomic int error;
 static char chosen[32];
 
@@ -23,7 +24,7 @@ static int fails(const char *kind, const char *path) {
   if (!count || !root || strncmp(path, root, strlen(root)) || strstr(path, "/LOG")) return 0;
   if (strcmp(chosen, "any") && strcmp(chosen, kind)) return 0;
   long number = seen++;
-  if (number < skip || number >= skip + count) return 0;
+  if (number != again && (number < skip || number >= skip + count)) return 0;
   fprintf(stderr, "failing %s of %s\n", kind, path);
   errno = error;
   return 1;
@@ -86,7 +87,11 @@ int access(const char *path, int mode) {
   if (sscanf(path, "/skald-fault/arm/%ld/%ld/%d/%31s", &first, &many, &number, kind) == 4) {
     count = 0;
     strcpy(chosen, kind);
-    seen = 0, skip = first, error = number, count = many;
+    seen = 0, again = -1, skip = first, error = number, count = many;
+    return 0;
+  }
+  if (sscanf(path, "/skald-fault/again/%ld", &many) == 1) {
+    again = skip + count + many;
     return 0;
   }
   if (sscanf(path, "/skald-fault/seen/%ld", &many) == 1) return seen >= many ? 0 : -1;

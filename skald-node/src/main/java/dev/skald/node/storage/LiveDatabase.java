@@ -10,6 +10,7 @@ import dev.skald.node.storage.rocks.DamagedFilesException;
 import dev.skald.node.storage.rocks.Database;
 import dev.skald.node.storage.rocks.Ingestion;
 import dev.skald.node.storage.rocks.KeyFilters;
+import dev.skald.node.storage.rocks.ManifestSwitch;
 import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -378,6 +379,7 @@ final class LiveDatabase {
       folder.switchToStaged(replaced);
     }
     Ingestion.withdrawIfFailed(folder.path, settings);
+    ManifestSwitch.undoIfFailed(folder.path, settings);
     Database open = open(Database.Mode.READ);
     database = open;
     return open;

@@ -30,6 +30,9 @@ final class FileFaults {
   /** They leave more tables than RocksDB opens at its start. */
   private static final int FIRST_ROUNDS = 7;
 
+  /** More syncs than a compaction makes, with a change of manifest. */
+  private static final int WIDEST_GAP = 8;
+
   private static final long EXPIRY = 20_000;
 
   private final TestLoop loop = new TestLoop();
@@ -43,19 +46,23 @@ final class FileFaults {
   private Log log;
   private long index;
 
+  /** Whether the tables of expiring rows overlap, so that an erasure rewrites those too. */
+  private boolean overlapping;
+
   private FileFaults(Path data) {
     this.data = data;
   }
 
   /**
-   * Takes a folder, and then "full", "new", or "sweep" with a seed and the step between failed
-   * calls.
+   * Takes a folder, and then "full", "new", "pairs" with a range of syncs, or "sweep" with a seed
+   * and the step between failed calls.
    */
   public static void main(String[] args) throws IOException {
     Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> fail(failure));
     Path data = Path.of(args[0], "data");
     NodeStorage.format(data, "c", 0, List.of());
     FileFaults first = new FileFaults(data);
+    first.overlapping = args[1].equals("pairs");
     first.start();
     for (int round = 0; round < FIRST_ROUNDS; round++) {
       first.commit();
@@ -70,6 +77,10 @@ final class FileFaults {
     }
     first.storage.close();
     Path original = Files.move(data, Path.of(args[0], "original"));
+    if (args[1].equals("pairs")) {
+      first.failPairsOfSyncs(original, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+      return;
+    }
     Random random = new Random(Long.parseLong(args[2]));
     int every = Integer.parseInt(args[3]);
     int trials = 0;
@@ -89,15 +100,7 @@ final class FileFaults {
     int count = List.of(1, 1, 2, 6).get(random.nextInt(4));
     int error = List.of(EIO, EIO, EMFILE, ENOSPC).get(random.nextInt(4));
     System.err.printf("Trial of %d calls after %d, with error %d%n", count, skip, error);
-    Folders.delete(data);
-    try (Stream<Path> files = Files.walk(original)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, data.resolve(original.relativize(file)));
-      }
-    }
-    FileFaults run = new FileFaults(data);
-    run.model.map.putAll(model.map);
-    run.index = index;
+    FileFaults run = copyOf(original);
     arm(skip, count, error, "any");
     run.work();
     boolean reached = reached(skip);
@@ -110,6 +113,42 @@ final class FileFaults {
     run.checkLog();
     run.storage.close();
     return reached;
+  }
+
+  private FileFaults copyOf(Path original) throws IOException {
+    Folders.delete(data);
+    try (Stream<Path> files = Files.walk(original)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, data.resolve(original.relativize(file)));
+      }
+    }
+    FileFaults run = new FileFaults(data);
+    run.model.map.putAll(model.map);
+    run.index = index;
+    return run;
+  }
+
+  /** Fails each of these syncs of an erasure, together with each of the next few. */
+  private void failPairsOfSyncs(Path original, int from, int to) throws IOException {
+    for (int skip = from; skip < to; skip++) {
+      for (int gap = 0; gap < WIDEST_GAP; gap++) {
+        System.err.printf("Trial of the syncs after %d and %d more%n", skip, gap);
+        FileFaults run = copyOf(original);
+        run.start();
+        arm(skip, 1, EIO, "sync");
+        assertThat(new File("/skald-fault/again/" + gap).canRead()).isTrue();
+        run.store.upkeep.erase();
+        arm(0, 0, 0, "any");
+        run.check(run.store);
+        run.storage.close();
+        run.start();
+        run.check(run.store);
+        run.commit();
+        assertThat(run.store.upkeep.erase()).isTrue();
+        run.check(run.store);
+        run.storage.close();
+      }
+    }
   }
 
   private static void arm(int skip, int count, int error, String kind) {
@@ -204,6 +243,9 @@ final class FileFaults {
             .put(key(2, index), value(100 * EXPIRY, 20))
             .put(key(4, index), value(index, 100))
             .put(key(4, 0), value(index, 100));
+    if (overlapping) {
+      rows.put(key(2, 1000 - index), value(100 * EXPIRY, 20));
+    }
     model.map.putAll(rows.map);
     if (index == 1) {
       rows.put(journalKey(2, 1), value(EXPIRY, 100)).put(key(3, 1), value(EXPIRY, 20));

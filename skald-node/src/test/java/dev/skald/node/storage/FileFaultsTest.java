@@ -61,6 +61,11 @@ class FileFaultsTest {
     run(2, "new");
   }
 
+  @Test
+  void norDoTwoFailedSyncsInOneErasure() throws Exception {
+    run(10, "pairs", 0, Integer.getInteger("faults.pairs", 4));
+  }
+
   private void run(int minutes, Object... args) throws Exception {
     Path root = temp.toRealPath();
     List<String> command = new ArrayList<>();
@@ -72,7 +77,11 @@ class FileFaultsTest {
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
     builder.environment().put("LD_PRELOAD", tools + "/faults.so");
-    builder.environment().put("FAULT_ROOT", root.resolve("data").toString());
+    builder
+        .environment()
+        .put(
+            "FAULT_ROOT",
+            root.resolve(args[0].equals("pairs") ? "data/stores" : "data").toString());
     Process process = builder.start();
     try {
       boolean well = process.waitFor(minutes, TimeUnit.MINUTES) && process.exitValue() == 0;

@@ -112,8 +112,7 @@ public final class Ingestion {
     return false;
   }
 
-  private static boolean isWhole(Path folder, RocksSettings settings)
-      throws IOException, RocksDBException {
+  static boolean isWhole(Path folder, RocksSettings settings) throws IOException, RocksDBException {
     try {
       Database.inspect(folder, settings, Position.NONE).close();
       return true;
