@@ -39,6 +39,11 @@ final class Trios {
   private final Map<Integer, List<Set<Integer>>> neighbours = new HashMap<>();
 
   private final Map<List<String>, Set<Integer>> sparesByDomain = new HashMap<>();
+  private final FailureDomains failureDomains = new FailureDomains();
+
+  /** The domains that are so large that each trio can have only one node from outside. */
+  private final List<FailureDomains.Domain> dominant = new ArrayList<>();
+
   private int tolerance = NONE;
 
   /** Prefers the {@code earlier} trios to any others. */
@@ -52,6 +57,11 @@ final class Trios {
 
   /** Takes a node that is to hold replicas. */
   void enrol(int member) {
+    failureDomains.add(state.nodes().get(member));
+    makeSpare(member);
+  }
+
+  private void makeSpare(int member) {
     NodeSpec node = state.nodes().get(member);
     List<Set<Integer>> domains = new ArrayList<>();
     for (List<String> domain :
@@ -76,7 +86,8 @@ final class Trios {
 
   /**
    * Forms one more trio, or says that it is done. It accepts worse separation only while most nodes
-   * are spare, since a zone with so few nodes would give each over twice its share.
+   * are spare, since a zone with so few nodes would give each over twice its share. It begins again
+   * if that would leave a trio within one domain.
    */
   boolean formNext() {
     if (spares.size() < SIZE) {
@@ -86,13 +97,21 @@ final class Trios {
     while (trio.size() < SIZE) {
       trio.add(bestToJoin(trio));
     }
-    if (state.clashes(trio) <= tolerance) {
+    boolean mostAreSpare = spares.size() > SIZE * all.size();
+    FailureDomains.Domain confining = failureDomains.confining(trio);
+    if (confining != null) {
+      if (!mostAreSpare || dominant.contains(confining)) {
+        return false;
+      }
+      dominant.add(confining);
+      disband();
+    } else if (state.clashes(trio) <= tolerance) {
       form(trio);
-    } else if (spares.size() > SIZE * all.size()) {
+    } else if (mostAreSpare) {
       // The search is greedy, and must not undercut what an earlier plan has found.
       tolerance =
           existing.keySet().stream()
-              .filter(spares::containsAll)
+              .filter(this::mayKeep)
               .mapToInt(state::clashes)
               .reduce(state.clashes(trio), Math::min);
       keepExisting();
@@ -102,11 +121,34 @@ final class Trios {
     return true;
   }
 
+  private void disband() {
+    spares.clear();
+    neighbours.keySet().stream().sorted().toList().forEach(this::makeSpare);
+    all.clear();
+    Arrays.fill(trioOf, NONE);
+    tolerance = NONE;
+  }
+
+  private boolean mayKeep(List<Integer> nodes) {
+    return spares.containsAll(nodes)
+        && failureDomains.confining(nodes) == null
+        && dominant.stream().allMatch(domain -> failureDomains.outside(domain, nodes) <= 1);
+  }
+
+  /** For how many dominant domains the node would be the trio's second from outside. */
+  private int waste(int node, List<Integer> trio) {
+    int waste = 0;
+    for (FailureDomains.Domain domain : dominant) {
+      waste += failureDomains.outside(domain, List.of(node)) * failureDomains.outside(domain, trio);
+    }
+    return waste;
+  }
+
   private void keepExisting() {
     List<Map.Entry<List<Integer>, Double>> sets = new ArrayList<>(existing.entrySet());
     sets.sort(Comparator.comparingLong(set -> -rounded(set.getValue())));
     for (Map.Entry<List<Integer>, Double> set : sets) {
-      if (spares.containsAll(set.getKey()) && state.clashes(set.getKey()) <= tolerance) {
+      if (mayKeep(set.getKey()) && state.clashes(set.getKey()) <= tolerance) {
         form(set.getKey());
       }
     }
@@ -125,7 +167,12 @@ final class Trios {
       }
       List<Set<Integer>> near = neighbours.getOrDefault(node, List.of());
       long[] rank = {
-        clashes, -near.get(0).size(), -rounded(shared), -near.get(1).size(), -near.get(2).size()
+        waste(node, trio),
+        clashes,
+        -near.get(0).size(),
+        -rounded(shared),
+        -near.get(1).size(),
+        -near.get(2).size()
       };
       if (Arrays.compare(rank, bestRank) < 0 && !trio.contains(node)) {
         best = node;
@@ -173,7 +220,8 @@ final class Trios {
 
   /** How much more fate these nodes share than a trio may. */
   int crowding(List<Integer> nodes) {
-    return Math.max(0, state.clashes(nodes) - tolerance);
+    return Math.max(
+        failureDomains.confining(nodes) == null ? 0 : 1, state.clashes(nodes) - tolerance);
   }
 
   /** Whether these nodes are of more than one trio. */

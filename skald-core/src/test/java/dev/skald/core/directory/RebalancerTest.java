@@ -9,10 +9,13 @@ import dev.skald.core.directory.PaperCluster.Site;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebalancerTest {
   @Test
@@ -166,6 +169,34 @@ class RebalancerTest {
     cluster.settle();
 
     assertThat(cluster.fullest()).isLessThan(1.15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zone", "rack", "machine"})
+  void everyShardKeepsACopyOutsideTheLargestDomain(String domain) {
+    for (String others : List.of("b", "bc", "bb", "bcd", "bbbbbccccc")) {
+      IntFunction<String> name = n -> n < others.length() ? others.substring(n, n + 1) : "a";
+      IntFunction<Site> sites =
+          n ->
+              switch (domain) {
+                case "zone" -> new Site(name.apply(n), "", "m" + n);
+                case "rack" -> new Site("z", name.apply(n), "m" + n);
+                default -> new Site("", "", name.apply(n));
+              };
+      PaperCluster grown = new PaperCluster(others.length() + 2, sites);
+      for (int size = others.length() + 3; size <= 6 * others.length(); size++) {
+        grown.growTo(size);
+        grown.settle();
+        for (PaperCluster cluster : List.of(grown, new PaperCluster(size, sites))) {
+          assertThat(cluster.topology.shards())
+              .as("%d nodes with %s", size, others)
+              .allMatch(shard -> shard.nodes().stream().map(name::apply).distinct().count() > 1);
+          cluster.settle();
+          cluster.failOver();
+          assertThat(cluster.settle()).isZero();
+        }
+      }
+    }
   }
 
   @Test
