@@ -159,7 +159,10 @@ final class SegmentCatalog {
     closedUpTo = sequence;
   }
 
-  /** Has these segments trimmed once the stores hold their entries, whatever peers may lack. */
+  /**
+   * Has these segments trimmed once the stores hold their entries, unless an outrun peer lacks
+   * them.
+   */
   synchronized void erase(long sequence) {
     erasedUpTo = Math.min(sequence, closedUpTo);
   }
@@ -178,7 +181,7 @@ final class SegmentCatalog {
     List<Segment> trimmed = new ArrayList<>();
     while (segments.size() > 1
         && (mustGo(segments.getFirst())
-            ? canGo(segments.getFirst(), false, false)
+            ? canGo(segments.getFirst(), false, weight <= room / 2)
             : weight > allowance
                 && canGo(segments.getFirst(), weight <= wantedAllowance, weight <= room / 2))) {
       Segment oldest = segments.removeFirst();

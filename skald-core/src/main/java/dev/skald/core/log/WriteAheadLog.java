@@ -118,7 +118,8 @@ public final class WriteAheadLog {
 
   /**
    * Has closed segments deleted as soon as the stores hold their entries, even if a peer lacks
-   * them. Call it until it says that they are gone.
+   * them, unless that has been {@linkplain Log#setPeerOutrun outrun}. Call it until it says that
+   * they are gone.
    */
   public boolean erase(long closed) {
     shared.catalog().erase(closed);

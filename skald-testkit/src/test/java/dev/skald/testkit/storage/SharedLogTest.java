@@ -152,6 +152,26 @@ class SharedLogTest {
   }
 
   @Test
+  void erasureWaitsForAnOutrunPeerAndNoLonger() {
+    idle.trim(1, 1);
+    busy.setPeerOutrun(true);
+    appendAndRelease(10, 0);
+    eraseThrice();
+    assertThat(busy.firstIndex()).isOne();
+
+    busy.setPeerOutrun(false);
+    eraseThrice();
+    assertThat(busy.firstIndex()).isGreaterThan(10);
+  }
+
+  private void eraseThrice() {
+    for (int pass = 0; pass < 3; pass++) {
+      disk.eraseLog();
+      time.settle();
+    }
+  }
+
+  @Test
   void aFullDiskStallsWritesUntilThereIsRoom() {
     append(busy, 3);
     disk.setFull(true);
