@@ -37,11 +37,15 @@ public final class S3Provider implements ObjectStore.Provider {
                         // Such as for a listing that breaks off.
                         .retryStrategy(retry -> retry.retryOnException(SdkClientException.class))
                         .apiCallAttemptTimeout(Duration.ofMinutes(2)))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(Duration.ofSeconds(5))
-                    .socketTimeout(Duration.ofSeconds(30))
-                    .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+            .httpClient(
+                new AbortableHttpClient(
+                    UrlConnectionHttpClient.builder()
+                        .connectionTimeout(Duration.ofSeconds(5))
+                        .socketTimeout(Duration.ofSeconds(30))
+                        .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false))
+                        .build()))
+            .dualstackEnabled(false)
+            .fipsEnabled(false)
             // Every compatible store takes these. Uploads carry a Content-MD5 instead.
             .forcePathStyle(true)
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))

@@ -6,15 +6,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /** A prefix of a bucket, for one thread. The client repeats requests that fail in passing. */
 final class S3Store implements ObjectStore {
   /** S3 takes 10,000 parts of at least 5 MiB, so a file may have 80 GiB. */
   private static final int PART_BYTES = 8 << 20;
+
+  private static final Pattern RANGE = Pattern.compile("bytes ([0-9]{1,18})-");
 
   private final S3Client client;
   private final BucketAddress address;
@@ -45,7 +53,8 @@ final class S3Store implements ObjectStore {
   public InputStream get(String path, String label) throws IOException {
     try {
       var stored = client.getObject(get -> get.bucket(address.bucket()).key(keyOf(path)));
-      long size = stored.response().contentLength();
+      Long length = stored.response().contentLength();
+      long size = length != null ? length : listedSize(path);
       var download = new Download(stored, size, at -> rest(path, stored.response().eTag(), at));
       return encryption.decrypt(download, size, label, urlOf(path));
     } catch (SdkException e) {
@@ -53,17 +62,50 @@ final class S3Store implements ObjectStore {
     }
   }
 
-  private InputStream rest(String path, String tag, long from) throws IOException {
+  /** Without a size, an answer that broke off could not be told from a damaged object. */
+  private long listedSize(String path) throws IOException {
+    return client
+        .listObjectsV2Paginator(list -> list.bucket(address.bucket()).prefix(keyOf(path)))
+        .contents()
+        .stream()
+        .filter(object -> object.key().equals(keyOf(path)) && object.size() != null)
+        .findFirst()
+        .orElseThrow(() -> new IOException("The store gives no size for " + urlOf(path)))
+        .size();
+  }
+
+  private InputStream rest(String path, @Nullable String tag, long from) throws IOException {
     try {
-      return client.getObject(
-          get ->
-              get.bucket(address.bucket())
-                  .key(keyOf(path))
-                  .ifMatch(tag)
-                  .range("bytes=" + from + "-"));
+      var rest =
+          client.getObject(
+              get ->
+                  get.bucket(address.bucket())
+                      .key(keyOf(path))
+                      .ifMatch(tag)
+                      .range("bytes=" + from + "-"));
+      try {
+        long start = startOf(rest.response(), from);
+        if (start > from || !Objects.equals(tag, rest.response().eTag())) {
+          throw new IOException("the store did not give the rest of it");
+        }
+        rest.skipNBytes(from - start);
+        return rest;
+      } catch (IOException e) {
+        rest.abort();
+        throw e;
+      }
     } catch (SdkException e) {
       throw failure("read", path, e);
     }
+  }
+
+  /** Where an answer to a request for a range begins. HTTP lets a server ignore the range. */
+  private static long startOf(GetObjectResponse answer, long asked) {
+    if (answer.sdkHttpResponse().statusCode() != HttpURLConnection.HTTP_PARTIAL) {
+      return 0;
+    }
+    Matcher range = RANGE.matcher(String.valueOf(answer.contentRange()));
+    return range.lookingAt() ? Long.parseLong(range.group(1)) : asked;
   }
 
   @Override

@@ -1,0 +1,12 @@
+# `restore` misread two answers that HTTP allows
+
+**Found by** an independent tester, with a gateway before the store. An object without `Content-Length` gave a `NullPointerException`. If `Range` was ignored after a break, a sound file was called damaged.
+
+**Cause.** `S3Store` took both for granted.
+
+**Fix.** A missing length comes from the listing. A resumed answer is read from where its status and `Content-Range` say that it begins, and must have the first one's `ETag`.
+The client is also told not to use dual-stack or FIPS endpoints, since AWS's variables for those made it refuse any endpoint.
+
+**Cost.** One more request for each object that has no length.
+
+**Test.** `GatewayTest`.

@@ -1,0 +1,82 @@
+package dev.skald.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.skald.node.backup.BucketAccess;
+import dev.skald.node.backup.ObjectStore;
+import dev.skald.node.config.BucketAddress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A store of one object, behind a gateway that answers in ways that HTTP allows. */
+class GatewayTest {
+  enum Habit {
+    SENDS_CHUNKS,
+    IGNORES_RANGE,
+    WIDENS_RANGE
+  }
+
+  private volatile byte[] stored;
+
+  @ParameterizedTest
+  @EnumSource
+  @SuppressWarnings("AddressSelection") // The endpoint names this very address.
+  void anObjectIsReadWhole(Habit habit) throws IOException {
+    byte[] bytes = new byte[20_000];
+    new Random(1).nextBytes(bytes);
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", exchange -> answer(exchange, habit));
+    server.start();
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    BucketAddress address = new BucketAddress("s3://backups", endpoint, "us-east-1");
+    try (ObjectStore store =
+        new S3Provider().open(new BucketAccess(address, "test", "test", "", "0".repeat(64)))) {
+      store.put("file", "file", out -> out.write(bytes));
+      try (InputStream in = store.get("file", "file")) {
+        assertThat(in.readAllBytes()).isEqualTo(bytes);
+      }
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void answer(HttpExchange exchange, Habit habit) throws IOException {
+    try (exchange) {
+      if (exchange.getRequestMethod().equals("PUT")) {
+        stored = exchange.getRequestBody().readAllBytes();
+        exchange.sendResponseHeaders(200, -1);
+      } else if (exchange.getRequestURI().getQuery() != null) {
+        String listing =
+            "<ListBucketResult><Contents><Key>file</Key><Size>"
+                + stored.length
+                + "</Size></Contents></ListBucketResult>";
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(listing.getBytes(UTF_8));
+      } else if (habit == Habit.SENDS_CHUNKS) {
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(stored);
+      } else if (!exchange.getRequestHeaders().containsKey("Range")) {
+        exchange.sendResponseHeaders(200, stored.length);
+        exchange.getResponseBody().write(stored, 0, stored.length / 2);
+        exchange.getResponseBody().flush();
+      } else if (habit == Habit.IGNORES_RANGE) {
+        exchange.sendResponseHeaders(200, stored.length);
+        exchange.getResponseBody().write(stored);
+      } else {
+        exchange
+            .getResponseHeaders()
+            .set("Content-Range", "bytes 100-" + (stored.length - 1) + "/" + stored.length);
+        exchange.sendResponseHeaders(206, stored.length - 100L);
+        exchange.getResponseBody().write(stored, 100, stored.length - 100);
+      }
+    }
+  }
+}
