@@ -19,6 +19,9 @@ import picocli.CommandLine.Command;
 public final class RestartCommand extends RollingCommand {
   @Override
   protected void run(LocalCluster local) throws IOException, InterruptedException {
+    if (!resume) {
+      RollProgress.abandon(dir, "restart");
+    }
     ClusterFile cluster = local.file();
     local.requireNotRemoved(cluster.nodes());
     if (words.isEmpty()) {

@@ -7,6 +7,7 @@ import dev.skald.model.json.ClientJson;
 import dev.skald.model.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.security.Secrets;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +39,21 @@ final class RollProgress {
     return new RollProgress(fileOf(dir, command), new Saved(build, List.of(), List.of()));
   }
 
+  /** A new command replaces an unfinished one, even if it stops before its own first wave. */
+  static void abandon(Path dir, String command) throws IOException {
+    Path file = fileOf(dir, command);
+    if (Files.deleteIfExists(file)) {
+      Folders.sync(file.resolveSibling("."));
+    }
+  }
+
   static RollProgress resume(Path dir, String command) throws IOException {
     Path file = fileOf(dir, command);
     if (!Files.exists(file)) {
-      throw new ConfigException("There is no unfinished " + command + " to resume");
+      throw new ConfigException(
+          "There is no unfinished "
+              + command
+              + " to resume. One that stopped before its first wave must be run again, without --resume");
     }
     try {
       return new RollProgress(file, ClientJson.of(Saved.class).read(Files.readAllBytes(file)));

@@ -57,6 +57,9 @@ public final class UpgradeCommand extends RollingCommand {
 
   @Override
   protected void run(LocalCluster local) throws IOException, InterruptedException {
+    if (!resume) {
+      RollProgress.abandon(dir, "upgrade");
+    }
     ClusterFile before = local.file();
     Probe.requireNoCopy(before);
     local.requireNotRemoved(before.nodes());
