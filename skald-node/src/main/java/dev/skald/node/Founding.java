@@ -34,6 +34,9 @@ final class Founding {
   private static final String RESTORED =
       "This cluster was made from a backup, so founding it would hide its data. A node with an empty disk copies its shards from its peers. If they are empty too, give each node the data folder that skald restore wrote for it";
 
+  private static final String UNCONFIRMED =
+      "Nothing was founded. All the founders have empty disks, as they would if their volumes were lost. If this cluster has run before, mount those or restore a backup. Only if it has never run, send POST /v1/admin/found/";
+
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
   /** The question for a node's {@link State}. A ticket may follow, for the node to take first. */
@@ -122,7 +125,7 @@ final class Founding {
   /**
    * The operator's command. A repeat finishes what an earlier one began, and does no more.
    *
-   * @param volumes the code of the only empty volumes that may be founded, or empty for any
+   * @param volumes the code of the only empty volumes that may be founded, or empty for none
    */
   CompletableFuture<Answer> found(String volumes) {
     if (config.restored()) {
@@ -138,7 +141,10 @@ final class Founding {
                 return CompletableFuture.supplyAsync(() -> conclude(first), OffLoop.THREADS);
               }
               String code = codeOf(first);
-              return volumes.isEmpty() || volumes.equals(code)
+              if (volumes.isEmpty()) {
+                return completedFuture(Answer.problem(409, UNCONFIRMED + code));
+              }
+              return volumes.equals(code)
                   ? askAgainLater(first)
                   : completedFuture(Answer.json(Map.of("founded", false, "volumes", code)));
             });

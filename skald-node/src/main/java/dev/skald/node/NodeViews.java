@@ -14,6 +14,7 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.node.api.Views;
+import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.backup.Backups;
 import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.http.Answer;
@@ -127,6 +128,7 @@ final class NodeViews implements Views {
           var latency = node.metrics.requests().latency();
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
           view.put("cluster", node.config.cluster());
+          view.put("code", Long.toHexString(ApplicationCode.hashOfThisProcess()));
           view.put("retentionMillis", node.config.retention().toMillis());
           view.putPOJO("keys", clusterMap.agreement().keys());
           view.put("history", clusterMap.history().toString());

@@ -100,6 +100,14 @@ class ContainersTest {
       assertThat(again.exit()).as(again.out()).isNotZero();
       assertThat(again.err()).contains("has run before");
     }
+    RealCluster.Answer bare =
+        cluster.send(
+            HttpRequest.newBuilder(URI.create(url(1) + "/v1/admin/found"))
+                .header(
+                    "Authorization",
+                    "Bearer " + cluster.description().path("adminToken").asString())
+                .POST(HttpRequest.BodyPublishers.noBody()));
+    assertThat(bare.status()).isEqualTo(409);
     assertThat(health(1).status()).isEqualTo(503);
   }
 

@@ -8,11 +8,13 @@ import dev.skald.cli.local.Trial;
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
+import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.wire.Format;
 import dev.skald.node.backup.Attempts;
 import dev.skald.node.backup.BackupOrder;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.CutFiles;
+import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
 import dev.skald.node.backup.TimedCut;
 import dev.skald.node.config.BackupSettings;
@@ -37,6 +39,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** {@code skald backup}. */
 @Command(name = "backup", description = "Back up a running cluster, copying only what is new.")
@@ -169,21 +172,49 @@ public final class BackupCommand extends FolderCommand {
   private Copied attempt(DirectoryClient directory, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     Trial.awaitEnd(ClusterFile.read(dir));
+    String founding = Lineage.requireContinued(folder, directory);
     TimedCut cut = TimedCut.take(client);
     ClusterFile cluster = Trial.readSettled(dir);
-    for (int node : cut.shards().stream().map(ShardCut::node).distinct().toList()) {
-      cluster.requireOwn(client.viewOf(node));
-    }
-    BackupStore.Origin origin = Origins.save(cluster, folder);
     // The format never goes down, so no row of the cut is of a later one.
-    int format = directory.builds().format();
+    BuildsView builds = directory.builds();
+    Set<RunningCode.Reported> running = running(cluster, cut, builds, client);
+    int format = builds.format();
     if (!Format.isReadable(format)) {
       throw new ConfigException(
           "The cluster has format "
               + format
               + ", which this release can't read. Use the skald command of the cluster's release");
     }
-    return new Copied(cut, new BackupStore.Contents(format, origin, copy(cut, client, folder)));
+    List<List<Path>> code = RunningCode.of(cluster, running);
+    if (code.isEmpty()) {
+      warn(
+          "the backup holds no code, since what the nodes run was not found in %s. To restore it, give the code with --classpath"
+              .formatted(dir.resolve("lib")));
+    }
+    BackupStore.Origin origin = Origins.save(cluster, code, folder);
+    return new Copied(
+        cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));
+  }
+
+  /** The builds of the nodes that lead shards, and any other that the directory has heard of. */
+  private static Set<RunningCode.Reported> running(
+      ClusterFile cluster, TimedCut cut, BuildsView builds, CutClient client) throws IOException {
+    Map<Integer, String> manifests = new TreeMap<>();
+    builds.nodes().forEach(node -> manifests.put(node.id(), node.build()));
+    Set<RunningCode.Reported> running = new HashSet<>();
+    for (int node : cut.shards().stream().map(ShardCut::node).distinct().toList()) {
+      JsonNode view = client.viewOf(node);
+      cluster.requireOwn(view);
+      running.add(
+          new RunningCode.Reported(
+              view.path("code").asString(""), manifests.getOrDefault(node, "")));
+    }
+    for (String manifest : manifests.values()) {
+      if (running.stream().noneMatch(known -> known.manifest().equals(manifest))) {
+        running.add(new RunningCode.Reported("", manifest));
+      }
+    }
+    return running;
   }
 
   private List<BackupStore.Shard> copy(TimedCut cut, CutClient client, BackupFolder folder)

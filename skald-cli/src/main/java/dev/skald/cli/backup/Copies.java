@@ -22,12 +22,13 @@ final class Copies {
     ClusterFile cluster = ClusterFile.read(copy);
     Path root = Path.of(cluster.dir());
     NodeConfig model = NodeConfig.load(Path.of(cluster.model().config()));
+    CopiedData data = new CopiedData(root, Path.of(ClusterFile.asWritten(copy).dir()));
     List<BackupStore.Shard> shards = new ArrayList<>();
     try (CopiedFolders folders =
         new CopiedFolders(
             root, scratch, model.clusterIdentity(), model.topology(), model.storageLimits())) {
       for (ClusterFile.Node node : cluster.nodes()) {
-        folders.add(numberOf(node), dataOf(node, root));
+        folders.add(numberOf(node), data.of(node));
       }
       for (StoppedCopy.Part shard : folders.read()) {
         List<String> files = new ArrayList<>();
@@ -41,7 +42,8 @@ final class Copies {
         shards.add(new BackupStore.Shard(shard.cut(), files));
       }
     }
-    return new BackupStore.Contents(Format.newest(), Origins.save(cluster, into), shards);
+    return new BackupStore.Contents(
+        Format.newest(), Origins.save(cluster, RunningCode.ofStopped(cluster), into), shards);
   }
 
   /** From its name, since its whole folder may be missing. */
@@ -50,11 +52,5 @@ final class Copies {
       throw new ConfigException("cluster.json lists " + node.name() + ", which is no node's name");
     }
     return Integer.parseInt(node.name().substring(1)) - 1;
-  }
-
-  /** A folder outside the copy would be the original's. */
-  private static Path dataOf(ClusterFile.Node node, Path copy) {
-    Path listed = Path.of(node.dataDir());
-    return listed.startsWith(copy) ? listed : copy.resolve(node.name()).resolve("data");
   }
 }

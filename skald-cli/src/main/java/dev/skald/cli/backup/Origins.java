@@ -24,14 +24,23 @@ final class Origins {
   private Origins() {}
 
   /**
-   * In the middle of an upgrade it saves the newer build, which has been checked to read what the
-   * older one stores. So {@code cluster} must have been read after the cut was taken.
+   * {@code builds} come from {@link RunningCode}. A restore runs the first, which has been checked
+   * to read what the others store. Their files are saved too, so it is not taken for all the code
+   * that ran.
    */
-  static BackupStore.Origin save(ClusterFile cluster, BackupFolder folder) throws IOException {
-    ClusterFile.Node first = cluster.model();
-    List<String> command = cluster.byBuild().getLast().command();
-    NodeConfig config = NodeConfig.load(Path.of(first.config()));
-    ApplicationCode code = ApplicationCode.save(entriesOf(command), folder::add);
+  static BackupStore.Origin save(ClusterFile cluster, List<List<Path>> builds, BackupFolder folder)
+      throws IOException {
+    NodeConfig config = NodeConfig.load(Path.of(cluster.model().config()));
+    ApplicationCode code =
+        ApplicationCode.save(builds.isEmpty() ? List.of() : builds.getFirst(), folder::add);
+    Map<String, String> files = new TreeMap<>(code.files());
+    for (int i = 1; i < builds.size(); i++) {
+      String prefix = "other-" + i + "/";
+      ApplicationCode.save(builds.get(i), folder::add)
+          .files()
+          .forEach((path, name) -> files.put(prefix + path, name));
+    }
+    boolean builtIn = !builds.isEmpty() && code.classpath().isEmpty();
     Map<String, String> app = new TreeMap<>(config.app());
     if (cluster.provider() != null) {
       // A restored cluster gets a simulated one of its own, unless this one has been replaced.
@@ -43,19 +52,15 @@ final class Origins {
         config.shards(),
         config.inheritable(),
         app,
-        code.classpath().isEmpty() ? null : JavaCommand.mainClassOf(command),
+        builtIn ? null : JavaCommand.mainClassOf(cluster.byBuild().getLast().command()),
         code.classpath(),
-        code.files());
-  }
-
-  private static List<Path> entriesOf(List<String> command) {
-    return ApplicationCode.installedIn(JavaCommand.classpathOf(command));
+        files);
   }
 
   /** Whether a cluster has the very files of the application that the backup has. */
   static boolean hasSameCode(BackupStore.Origin origin, ClusterFile cluster) throws IOException {
     Set<String> code = new HashSet<>();
-    for (Path entry : entriesOf(cluster.model().command())) {
+    for (Path entry : RunningCode.entriesOf(cluster.model())) {
       try (Stream<Path> files = Files.walk(entry)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           code.add(BackupStore.hashOf(file));

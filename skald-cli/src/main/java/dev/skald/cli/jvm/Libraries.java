@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,27 @@ public final class Libraries {
     }
     classpath.add(shared + File.separator + "*");
     return String.join(File.pathSeparator, classpath);
+  }
+
+  /** The application's entries in each installation of a cluster's folder, the latest first. */
+  public static List<List<Path>> applicationsIn(Path dir) throws IOException {
+    Path lib = dir.resolve("lib");
+    List<Path> homes =
+        (Folders.exists(lib) ? Folders.names(lib) : List.<String>of())
+            .stream()
+                .map(lib::resolve)
+                .filter(home -> numberOf(home) > 0)
+                .sorted(Comparator.<Path>comparingInt(Libraries::numberOf).reversed())
+                .toList();
+    List<List<Path>> applications = new ArrayList<>();
+    for (Path home : homes) {
+      applications.add(
+          Folders.names(home).stream()
+              .filter(ApplicationCode::isInstalledName)
+              .map(home::resolve)
+              .toList());
+    }
+    return applications;
   }
 
   /** The folder of the installation whose class path {@link #installIn} gave. */

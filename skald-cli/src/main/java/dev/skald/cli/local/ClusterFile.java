@@ -100,7 +100,8 @@ public record ClusterFile(
     return !asWritten(dir).dir.equals(dir.toRealPath().toString());
   }
 
-  private static ClusterFile asWritten(Path dir) throws IOException {
+  /** With the paths of the folder that it was written for. */
+  public static ClusterFile asWritten(Path dir) throws IOException {
     if (!Files.exists(in(dir))) {
       throw new ConfigException(dir + " holds no cluster; make one with: skald init --dir " + dir);
     }

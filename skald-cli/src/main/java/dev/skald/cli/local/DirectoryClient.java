@@ -12,6 +12,7 @@ import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupOrder;
+import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
 import java.io.IOException;
 import java.net.URI;
@@ -26,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Asks a running cluster's directory, through any of its nodes. */
-public final class DirectoryClient implements AutoCloseable {
+public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final Transport transport;
@@ -94,6 +95,21 @@ public final class DirectoryClient implements AutoCloseable {
       answers.add(Json.mapper().treeToValue(join(answer), Backup.Reached.class));
     }
     return answers;
+  }
+
+  @Override
+  public int format() throws IOException {
+    return builds().format();
+  }
+
+  @Override
+  public String founding() throws IOException {
+    return send(HttpCall.of("GET", "v1", "admin", "founding")).path("id").asString();
+  }
+
+  @Override
+  public long latestCut() throws IOException {
+    return askAtOnce(List.of(new Request.Cut(0, 0))).getFirst().number();
   }
 
   private static HttpCall callFor(Request.OfCut request) {

@@ -1,9 +1,17 @@
 package dev.skald.core.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.model.wire.Sha256;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -22,6 +30,16 @@ public final class Backup {
    * @param end where its range ends now
    */
   public record Reached(long number, int shard, int end, int node) {}
+
+  /** The directory's answer that tells apart two foundings of one cluster. */
+  public record Founding(String id) {
+    /** A hash of the secret in the first shard's rows, which gives no key away. */
+    public static Founding of(Rows rows) {
+      Row.Raw secret = requireNonNull(rows.get(Key.of(Table.SECRET.key()), Row.Raw::read));
+      return new Founding(
+          HexFormat.of().formatHex(Sha256.newDigest().digest(secret.bytes()), 0, 8));
+    }
+  }
 
   /** The way to a cluster, and to the passing of time. */
   public interface Cluster {

@@ -1,5 +1,6 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.backup.Backup;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
@@ -175,6 +176,9 @@ public final class Directory {
   public Response run(Request.Cluster request) throws Failure {
     if (BUILD_VERBS.contains(request.verb())) {
       return runOnBuilds(request);
+    }
+    if (request.verb().equals("founding")) {
+      return Response.ok(Json.write(Backup.Founding.of(context.rows)));
     }
     if (!metadata.nodes().isEmpty() && !listsEveryHolder()) {
       throw new Failure(

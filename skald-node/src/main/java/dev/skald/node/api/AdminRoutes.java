@@ -51,6 +51,7 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
 
   private void addBackups(RouteTable routes) {
     BackupRoutes backups = new BackupRoutes(views::cuts);
+    routes.add(GET, "v1/admin/founding", ADMIN, in -> directory("founding", ""));
     routes.add(POST, "v1/admin/cuts/*/*", ADMIN, in -> ask(core, BackupRoutes.reach(in)));
     routes.add(POST, "v1/admin/holds/*/*", ADMIN, in -> ask(core, BackupRoutes.hold(in)));
     routes.add(GET, "v1/admin/cuts/*/*", ADMIN, in -> later(loop, backups.describe(in)));

@@ -56,8 +56,17 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
         Json.write(new TreeSet<>(save(present, BackupStore::hashOf).files.values())));
   }
 
-  /** Code that can't be read in full counts as new at every start. */
+  /** As the files were at the first call, which a node makes when it starts. */
   public static long hashOfThisProcess() {
+    return AtStart.HASH;
+  }
+
+  private static final class AtStart {
+    static final long HASH = hashOfOwnFiles();
+  }
+
+  /** Code that can't be read in full counts as new every time. */
+  static long hashOfOwnFiles() {
     try {
       return hashOf(ofThisProcess());
     } catch (IOException | UncheckedIOException unreadable) {

@@ -38,6 +38,8 @@ public final class BackupBucket extends BackupStore {
   /** Stands for a list that can't be decrypted. It is no backup, but may name any file. */
   private static final byte[] UNDECRYPTABLE = "{}".getBytes(UTF_8);
 
+  private static final int READ_BYTES = 256 << 10;
+
   /** Which files a backup may share: {@code files}, and any whose cut is after {@code cut}. */
   record Shareable(long cut, Set<String> files) {}
 
@@ -135,6 +137,38 @@ public final class BackupBucket extends BackupStore {
     return namesIn(FILES, hash).stream()
         .filter(name -> cutOf(name) > shareable.cut() || shareable.files().contains(name))
         .max(Comparator.comparingLong(BackupBucket::cutOf));
+  }
+
+  /**
+   * Gives the name of a file that can be restored. One that is shared is read back, and if that
+   * fails is uploaded again under its old name, which mends the earlier backups too.
+   *
+   * @param pace is given what is read back
+   */
+  String shareOrAdd(
+      String hash,
+      long cut,
+      Shareable shareable,
+      CutFiles.Sink pace,
+      Consumer<String> warn,
+      ObjectStore.Content content)
+      throws IOException {
+    Optional<String> shared = find(hash, shareable);
+    if (shared.isEmpty()) {
+      return add(hash, cut, content);
+    }
+    String path = FILES + shared.get();
+    try (InputStream in = open(path)) {
+      for (byte[] bytes = in.readNBytes(READ_BYTES);
+          bytes.length > 0;
+          bytes = in.readNBytes(READ_BYTES)) {
+        pace.write(bytes);
+      }
+    } catch (IOException unreadable) {
+      objects.put(path, labelOf(path), content);
+      warn.accept(unreadable.getMessage() + ". It was uploaded again.");
+    }
+    return shared.get();
   }
 
   /** Uploads a file, and gives its name. */

@@ -2,6 +2,7 @@ package dev.skald.node.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
@@ -50,8 +51,21 @@ public abstract class BackupStore implements AutoCloseable {
   /** How much is read of a file that may be no list at all, such as an archive. */
   private static final int MOST_LIST_BYTES = 32 << 20;
 
-  /** All that is needed to make the cluster again, but for its secrets. */
-  public record Contents(int format, Origin origin, List<Shard> shards) {
+  /**
+   * All that is needed to make the cluster again, but for its secrets.
+   *
+   * @param founding see {@link Lineage}. Lists before format 5 lack it, and so must their
+   *     checksums.
+   */
+  public record Contents(
+      int format,
+      Origin origin,
+      List<Shard> shards,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String founding) {
+    public Contents(int format, Origin origin, List<Shard> shards) {
+      this(format, origin, shards, null);
+    }
+
     long cut() {
       return shards.stream().mapToLong(shard -> shard.cut().number()).max().orElse(0);
     }

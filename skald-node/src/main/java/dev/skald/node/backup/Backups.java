@@ -63,6 +63,9 @@ public final class Backups implements AutoCloseable {
   /** Call it every second or so. */
   public void tick() {
     Schedule own = schedule;
+    if (own != null && own.countIfOverdue(System.nanoTime())) {
+      LOG.warn("A backup is taking longer than \"every\", so the next is overdue");
+    }
     if (own != null
         && own.shouldLook(System.currentTimeMillis())
         && host.leaderOf(0) == config.node()
@@ -76,6 +79,7 @@ public final class Backups implements AutoCloseable {
       throws IOException, InterruptedException {
     Optional<String> report = Optional.empty();
     boolean failed = true;
+    own.began(System.nanoTime());
     try {
       BackupOrder order = own.order();
       try (BackupBucket bucket = claim(order)) {
@@ -86,6 +90,7 @@ public final class Backups implements AutoCloseable {
       }
       failed = false;
     } finally {
+      own.ended();
       if (failed) {
         own.failed(System.currentTimeMillis());
       }
@@ -174,7 +179,8 @@ public final class Backups implements AutoCloseable {
       if (!uploads.knows(order.id())) {
         uploads.interrupt();
         uploads.startIfIdle(
-            order.id(), note -> Optional.of(Upload.run(order, config.cluster(), host.cuts())));
+            order.id(),
+            note -> Optional.of(Upload.run(order, config.cluster(), host.cuts(), note)));
       }
       return uploads.knows(order.id())
           ? completedFuture(Progress.of(true))

@@ -63,6 +63,7 @@ final class Coordinator {
   }
 
   private Taken attempt() throws IOException {
+    String founding = Lineage.requireContinued(bucket, peers);
     TimedCut cut = TimedCut.take(peers);
     long number = cut.shards().getFirst().number();
     BuildsView builds = peers.builds();
@@ -74,7 +75,7 @@ final class Coordinator {
             .flatMap(upload -> upload.shards().stream())
             .sorted(Comparator.comparingInt(shard -> shard.cut().shard()))
             .toList();
-    Contents contents = new Contents(builds.format(), origin, shards);
+    Contents contents = new Contents(builds.format(), origin, shards, founding);
     String name =
         bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);
     long copied = uploads.stream().mapToLong(Upload.Result::copiedBytes).sum();
@@ -115,6 +116,7 @@ final class Coordinator {
         }
         Optional<T> result = progress.resultAs(type);
         if (result.isPresent()) {
+          progress.notes().forEach(note);
           results.add(result.get());
           left.remove(answer.getKey());
         }
@@ -140,12 +142,19 @@ final class Coordinator {
     boolean upgrading =
         builds.next() != null
             || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1;
+    boolean replaced = ApplicationCode.hashOfOwnFiles() != ApplicationCode.hashOfThisProcess();
+    if (replaced) {
+      note.accept(
+          "The backup holds no code, since the application's files on "
+              + config.name()
+              + " have changed since it started.");
+    }
     Shareable shareable =
         last.map(old -> new Shareable(old.cut(), Set.copyOf(old.origin().code().values())))
             .orElse(new Shareable(0, Set.of()));
     ApplicationCode code =
         ApplicationCode.save(
-            upgrading ? List.of() : ApplicationCode.ofThisProcess(),
+            upgrading || replaced ? List.of() : ApplicationCode.ofThisProcess(),
             file -> add(file, cut, shareable));
     long nodes =
         clusterMap.nodes().stream().filter(node -> node.state() != NodeSpec.State.REMOVED).count();
@@ -162,13 +171,12 @@ final class Coordinator {
 
   private String add(Path file, long cut, Shareable shareable) throws IOException {
     String hash = BackupStore.hashOf(file);
-    Optional<String> shared = bucket.find(hash, shareable);
-    if (shared.isPresent()) {
-      return shared.get();
-    }
-    return bucket.add(
+    return bucket.shareOrAdd(
         hash,
         cut,
+        shareable,
+        bytes -> {},
+        note,
         out -> {
           DigestOutputStream sent = new DigestOutputStream(out, Sha256.newDigest());
           Files.copy(file, sent);

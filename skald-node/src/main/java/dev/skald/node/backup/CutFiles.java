@@ -97,8 +97,8 @@ public final class CutFiles {
     }
   }
 
-  private byte[] read(ShardCut cut, int part, long offset, int most) throws IOException {
-    int length = (int) Math.min(most, cut.parts().get(part).size() - offset);
+  /** Waits until so many more bytes may be moved. */
+  void pace(int length) throws IOException {
     long now = System.nanoTime();
     Attempts.sleep(TimeUnit.NANOSECONDS.toMillis(Math.max(0, nextReadAt - now)));
     nextReadAt = Math.max(now, nextReadAt) + TimeUnit.SECONDS.toNanos(length) / bytesPerSecond;
@@ -108,6 +108,11 @@ public final class CutFiles {
         source.renew(later);
       }
     }
+  }
+
+  private byte[] read(ShardCut cut, int part, long offset, int most) throws IOException {
+    int length = (int) Math.min(most, cut.parts().get(part).size() - offset);
+    pace(length);
     long began = System.nanoTime();
     byte[] bytes = source.read(cut, part, offset, length);
     long ended = System.nanoTime();

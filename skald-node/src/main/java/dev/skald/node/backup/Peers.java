@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** The way from the node that runs a backup to the cluster's shards and nodes. It blocks. */
-public final class Peers implements Backup.Cluster {
+public final class Peers implements Backup.Cluster, Lineage.Cluster {
   private static final int TIMEOUT_MILLIS = Jobs.POLL_MILLIS + 2000;
 
   private final Core core;
@@ -45,6 +45,22 @@ public final class Peers implements Backup.Cluster {
   BuildsView builds() throws IOException {
     Request request = new Request.Cluster("builds", "", Bytes.EMPTY);
     return submit(List.of(request), BuildsView.class).getFirst();
+  }
+
+  @Override
+  public int format() throws IOException {
+    return builds().format();
+  }
+
+  @Override
+  public String founding() throws IOException {
+    Request request = new Request.Cluster("founding", "", Bytes.EMPTY);
+    return submit(List.of(request), Backup.Founding.class).getFirst().id();
+  }
+
+  @Override
+  public long latestCut() throws IOException {
+    return directory().number();
   }
 
   private <T> List<T> submit(List<Request> requests, Class<T> type) throws IOException {

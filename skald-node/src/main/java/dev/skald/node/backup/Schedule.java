@@ -3,6 +3,7 @@ package dev.skald.node.backup;
 import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.BucketAddress;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /** When the next backup is due, as far as this node knows. Times are epoch milliseconds. */
 final class Schedule {
@@ -12,6 +13,9 @@ final class Schedule {
   private long last;
   private long failedAt;
   private long failures;
+
+  /** By {@link System#nanoTime}, when the backup under way began or was last found overdue. */
+  private OptionalLong runningSince = OptionalLong.empty();
 
   Schedule(BackupSettings settings) {
     this.settings = settings;
@@ -45,6 +49,24 @@ final class Schedule {
   /** Takes the time of the last whole backup's cut, or 0 if there is none. */
   synchronized void sawLast(long time) {
     last = time;
+  }
+
+  synchronized void began(long nanos) {
+    runningSince = OptionalLong.of(nanos);
+  }
+
+  synchronized void ended() {
+    runningSince = OptionalLong.empty();
+  }
+
+  /** Counts a failure for each backup that is missed because the last is still under way. */
+  synchronized boolean countIfOverdue(long nanos) {
+    if (nanos - runningSince.orElse(nanos) < every().toNanos()) {
+      return false;
+    }
+    began(nanos);
+    failures++;
+    return true;
   }
 
   synchronized void failed(long now) {

@@ -5,7 +5,7 @@ import dev.skald.core.host.CutReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One node's part in a backup: it uploads those files of its own cuts that the bucket lacks. */
 final class Upload {
@@ -26,17 +26,20 @@ final class Upload {
   private final Order order;
   private final BackupBucket bucket;
   private final CutFiles files;
+  private final Consumer<String> note;
   private long copiedBytes;
 
-  private Upload(Order order, BackupBucket bucket, CutReader reader) {
+  private Upload(Order order, BackupBucket bucket, CutReader reader, Consumer<String> note) {
+    this.note = note;
     this.order = order;
     this.bucket = bucket;
     files = new CutFiles(new OwnCuts(reader), order.cuts(), order.rate());
   }
 
-  static Result run(Order order, String cluster, CutReader reader) throws IOException {
+  static Result run(Order order, String cluster, CutReader reader, Consumer<String> note)
+      throws IOException {
     try (BackupBucket bucket = BackupBucket.forWriting(order.to(), cluster)) {
-      Upload upload = new Upload(order, bucket, reader);
+      Upload upload = new Upload(order, bucket, reader, note);
       List<BackupStore.Shard> shards = upload.files.copyEach(upload::copy);
       return new Result(shards, upload.copiedBytes);
     } finally {
@@ -53,13 +56,16 @@ final class Upload {
   }
 
   private String copy(ShardCut cut, int part) throws IOException {
-    String hash = files.hashOf(cut, part);
-    Optional<String> shared = bucket.find(hash, order.shareable());
-    if (shared.isPresent()) {
-      return shared.get();
-    }
-    copiedBytes += cut.parts().get(part).size();
-    return bucket.add(hash, cut.number(), out -> files.transfer(cut, part, out::write));
+    return bucket.shareOrAdd(
+        files.hashOf(cut, part),
+        cut.number(),
+        order.shareable(),
+        bytes -> files.pace(bytes.length),
+        note,
+        out -> {
+          copiedBytes += cut.parts().get(part).size();
+          files.transfer(cut, part, out::write);
+        });
   }
 
   /** A read passes through its shard's loop, so it is slow if that, the CPU or the disk is busy. */

@@ -70,6 +70,10 @@ public final class CopiedFolders implements AutoCloseable {
       copy.lacks(node, dataDir + " holds no data");
       return;
     }
+    if (NodeStorage.storesIn(dataDir) == 0) {
+      copy.lacks(node, dataDir + " has no stores, as if no node had ever run on it");
+      return;
+    }
     Path own = scratch.resolve("n" + (node + 1));
     Folders.createPrivate(own);
     for (Path part : DataFolder.essentialsIn(dataDir)) {

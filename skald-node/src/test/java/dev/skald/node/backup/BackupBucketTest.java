@@ -149,6 +149,42 @@ class BackupBucketTest {
   }
 
   @Test
+  void aSharedFileThatIsDamagedIsUploadedAgainForEveryBackup() throws IOException {
+    backUp("ab", 1, 0, NO_FAULT);
+    objects.put("files/" + file('a', 1), new byte[0]);
+    Shareable all = new Shareable(0, Set.of());
+
+    for (String letter : List.of("a", "b")) {
+      bucket.shareOrAdd(letter.repeat(64), 2, all, bytes -> {}, warnings::add, out -> out.write(2));
+    }
+
+    assertThat(bucket.list("files/")).containsExactly(file('a', 1), file('b', 1));
+    assertThat(objects.get("files/" + file('a', 1))).containsExactly(2);
+    assertThat(objects.get("files/" + file('b', 1))).containsExactly(1);
+    assertThat(warnings).singleElement().asString().contains(file('a', 1));
+  }
+
+  private record Asked(int format, String founding, long latestCut) implements Lineage.Cluster {}
+
+  @Test
+  void aClusterMustGoOnFromTheBackupsThatItWouldPrune() throws IOException {
+    backUp("a", 1, 0, NO_FAULT);
+    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked(4, "x", 0)))
+        .hasMessageContaining("founded again");
+    assertThat(Lineage.requireContinued(bucket, new Asked(4, "x", 1))).isNull();
+    assertThat(objects.get("backups/" + bucket.names().getFirst() + ".json"))
+        .asString()
+        .doesNotContain("founding");
+    assertThat(Lineage.requireContinued(bucket, new Asked(5, "x", 1))).isEqualTo("x");
+
+    bucket.write(Instant.EPOCH, new Contents(5, ORIGIN, List.of(), "x"));
+
+    assertThat(Lineage.requireContinued(bucket, new Asked(5, "x", 9))).isEqualTo("x");
+    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked(5, "y", 9)))
+        .hasMessageContaining("founded again");
+  }
+
+  @Test
   void aPrefixServesOneClusterOnly() throws IOException {
     backUp("a", 1, 0, NO_FAULT);
     assertThatThrownBy(() -> bucket.claim("other")).hasMessageContaining("another cluster");

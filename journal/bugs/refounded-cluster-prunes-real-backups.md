@@ -1,0 +1,18 @@
+# A cluster that was founded again deleted its real backups
+
+**Found by** an independent tester. After every volume was lost, a bare `POST /v1/admin/found` made an empty cluster. Its usual backup, with `--keep 1`, replaced the real one.
+
+**Cause.** The request needed no code, and a backup compared only the cluster's id, which is in its configuration.
+
+**Fix.** The bare request founds nothing. And `Lineage` lets a cluster write beside a backup only if its data goes on from it:
+
+- From format 5, a list names its founding, by a hash of the secret that the first shard draws with its first write.
+- The cluster's latest cut must be at least that of every list. That covers older lists, and folders that were all put back.
+
+Comparing cuts alone, as was suggested, soon fails: every attempt raises the count, and so does a backup to another place. It is checked before the cut for that reason.
+
+**What remains.** Beside lists that are all older than format 5, a new founding passes once it has made as many cuts elsewhere.
+
+**Cost.** Three more requests for each backup. If `assume-lost` loses a cut's own commit, backups need a new place.
+
+**Tests.** `BackupSourcesTest.aClusterThatBeganAgainDoesNotReplaceItsOldBackups`, `BackupBucketTest.aClusterMustGoOnFromTheBackupsThatItWouldPrune` and `ContainersTest`.

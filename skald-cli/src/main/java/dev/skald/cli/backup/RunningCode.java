@@ -1,0 +1,126 @@
+package dev.skald.cli.backup;
+
+import dev.skald.cli.jvm.JavaCommand;
+import dev.skald.cli.jvm.Libraries;
+import dev.skald.cli.local.ClusterFile;
+import dev.skald.cli.local.Preflight;
+import dev.skald.node.backup.ApplicationCode;
+import dev.skald.node.storage.folder.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the code that a cluster runs among the installations in its folder. The cluster's file does
+ * not say, since it names a build before any node has it, and the deploy may then be given up.
+ *
+ * <p>An answer has the entries of each build that runs, the latest first, or none if any is in
+ * doubt.
+ */
+final class RunningCode {
+  /**
+   * What is known of one node's build.
+   *
+   * @param files the hash of its files, or empty
+   * @param manifest its manifest's digest, or empty
+   */
+  record Reported(String files, String manifest) {}
+
+  private RunningCode() {}
+
+  static List<List<Path>> of(ClusterFile cluster, Set<Reported> nodes)
+      throws IOException, InterruptedException {
+    Map<String, ClusterFile.Node> named = named(cluster);
+    String noFiles = hashOf(List.of());
+    Set<String> wanted = new HashSet<>();
+    for (Reported node : nodes) {
+      if (!node.files().isEmpty() && !node.files().equals(noFiles)) {
+        wanted.add(node.files());
+      } else if (named.keySet().equals(Set.of(noFiles))) {
+        wanted.add(noFiles);
+      } else {
+        Optional<String> files = withManifest(node.manifest(), named);
+        if (files.isEmpty()) {
+          return List.of();
+        }
+        wanted.add(files.get());
+      }
+    }
+    List<List<Path>> builds = new ArrayList<>();
+    for (List<Path> entries : Libraries.applicationsIn(Path.of(cluster.dir()))) {
+      if (!wanted.isEmpty() && wanted.remove(hashOf(entries))) {
+        builds.add(entries);
+      }
+    }
+    return wanted.isEmpty() ? builds : List.of();
+  }
+
+  /**
+   * No node of a stopped cluster can be asked, so its file counts only if no deploy is half done.
+   */
+  static List<List<Path>> ofStopped(ClusterFile cluster) throws IOException {
+    boolean unfinished =
+        named(cluster).size() > 1
+            || (cluster.separateHosts()
+                && Folders.exists(Path.of(cluster.dir(), "run", "upgrade.json")));
+    return unfinished ? List.of() : List.of(entriesOf(cluster.byBuild().getLast()));
+  }
+
+  static List<Path> entriesOf(ClusterFile.Node node) {
+    return ApplicationCode.installedIn(JavaCommand.classpathOf(node.command()));
+  }
+
+  /** A node for each build that the cluster's file names, by the hash of that build's files. */
+  private static Map<String, ClusterFile.Node> named(ClusterFile cluster) throws IOException {
+    Map<List<Path>, ClusterFile.Node> installed = new LinkedHashMap<>();
+    for (ClusterFile.Node node : cluster.nodes()) {
+      installed.merge(
+          entriesOf(node), node, (first, next) -> first.loadConfig().isPresent() ? first : next);
+    }
+    Map<String, ClusterFile.Node> named = new LinkedHashMap<>();
+    for (Map.Entry<List<Path>, ClusterFile.Node> build : installed.entrySet()) {
+      named.put(hashOf(build.getKey()), build.getValue());
+    }
+    return named;
+  }
+
+  /** For a node that is down, or does not know its files. Empty unless exactly one build fits. */
+  private static Optional<String> withManifest(String digest, Map<String, ClusterFile.Node> named)
+      throws IOException, InterruptedException {
+    List<String> fitting = new ArrayList<>();
+    for (Map.Entry<String, ClusterFile.Node> build : named.entrySet()) {
+      if (digestOf(build.getValue()).filter(digest::equals).isPresent()) {
+        fitting.add(build.getKey());
+      }
+    }
+    return fitting.size() == 1 ? Optional.of(fitting.getFirst()) : Optional.empty();
+  }
+
+  /** It works outside the cluster's folder, where an upgrade may be asking the same. */
+  private static Optional<String> digestOf(ClusterFile.Node node)
+      throws IOException, InterruptedException {
+    Path work = Files.createTempDirectory("skald-manifest");
+    try {
+      Files.createDirectory(work.resolve("run"));
+      long digest = Preflight.manifestOf(node, work, Duration.ZERO).digest();
+      return Optional.of(HexFormat.of().toHexDigits(digest));
+    } catch (IOException doesNotStart) {
+      return Optional.empty();
+    } finally {
+      Folders.delete(work);
+    }
+  }
+
+  private static String hashOf(List<Path> entries) throws IOException {
+    return Long.toHexString(ApplicationCode.hashOf(entries));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.skald.node.backup;
+
+import dev.skald.node.config.ConfigException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a cluster from adding to, and so from pruning, backups that its data does not go on from. A
+ * cluster keeps its id when it is founded again, or its disks are put back, so that does not tell.
+ */
+public final class Lineage {
+  /** From this format on, a cluster can name its founding. */
+  private static final int FOUNDING_FORMAT = 5;
+
+  /** The cluster that is to be backed up. */
+  public interface Cluster {
+    int format() throws IOException;
+
+    /** Stands for a random secret that was drawn with the cluster's first write. */
+    String founding() throws IOException;
+
+    long latestCut() throws IOException;
+  }
+
+  private record Saved(String name, long cut, @Nullable String founding) {}
+
+  private Lineage() {}
+
+  /**
+   * Call it before a cut, which would bring the cluster's count closer to that of the backups.
+   * Gives the founding for the new backup's list, if the cluster can name it.
+   */
+  public static @Nullable String requireContinued(BackupStore store, Cluster cluster)
+      throws IOException {
+    List<Saved> backups = backupsIn(store); // First, since the cluster's count only grows.
+    String founding = cluster.format() >= FOUNDING_FORMAT ? cluster.founding() : null;
+    long cut = cluster.latestCut();
+    for (Saved backup : backups) {
+      if (backup.cut > cut || (backup.founding != null && !backup.founding.equals(founding))) {
+        throw new ConfigException(
+            "This cluster's data does not go on from backup %s in %s, so it has been founded again or has lost writes. Restore that backup, or back this cluster up somewhere else"
+                .formatted(backup.name, store.describe("")));
+      }
+    }
+    return founding;
+  }
+
+  /** A list that can't be read stops no backup, as long as another can. */
+  private static List<Saved> backupsIn(BackupStore store) throws IOException {
+    List<Saved> backups = new ArrayList<>();
+    IOException failure = null;
+    for (String name : store.lists()) {
+      try {
+        if (store.isFile(BackupStore.pathOfList(name))) {
+          store
+              .readIfIntact(name)
+              .ifPresent(list -> backups.add(new Saved(name, list.cut(), list.founding())));
+        }
+      } catch (IOException unreadable) {
+        failure = unreadable;
+      }
+    }
+    if (failure != null && backups.isEmpty()) {
+      throw failure;
+    }
+    return backups;
+  }
+}
