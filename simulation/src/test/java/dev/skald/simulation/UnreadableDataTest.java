@@ -1,25 +1,33 @@
 package dev.skald.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Table;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Output;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
+import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Node;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Committed data that passes its checksum but can't be read halts the node. It is often met while a
- * frame is being taken, and must not pass for a bad frame.
+ * Committed data that passes its checksum but can't be read is never skipped. It is often met while
+ * a frame is being taken, and must not pass for a bad frame.
  */
 class UnreadableDataTest {
   private static final byte[] FROM_A_LATER_RELEASE = {99, 1, 1};
@@ -45,7 +53,7 @@ class UnreadableDataTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CHANNELS", "INBOX_MARKS"})
-  void garbledRecordsAreNotTakenForABadFrame(Resident.Kind kind) {
+  void garbledRecordsStopOnlyTheirShardAndAreNotTakenForABadFrame(Resident.Kind kind) {
     Stage.play(
         2,
         stage -> {
@@ -53,24 +61,128 @@ class UnreadableDataTest {
           Relay.Emit emit = new Relay.Emit(stage.keyOn(1, "relay"), 1, Flaw.NONE, 0);
           stage.call("relay", sender, emit);
           stage.finish();
-          stage.time.runFor(10_000); // An idle shard takes a checkpoint.
-          stage.cluster.nodes().forEach(Node::crash);
-          stage.cluster.nodes().forEach(node -> garble(stage, node, kind));
+          int bad = kind == Resident.Kind.CHANNELS ? 0 : 1;
+          Runnable mend = garble(stage, bad, Table.META.key().u8(kind.ordinal()));
 
-          assertHalts(stage, () -> stage.call("relay", sender, emit));
+          Response refused = append(stage, stage.keyOn(bad, "tape"));
+          assertThat(refused.status()).isEqualTo(503);
+          assertThat(new String(refused.body(), UTF_8)).contains("can't be read");
+          assertThat(stage.cluster.leaders().get(stage.id(bad)).trouble())
+              .contains("can't be read");
+          assertThat(append(stage, stage.keyOn(1 - bad, "tape")).status()).isEqualTo(200);
+          assertThat(stage.cluster.nodes()).allMatch(Node::saysHealthy);
+          assertThat(stage.trace).noneMatch(line -> line.contains("Dropped a"));
+          mend.run();
+          stage.call("relay", sender, emit);
+          stage.finish();
         });
   }
 
-  private static void garble(Stage stage, Node node, Resident.Kind kind) {
-    byte[] key = Table.META.key().u8(kind.ordinal()).toBytes();
-    List<byte[]> values =
-        stage.cluster.topology().shards().stream()
-            .flatMap(shard -> node.disk().rows(shard.id()).entrySet().stream())
-            .filter(row -> Arrays.equals(row.getKey(), key))
-            .map(row -> row.getValue())
-            .toList();
-    assertThat(values).isNotEmpty();
-    values.forEach(value -> Arrays.fill(value, (byte) 0xFF));
+  @Test
+  void anUnreadableObjectStopsOnlyItsCallsAndTheChannelThatWaitsForIt() {
+    Stage.play(
+        2,
+        stage -> {
+          String sender = stage.keyOn(0, "relay");
+          String hearer = stage.keyOn(1, "relay");
+          Relay.Emit emit = new Relay.Emit(hearer, 1, Flaw.NONE, 0);
+          stage.call("relay", sender, emit);
+          Runnable mend = garble(stage, 1, Table.OBJECT.key(new Address("relay", hearer)));
+
+          stage.call("relay", sender, emit);
+          stage.time.runFor(20_000);
+          assertThat(ask(stage, stage.client.call("relay", hearer, emit)).status())
+              .isGreaterThanOrEqualTo(500);
+          assertThat(append(stage, stage.keyOn(1, "tape")).status()).isEqualTo(200);
+          assertThat(stage.cluster.leaders().get(stage.id(1)).work().toString())
+              .contains("unreadable");
+
+          mend.run();
+          stage.finish();
+          assertThat(stage.client.state("relay", hearer, Relay.class).heard())
+              .containsEntry(sender, 2);
+          assertThat(stage.stalled()).isEmpty();
+        });
+  }
+
+  @Test
+  void anUnreadableRowOfDueWorkStopsOnlyItsQueue() {
+    Stage.play(
+        1,
+        stage -> {
+          String sender = stage.keyOn(0, "relay");
+          stage.call(
+              "relay",
+              sender,
+              new Relay.Emit("parked", 1, Flaw.throwing("always", Integer.MAX_VALUE), 0));
+          garble(stage, 0, Table.PARKED_EVENT.key());
+
+          stage.await(
+              () ->
+                  stage
+                      .cluster
+                      .leaders()
+                      .get(stage.id(0))
+                      .work()
+                      .toString()
+                      .contains("unreadable"));
+          for (int minute = 1; minute <= 12; minute++) {
+            stage.call("relay", sender, new Relay.Emit("sound", 1, Flaw.NONE, 0));
+            stage.time.runFor(60_000);
+          }
+          assertThat(stage.client.state("relay", "sound", Relay.class).heard())
+              .containsEntry(sender, 12);
+          assertThat(stage.cluster.leaders().get(stage.id(0)).work().toString())
+              .contains("unreadable");
+        });
+  }
+
+  private static Response append(Stage stage, String tape) {
+    return ask(stage, stage.client.call("tape", tape, new Tape.Append(1, false, Flaw.NONE, "")));
+  }
+
+  private static Response ask(Stage stage, Request request) {
+    return stage.cluster.ask(stage.cluster.node(0), request);
+  }
+
+  /** Spoils each copy of the rows with that prefix. What it gives stands for a mended release. */
+  private static Runnable garble(Stage stage, int shard, Output prefix) {
+    stage.cluster.expectUnreadableRows();
+    Map<byte[], byte[]> sound = new TreeMap<>(Arrays::compare);
+    changeRows(
+        stage,
+        shard,
+        prefix,
+        (key, value) -> {
+          sound.putIfAbsent(key, value.clone());
+          Arrays.fill(value, (byte) 0xFF);
+        });
+    assertThat(sound).isNotEmpty();
+    return () ->
+        changeRows(
+            stage,
+            shard,
+            prefix,
+            (key, value) -> System.arraycopy(sound.get(key), 0, value, 0, value.length));
+  }
+
+  private static void changeRows(
+      Stage stage, int shard, Output prefix, BiConsumer<byte[], byte[]> change) {
+    stage.time.runFor(70_000); // Each shard takes a checkpoint.
+    stage.cluster.nodes().forEach(Node::crash);
+    for (Node node : stage.cluster.nodes()) {
+      node.disk()
+          .rows(stage.id(shard))
+          .forEach(
+              (key, value) -> {
+                if (key.length >= prefix.size()
+                    && Arrays.equals(Arrays.copyOf(key, prefix.size()), prefix.toBytes())) {
+                  change.accept(key, value);
+                }
+              });
+    }
+    stage.cluster.nodes().forEach(Node::start);
+    stage.time.runFor(10_000);
   }
 
   private static void assertHalts(Stage stage, Runnable use) {

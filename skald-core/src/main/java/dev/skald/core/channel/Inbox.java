@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -85,6 +86,9 @@ public final class Inbox {
 
     int unconfirmedBytes;
 
+    /** Whether its next message was unreadable when it last came. */
+    boolean dropped;
+
     /** The longest that one of its parcels has taken, since the last receipt. */
     long delayMillis;
 
@@ -100,6 +104,10 @@ public final class Inbox {
       mark = marks.of(shard, lane);
       committed = expected = mark.handled;
       committedEra = mark.era;
+    }
+
+    String name() {
+      return "message from shard " + shard + " (" + lane + ")";
     }
 
     boolean isOwn() {
@@ -149,6 +157,8 @@ public final class Inbox {
 
   private Predicate<Envelope.StepReply> needsRow = reply -> true;
   private Consumer<List<Envelope>> warmer = messages -> {};
+  private BiConsumer<String, RuntimeException> blocked = (channel, cause) -> {};
+  private Consumer<String> unblocked = channel -> {};
   private final BatchContext context;
   private final ObjIntConsumer<Receipt> receipts;
   private final Marks marks;
@@ -330,6 +340,12 @@ public final class Inbox {
     this.needsRow = needsRow;
   }
 
+  /** Tells of each channel whose next message keeps being dropped, and of any that goes on. */
+  public void onBlocked(BiConsumer<String, RuntimeException> blocked, Consumer<String> unblocked) {
+    this.blocked = blocked;
+    this.unblocked = unblocked;
+  }
+
   /** Shows {@code warmer} a few messages at a time, shortly before they are handed over. */
   public void warmWith(Consumer<List<Envelope>> warmer) {
     this.warmer = warmer;
@@ -407,6 +423,10 @@ public final class Inbox {
           drop(arrival, at, bad);
           return;
         }
+        if (source.dropped) {
+          source.dropped = false;
+          unblocked.accept(source.name());
+        }
         queue.congestion.served(messages.position() - at);
         liveEventBytes -= onlyLive ? Math.min(liveEventBytes, messages.position() - at) : 0;
         room = context.hasRoom() && (!onlyLive || liveEventBytes > 0);
@@ -451,7 +471,12 @@ public final class Inbox {
   /** Forgets a parcel from {@code at} on, and those behind it. Their sender still has them. */
   private void drop(Arrival arrival, int at, BadMessageException cause) {
     Source source = arrival.source();
-    LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
+    if (source.dropped) {
+      blocked.accept(source.name(), cause); // It was not merely damaged on its way.
+    } else {
+      LOG.error("Dropped a parcel from node {}: {}", source.node + 1, cause.getMessage());
+    }
+    source.dropped = true;
     marks.move(source.mark, source.mark.era, source.mark.handled, at - arrival.start());
     forgetQueued(source);
   }

@@ -47,7 +47,7 @@ final class Lookahead {
       return hasRoom();
     } catch (MalformedException malformed) {
       if (messages.isEmpty()) {
-        // This tells it from a bad row, which its handler may meet and which must halt the node.
+        // This tells it from a bad row, which its handler may meet after it has changed something.
         throw new BadMessageException(String.valueOf(malformed.getMessage()));
       }
       return false;

@@ -67,10 +67,38 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
+    KeyPage keys = keysOf(source, table, cursor);
+    return page(List.of(), keys, 1, isFull, field, describe, Cursors.before(context.shard.end()));
+  }
+
+  /**
+   * As {@link #ofShard}, with some items that have no rows at the head of the shard's first page.
+   */
+  public static Response ofShardWith(
+      List<JsonObject> unstored,
+      BatchContext context,
+      Table table,
+      String cursor,
+      int limit,
+      String field,
+      Function<Key, @Nullable JsonObject> describe)
+      throws Failure {
+    KeyPage keys = keysOf(context.rows::page, table, cursor);
+    List<JsonObject> head = Cursors.decode(cursor).length <= Integer.BYTES ? unstored : List.of();
+    return page(
+        head,
+        keys,
+        1,
+        rows -> rows >= Math.max(1, limit - head.size()),
+        field,
+        describe,
+        Cursors.before(context.shard.end()));
+  }
+
+  private static KeyPage keysOf(KeyPage.Source source, Table table, String cursor) throws Failure {
     Key end = Key.of(table.key()).endOfPrefix();
     Key from = after(table.key(), cursor);
-    KeyPage keys = endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
-    return page(keys, 1, isFull, field, describe, Cursors.before(context.shard.end()));
+    return endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
   }
 
   /**
@@ -103,10 +131,11 @@ public final class Scan {
     int length = prefix.size();
     Key end = Key.of(prefix).endOfPrefix();
     KeyPage keys = context.rows.page(after(prefix, cursor), end, ROWS_EXAMINED);
-    return page(keys, length, rows -> rows >= limit, field, describe, null);
+    return page(List.of(), keys, length, rows -> rows >= limit, field, describe, null);
   }
 
   private static Response page(
+      List<JsonObject> head,
       KeyPage page,
       int prefixLength,
       IntPredicate isFull,
@@ -126,6 +155,7 @@ public final class Scan {
     // A full page ends with a row that the reader may see, which the next one may not be.
     Key rest = at < keys.size() ? keys.get(at - 1).next() : page.next();
     byte[] next = rest != null ? placeOf(rest, prefixLength) : afterLast;
+    rows.addAll(0, head);
     return Response.ok(Cursors.page(field, rows, next));
   }
 

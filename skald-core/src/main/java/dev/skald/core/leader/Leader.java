@@ -2,6 +2,7 @@ package dev.skald.core.leader;
 
 import dev.skald.core.call.Calls;
 import dev.skald.core.call.Survivors;
+import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Inbox;
 import dev.skald.core.channel.Lane;
@@ -19,6 +20,7 @@ import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
+import dev.skald.core.state.UnreadableRowException;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +44,11 @@ public final class Leader {
    */
   private static final int PARTS_BEHIND_URGENT_WORK = 16;
 
+  /** Outside calls are no task, but may rest as one does. Tasks have the numbers after this. */
+  private static final int CALLS = 0;
+
   private final Context context;
+  private final Stoppages stoppages;
   private final Outbox outbox;
   private final Inbox inbox;
   private final Calls calls;
@@ -60,11 +67,13 @@ public final class Leader {
 
   private final BuildChange buildChange;
 
+  private int lastTask = CALLS;
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> committedOutputs = List.of();
 
-  public Leader(Context context) {
+  public Leader(Context context, Stoppages stoppages) {
     this.context = context;
+    this.stoppages = stoppages;
     StoredPlacements.admit(context.catalog, context.rows);
     Journal journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), context.env::topology);
@@ -82,11 +91,12 @@ public final class Leader {
     dispatcher =
         new Dispatcher(context, outbox, calls, objects, sagas, indexes, refused, directory);
     inbox.warmWith(dispatcher::warm);
-    admission = new Admission(context, dispatcher, objects);
+    admission = new Admission(context, dispatcher, objects, stoppages);
     cutRequests = new CutRequests(context);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);
-    handler = dispatcher::handle;
+    handler = this::handle;
+    inbox.onBlocked(stoppages::report, stoppages::clear);
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
@@ -118,11 +128,17 @@ public final class Leader {
   }
 
   private Task task(WorkClass workClass, BooleanSupplier hasWork, Runnable work) {
-    return new LeaderTask(context, workClass, hasWork, work);
+    return new LeaderTask(context, stoppages, ++lastTask, workClass, hasWork, work);
   }
 
   private Task requests(WorkClass workClass, RequestQueue queue) {
-    return task(workClass, queue::hasWork, () -> admission.drain(queue));
+    return new LeaderTask(
+        context,
+        stoppages,
+        Stoppages.REQUESTS,
+        workClass,
+        queue::hasWork,
+        () -> admission.drain(queue));
   }
 
   private Task bulkThatSends(BooleanSupplier hasWork, Runnable work) {
@@ -139,6 +155,29 @@ public final class Leader {
           outbox.handOwnTo(inbox, lane);
           inbox.drain(lane, handler);
         });
+  }
+
+  /** A message whose receiver can't be read holds up only its own channel. */
+  private void handle(Envelope message) {
+    try {
+      dispatcher.handle(message);
+    } catch (UnreadableRowException unreadable) {
+      Address to = receiverOf(message);
+      if (to == null || !unreadable.isOwnRowOf(to)) {
+        throw unreadable;
+      }
+      stoppages.report(to, unreadable);
+      throw new BadMessageException("its receiver's row can't be read");
+    }
+  }
+
+  private static @Nullable Address receiverOf(Envelope message) {
+    return switch (message) {
+      case Envelope.Event event -> event.to();
+      case Envelope.Step step -> step.to();
+      case Envelope.StepReply reply -> reply.saga();
+      default -> null;
+    };
   }
 
   private boolean hasLiveEvents() {
@@ -220,8 +259,19 @@ public final class Leader {
     long share = anyReady(WorkClass.URGENT::equals) ? nanos / PARTS_BEHIND_URGENT_WORK : nanos;
     context.slice.begin(WorkClass.RUNNING, now, now + share);
 
-    calls.dispatch(dispatcher.callOwners);
+    dispatchCalls();
     return context.slice.ranOut() || anyReady(work -> work != WorkClass.BULK);
+  }
+
+  private void dispatchCalls() {
+    try {
+      if (!stoppages.rests(CALLS)) {
+        calls.dispatch(dispatcher.callOwners);
+      }
+    } catch (UnreadableRowException unreadable) {
+      stoppages.rest(CALLS);
+      throw unreadable;
+    }
   }
 
   private boolean anyReady(Predicate<WorkClass> which) {
@@ -331,7 +381,7 @@ public final class Leader {
             .toList();
     return new Workload(
         sagas.counts().byType(),
-        census.stalled(),
+        Stream.concat(census.stalled().stream(), stoppages.count().stream()).toList(),
         services,
         objects.reader().lateSchedulesMillis());
   }

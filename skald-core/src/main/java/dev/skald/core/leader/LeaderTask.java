@@ -3,6 +3,7 @@ package dev.skald.core.leader;
 import dev.skald.core.context.Context;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
+import dev.skald.core.state.UnreadableRowException;
 import java.util.function.BooleanSupplier;
 
 /** One of a leader's queues. Its {@code work} goes on for as long as {@link Context#hasRoom}. */
@@ -10,23 +11,43 @@ final class LeaderTask extends Task {
   private final Context context;
   private final BooleanSupplier hasWork;
   private final Runnable work;
+  private final Stoppages stoppages;
+  private final int number;
 
-  LeaderTask(Context context, WorkClass workClass, BooleanSupplier hasWork, Runnable work) {
+  LeaderTask(
+      Context context,
+      Stoppages stoppages,
+      int number,
+      WorkClass workClass,
+      BooleanSupplier hasWork,
+      Runnable work) {
     super(workClass);
     this.context = context;
     this.hasWork = hasWork;
     this.work = work;
+    this.stoppages = stoppages;
+    this.number = number;
   }
 
   @Override
   public boolean ready() {
-    return hasWork.getAsBoolean() && context.batch.takes(workClass());
+    try {
+      return !stoppages.rests(number) && hasWork.getAsBoolean() && context.batch.takes(workClass());
+    } catch (UnreadableRowException unreadable) {
+      stoppages.rest(number);
+      throw unreadable;
+    }
   }
 
   @Override
   public void run(long now, long end) {
     context.slice.begin(workClass(), now, end);
-    work.run();
+    try {
+      work.run();
+    } catch (UnreadableRowException unreadable) {
+      stoppages.rest(number);
+      throw unreadable;
+    }
     context.batch.charge();
   }
 }

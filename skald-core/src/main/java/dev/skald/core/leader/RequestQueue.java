@@ -14,6 +14,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import java.util.ArrayDeque;
@@ -148,6 +149,7 @@ final class RequestQueue {
 
   private final Dispatcher dispatcher;
   private final ObjectEngine objects;
+  private final Stoppages stoppages;
   private final HeaviestObject heaviest = new HeaviestObject();
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
   private final Set<Group> begun = new LinkedHashSet<>();
@@ -165,7 +167,13 @@ final class RequestQueue {
    * first {@code warmUp} requests are not taken to show how fast it can serve.
    */
   RequestQueue(
-      Context context, Dispatcher dispatcher, ObjectEngine objects, boolean sheds, int warmUp) {
+      Context context,
+      Dispatcher dispatcher,
+      ObjectEngine objects,
+      Stoppages stoppages,
+      boolean sheds,
+      int warmUp) {
+    this.stoppages = stoppages;
     this.objects = objects;
     this.context = context;
     this.dispatcher = dispatcher;
@@ -360,7 +368,7 @@ final class RequestQueue {
     }
     group.inTurn = true;
     try {
-      dispatcher.run(request, group.caller.id(), response -> group.answer(position, response));
+      dispatch(group, position, address);
     } catch (Failure failure) {
       ResultCode code = failure.code();
       // Any copy of a group may be followed by another, in which this request gets through.
@@ -373,6 +381,23 @@ final class RequestQueue {
       group.answer(position, failure.toResponse());
     } finally {
       group.inTurn = false;
+    }
+  }
+
+  /** A request that meets an unreadable row fails by itself, if it has changed nothing. */
+  private void dispatch(Group group, int position, @Nullable Address address) throws Failure {
+    Request request = group.requests.get(position);
+    try {
+      dispatcher.run(request, group.caller.id(), response -> group.answer(position, response));
+    } catch (UnreadableRowException unreadable) {
+      if (address != null && unreadable.isOwnRowOf(address)) {
+        stoppages.report(address, unreadable);
+      } else if (!request.writes()) {
+        stoppages.report(unreadable);
+      } else {
+        throw unreadable;
+      }
+      throw new Failure(ResultCode.FAILED, "it needs a row that can't be read");
     }
   }
 

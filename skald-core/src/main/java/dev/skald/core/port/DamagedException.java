@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's stored data can't be read, so the replica must stop. If that is {@link #proven} to be
  * damage, it is rebuilt from its peers.
  */
-public final class DamagedException extends RuntimeException {
+public class DamagedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final boolean proven;
@@ -15,7 +15,7 @@ public final class DamagedException extends RuntimeException {
     this(message, cause, true);
   }
 
-  private DamagedException(String message, @Nullable Throwable cause, boolean proven) {
+  protected DamagedException(String message, @Nullable Throwable cause, boolean proven) {
     super(message, cause);
     this.proven = proven;
   }

@@ -21,6 +21,9 @@ public interface Observer {
   default void span(
       String trace, String name, String address, String outcome, long from, long to) {}
 
+  /** A leader has met a row that it can't read, and has stopped the work that needs it. */
+  default void unreadable(RuntimeException cause) {}
+
   /** A batch has committed, this long after it was proposed. */
   default void committed(int shard, int bytes, long nanos) {}
 

@@ -2,6 +2,7 @@ package dev.skald.core.shard;
 
 import dev.skald.core.call.Survivors;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.leader.Stoppages;
 import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
@@ -13,6 +14,7 @@ import dev.skald.core.routing.OpenRequests;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.UnreadableRowException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -44,6 +46,9 @@ final class Proposer {
    */
   private record Unconfirmed(byte @Nullable [] entry, BooleanSupplier timeWasRight) {}
 
+  /** A leader that no rest of one queue can help tries again after this long. */
+  private static final long STOPPED_MILLIS = 5000;
+
   private final int node;
   private final int term;
   private final Loop loop;
@@ -53,6 +58,7 @@ final class Proposer {
   private final CheckpointPolicy checkpoints;
   private final Supplier<Speculation> speculations;
   private final Supplier<byte[]> migration;
+  private final Stoppages stoppages;
 
   /** Null once the term is over, and while an entry of the last speculation is still to commit. */
   private @Nullable Speculation speculation;
@@ -71,6 +77,10 @@ final class Proposer {
   /** The entry of such a batch, from its confirmation until the end of the round. */
   private byte @Nullable [] confirmedEntry;
 
+  /** Why it has no speculation until {@link #stoppedUntil}, or empty. */
+  private String stoppage = "";
+
+  private long stoppedUntil;
   private boolean proposing;
   private long proposedAt;
   private int successor = Replica.NOBODY;
@@ -84,7 +94,9 @@ final class Proposer {
       CommittedState state,
       CheckpointPolicy checkpoints,
       Supplier<Speculation> speculations,
-      Supplier<byte[]> migration) {
+      Supplier<byte[]> migration,
+      Stoppages stoppages) {
+    this.stoppages = stoppages;
     this.node = node;
     this.term = term;
     this.loop = loop;
@@ -106,11 +118,17 @@ final class Proposer {
 
   /** Starts from the committed state, which must hold every entry proposed so far. */
   void beginSpeculation() {
+    stoppage = "";
     migrating = Migration.isDue(state);
     if (migrating) {
       return;
     }
-    speculation = speculations.get();
+    try {
+      speculation = speculations.get();
+    } catch (UnreadableRowException unreadable) {
+      stop(unreadable);
+      return;
+    }
     if (survivors != null) {
       speculation.leader().inherit(survivors);
       survivors = null;
@@ -255,6 +273,30 @@ final class Proposer {
     }
   }
 
+  /** Drops the open batch, in which some work may be half done, and starts over at a later tick. */
+  void stop(UnreadableRowException cause) {
+    stoppages.report(cause);
+    migrating = false;
+    stoppage = "its leader needs a row that can't be read";
+    stoppedUntil = loop.millis() + (stoppages.takeBlamed() ? 0 : STOPPED_MILLIS);
+    dropSpeculation(node);
+  }
+
+  /** Why the shard does no work at all, or empty. */
+  String stoppage() {
+    return stoppage;
+  }
+
+  private void resumeOrHandOver(IntSupplier successors) {
+    successor = successors.getAsInt();
+    if (successor != Replica.NOBODY) {
+      end(successor);
+      replica.transferTo(successor);
+    } else if (loop.millis() >= stoppedUntil) {
+      beginSpeculation();
+    }
+  }
+
   /** Drops the open batch and starts over, once any entry on its way has committed. */
   void startOver() {
     if (speculation != null) {
@@ -273,6 +315,9 @@ final class Proposer {
   void tick(boolean free, IntSupplier successors) {
     Speculation current = speculation;
     if (current == null) {
+      if (!stoppage.isEmpty() && !proposing) {
+        resumeOrHandOver(successors);
+      }
       return;
     }
     current.leader().tick();
@@ -299,6 +344,7 @@ final class Proposer {
     unconfirmed = null;
     confirmedEntry = null;
     proposing = migrating = false;
+    stoppage = "";
   }
 
   private void dropSpeculation(int nextLeader) {

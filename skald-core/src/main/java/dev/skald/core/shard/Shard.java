@@ -6,6 +6,7 @@ import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.leader.Stoppages;
 import dev.skald.core.legacy.Migration;
 import dev.skald.core.memory.Budgets;
 import dev.skald.core.memory.Use;
@@ -29,6 +30,7 @@ import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.shard.Proposer.Speculation;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.time.ShardClock;
 import dev.skald.model.catalog.Address;
@@ -62,6 +64,7 @@ final class Shard implements Replica.Owner {
   private final ExpiryClock expiry;
   private final RetainedCut retainedCut;
   private final HungCode hungCode = new HungCode();
+  private final Stoppages stoppages;
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
@@ -92,6 +95,7 @@ final class Shard implements Replica.Owner {
     this.counters = counters;
     this.childReceiver = childReceiver;
     placement = new LeaderPlacement(env, loop);
+    stoppages = new Stoppages(spec.id(), loop, env.observer());
     retainedCut = new RetainedCut(env.node(), loop, store);
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env, loop, log, store);
@@ -100,7 +104,7 @@ final class Shard implements Replica.Owner {
     replica = new RaftReplica(env.node(), spec, loop, log, store, this);
     reconfiguration = new Reconfiguration(env, loop, log, spec, replica, loop.random().nextLong());
     reconfiguration.inspect(state);
-    leaderFrames = new LeaderFrames(env, loop, spec.id(), () -> replica.referral(), this::trouble);
+    leaderFrames = new LeaderFrames(env, loop, spec.id(), () -> replica.referral(), this::obstacle);
     UpperHalf upper = UpperHalf.in(state);
     if (upper != null && upper.spec().isOn(env.node())) {
       env.clusterMap().learn(upper.spec());
@@ -271,6 +275,9 @@ final class Shard implements Replica.Owner {
   private void reportingDamage(Runnable readsTheStore) {
     try {
       readsTheStore.run();
+    } catch (UnreadableRowException unreadable) {
+      stopLeading(Replica.NOBODY); // The entry may be half applied, so the replica must halt.
+      onDamage.accept(unreadable);
     } catch (DamagedException damage) {
       onDamage.accept(damage);
     } catch (MalformedException unreadable) {
@@ -345,7 +352,8 @@ final class Shard implements Replica.Owner {
             state,
             checkpoints,
             () -> newSpeculation(term),
-            () -> Migration.nextBatch(state, spec, loop));
+            () -> Migration.nextBatch(state, spec, loop),
+            stoppages);
     if (Migration.isDue(state)) {
       if (env.catalog().hasPrefixes()) {
         throw new IllegalStateException("This build can't run here. " + Migration.NO_PREFIXES);
@@ -361,7 +369,7 @@ final class Shard implements Replica.Owner {
     Context context = new Context(env, spec, loop, state, clock, counters);
     context.cuts.onCommit(cut -> retainedCut.take(cut, context.shard, state, checkpoints));
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
-    Leader leader = new Leader(context);
+    Leader leader = new Leader(context, stoppages);
     hungCode.forEach(leader::quarantine);
     return new Speculation(
         leader,
@@ -400,6 +408,14 @@ final class Shard implements Replica.Owner {
       proposer.startOver();
     }
     return culprit;
+  }
+
+  /** Has its leader stop the work that met the row. Gives false if it has none. */
+  boolean contain(UnreadableRowException cause) {
+    if (proposer != null) {
+      proposer.stop(cause);
+    }
+    return proposer != null;
   }
 
   void forgetHang(Address owner) {
@@ -525,6 +541,13 @@ final class Shard implements Replica.Owner {
     return replica.leader() == env.node();
   }
 
+  /**
+   * A stopped leader is shown as trouble, but its node is healthy: the others would do no better.
+   */
+  private String obstacle() {
+    return proposer == null || proposer.stoppage().isEmpty() ? trouble() : proposer.stoppage();
+  }
+
   private String trouble() {
     return Objects.requireNonNullElse(
         log.trouble(), Objects.requireNonNullElse(store.trouble(), ""));
@@ -541,7 +564,7 @@ final class Shard implements Replica.Owner {
         state.checkpointed(),
         replica.caughtUp(),
         replica.describe(),
-        trouble(),
+        obstacle(),
         counters.totals(),
         speculation == null ? Map.of() : speculation.leader().gauges(),
         counters.hot(),

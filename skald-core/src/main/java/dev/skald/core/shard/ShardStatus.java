@@ -8,7 +8,7 @@ import java.util.Map;
  * One replica, as an operator sees it.
  *
  * @param leader the leading node, or -1
- * @param trouble what is wrong with its disk, or empty
+ * @param trouble what is wrong with its disk or stops its leader, or empty
  * @param counters totals since the process started, such as {@code turns}
  * @param gauges present levels, such as {@code outboxBytes}; empty unless it leads
  * @param work what is unfinished; none unless it leads

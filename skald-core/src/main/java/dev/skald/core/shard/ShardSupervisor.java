@@ -16,6 +16,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.replication.Standing;
+import dev.skald.core.state.UnreadableRowException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -240,6 +241,14 @@ final class ShardSupervisor {
 
   private void failed(DamagedException failure) {
     if (halted() || outage != null) {
+      return;
+    }
+    if (failure instanceof UnreadableRowException row) {
+      if (shard == null || !shard.contain(row)) {
+        LOG.error("Shard {} halts here, and keeps its files", spec.id(), row);
+        env.observer().unreadable(row);
+        stopFor(Outage.HALTED, String.valueOf(row.getMessage()));
+      }
       return;
     }
     if (failure.proven()) {

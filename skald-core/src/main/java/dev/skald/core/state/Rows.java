@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -128,7 +127,10 @@ public final class Rows {
     try {
       work.replayAll(streams().records(kind));
     } catch (MalformedException unreadable) {
-      throw new IllegalStateException("The records of " + kind + " can't be read", unreadable);
+      throw new UnreadableRowException(
+          "The records of " + kind + " can't be read",
+          Key.of(Table.META.key().u8(kind.ordinal())),
+          unreadable);
     }
     return work;
   }
@@ -162,7 +164,7 @@ public final class Rows {
       return stored == null ? null : reader.apply(stored);
     } catch (MalformedException unreadable) {
       // This must not pass for a bad frame, which its sender would repeat for ever.
-      throw new IllegalStateException("A row can't be read: " + hex(key), unreadable);
+      throw new UnreadableRowException("A row can't be read", key, unreadable);
     }
   }
 
@@ -222,13 +224,9 @@ public final class Rows {
   public <T extends Row> T require(Key key, Function<Input, T> reader) {
     T row = get(key, reader);
     if (row == null) {
-      throw new IllegalStateException("A row is missing: " + hex(key));
+      throw new UnreadableRowException("A row is missing", key, null);
     }
     return row;
-  }
-
-  private static String hex(Key key) {
-    return HexFormat.of().formatHex(key.bytes());
   }
 
   public void put(Key key, Row row) {

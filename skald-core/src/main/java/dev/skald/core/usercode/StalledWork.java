@@ -90,7 +90,9 @@ public final class StalledWork {
       Address owner, Kind kind, String name, String reason, int failures, byte[] work) {
     Item earlier = find(owner, kind, name);
     long since = earlier == null ? now.getAsLong() : earlier.since();
-    rows.put(key(owner, kind, name), new Item(owner, kind, name, reason, since, failures, work));
+    int count =
+        failures < 0 ? Integer.MAX_VALUE : failures; // One that overflowed could not be read.
+    rows.put(key(owner, kind, name), new Item(owner, kind, name, reason, since, count, work));
   }
 
   public void clear(Address owner, Kind kind, String name) {

@@ -11,6 +11,7 @@ import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.state.UnreadableRowException;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.UnavailableCodeException;
@@ -235,6 +236,8 @@ public final class UserCode {
     loop.enterUserCode();
     try {
       return fatalWork.noting(work, firstSlot, code);
+    } catch (UnreadableRowException unreadable) {
+      throw Failure.wrongBuild(String.valueOf(unreadable.getMessage()));
     } catch (Refusal | Failure | DamagedException passedOn) {
       throw passedOn;
     } catch (UnreadableException unreadable) {

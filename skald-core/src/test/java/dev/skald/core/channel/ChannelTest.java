@@ -13,7 +13,9 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,23 @@ class ChannelTest {
     assertThat(handle()).containsExactly(1);
     deliver(parcels);
     assertThat(handle()).containsExactly(2, 3);
+  }
+
+  @Test
+  void aParcelThatStaysUnreadableIsReportedUntilItIsRead() {
+    Set<String> blocked = new HashSet<>();
+    inbox.onBlocked((channel, cause) -> blocked.add(channel), blocked::remove);
+    byte[] parcel = commitEach(1).getFirst();
+    List<byte[]> cut = List.of(Arrays.copyOf(parcel, parcel.length - 1));
+    deliver(cut);
+    handle();
+    assertThat(blocked).isEmpty();
+    deliver(cut);
+    handle();
+    assertThat(blocked).containsExactly("message from shard 0 (STEPS)");
+    deliver(List.of(parcel));
+    assertThat(handle()).containsExactly(1);
+    assertThat(blocked).isEmpty();
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.leader.Leader;
+import dev.skald.core.leader.Stoppages;
+import dev.skald.core.port.Observer;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.Task;
@@ -62,7 +64,7 @@ class BoundedWorkTest {
 
   private void leadForAFewRounds() {
     Context context = shard.newContext();
-    Leader leader = new Leader(context);
+    Leader leader = new Leader(context, new Stoppages(0, context.loop, Observer.NONE));
     for (int round = 0; round < 5; round++) {
       for (Task task : leader.beginRound()) {
         assertThat(store.rowsScanned).isLessThan(MOST_ROWS_A_STEP);

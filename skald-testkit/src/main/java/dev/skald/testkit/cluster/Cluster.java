@@ -36,6 +36,7 @@ public final class Cluster {
   private final Topology founding;
   private final List<NodeSpec> founders;
   private final SplittableRandom random;
+  private boolean expectsUnreadableRows;
   private final Timeline time = new Timeline();
   private final Trace trace;
   private final Network network;
@@ -199,6 +200,17 @@ public final class Cluster {
     nodes.add(new Node(this, nodes.size(), random.split()));
     knownNodes = nodes.size();
     nodes.getLast().start();
+  }
+
+  /** Otherwise a row that can't be read fails the test, though a node would only list it. */
+  public void expectUnreadableRows() {
+    expectsUnreadableRows = true;
+  }
+
+  void metUnreadableRow(RuntimeException cause) {
+    if (!expectsUnreadableRows) {
+      fail(cause);
+    }
   }
 
   public Timeline time() {

@@ -168,7 +168,12 @@ public final class Node {
             storage,
             loops,
             layout.loops(),
-            Observer.NONE);
+            new Observer() {
+              @Override
+              public void unreadable(RuntimeException cause) {
+                cluster.metUnreadableRow(cause);
+              }
+            });
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).start(host.worker(i));
     }
