@@ -2,6 +2,7 @@ package lab;
 
 import dev.skald.api.App;
 import dev.skald.api.Index;
+import dev.skald.api.Planned;
 import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.WebhookVerifier;
@@ -40,6 +41,18 @@ public final class Lab {
         .webhook("go", WebhookVerifier.stripe("only-for-this-test"), Job.Hook.class, Job.Hook::delivery)
         .addToFeed("card").index(Index.of(Card.class, "owned").by("owner"))
         .index(Index.of(Job.LEAF, "status").by("status")).index(Index.of(Job.LEAF, "awaiting").by("awaiting"));
+  }
+
+  /** Opens a wait's signal to clients. Release 0.4.0 has no such method, and needs none. */
+  static <W extends Planned.Wait<?, ?, ?>> W exposed(W wait) {
+    try {
+      Planned.Wait.class.getMethod("exposed").invoke(wait);
+    } catch (NoSuchMethodException allAreOpen) {
+      return wait;
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalStateException(failure);
+    }
+    return wait;
   }
 
   static boolean planted() {
