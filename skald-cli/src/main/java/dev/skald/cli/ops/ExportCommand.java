@@ -21,6 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class ExportCommand extends RemoteCommand {
   private static final int TRIES_OF_A_PAGE = 5;
 
+  /** Ends the cursor of an export that has already met a value that it could not read. */
+  private static final String AFTER_ERRORS = ".errors";
+
   @Parameters(index = "0", paramLabel = "TYPE")
   private String type = "";
 
@@ -33,6 +36,8 @@ final class ExportCommand extends RemoteCommand {
       description = "Go on from an export that failed.")
   private String cursor = "";
 
+  private long unreadable;
+
   @Override
   protected int run(Transport cluster) throws IOException {
     HttpCall objects =
@@ -40,7 +45,8 @@ final class ExportCommand extends RemoteCommand {
             .query("prefix", prefix)
             .query("state", "true")
             .query("collections", "true");
-    long unreadable = 0;
+    boolean earlierErrors = cursor.endsWith(AFTER_ERRORS);
+    cursor = cursor.replace(AFTER_ERRORS, "");
     boolean finished = false;
     out().endTornLine();
     try {
@@ -52,25 +58,38 @@ final class ExportCommand extends RemoteCommand {
         if (!print(cluster, page.path("objects"))) {
           return fail(FAILED, 500, "the output could not be written");
         }
-        unreadable += page.path("objects").valueStream().filter(row -> row.has("error")).count();
         cursor = Text.of(page.path("next"));
       } while (!cursor.isEmpty());
       finished = true;
     } finally {
       out().sync();
       if (!finished && !cursor.isEmpty()) {
-        err().line("skald: the export is incomplete. To go on, add --cursor=" + cursor);
+        err()
+            .line(
+                "skald: the export is incomplete. To go on, add --cursor="
+                    + cursor
+                    + (earlierErrors || unreadable > 0 ? AFTER_ERRORS : ""));
       }
     }
-    return unreadable == 0
-        ? OK
-        : fail(FAILED, 500, unreadable + " object(s) have \"error\" in place of \"state\"");
+    if (unreadable > 0) {
+      return fail(
+          FAILED, 500, unreadable + " object(s) or entries have \"error\" in place of their value");
+    }
+    return earlierErrors
+        ? fail(FAILED, 500, "an earlier part of this export has \"error\" in place of a value")
+        : OK;
+  }
+
+  private void countErrors(JsonNode rows) {
+    unreadable += rows.valueStream().filter(row -> row.has("error")).count();
   }
 
   /** Each page of a large collection gets a line, after its object's. False if a write failed. */
   private boolean print(Transport cluster, JsonNode objects) {
     List<JsonNode> lines = new ArrayList<>();
+    countErrors(objects);
     for (JsonNode object : objects) {
+      countErrors(object.path("entries"));
       lines.add(object);
       String more = Text.of(object.path("more"));
       ((ObjectNode) object).remove("more");
@@ -82,6 +101,7 @@ final class ExportCommand extends RemoteCommand {
                     HttpCall.object("GET", type, key, "collections")
                         .page(more, Paging.LARGEST_PAGE))
                 .join();
+        countErrors(page.path("entries"));
         if (!page.path("entries").isEmpty()) {
           lines.add(
               JsonNodeFactory.instance

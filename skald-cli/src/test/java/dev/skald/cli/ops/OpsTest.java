@@ -219,6 +219,20 @@ class OpsTest {
   }
 
   @Test
+  void aResumedExportStillFailsForWhatItsFirstPartCouldNotRead() {
+    answer(200, "{'objects': [{'key': 'a', 'entries': [{'error': 'no'}]}], 'next': 'c1'}");
+    problem(500, "broken");
+    answer(200, "{'objects': [{'key': 'b', 'state': {}}]}");
+    String cursor = run("export", "wallet").err().replaceFirst("(?s).*(--cursor=\\S+).*", "$1");
+
+    Run rest = run("export", "wallet", cursor);
+
+    assertThat(requests.getLast()).endsWith("cursor=c1");
+    assertThat(rest.err()).contains("an earlier part");
+    assertThat(rest.exit()).isEqualTo(1);
+  }
+
+  @Test
   void aListingJoinsShortPagesAndOwnsUpToMissingShards() {
     answer(200, "{'sagas': [], 'next': 'c1', 'unavailable': [7]}");
     answer(200, "{'sagas': [{'type': 't', 'id': '1', 'status': 'running'}], 'next': 'c2'}");
