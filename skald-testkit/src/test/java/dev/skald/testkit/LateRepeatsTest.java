@@ -14,6 +14,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Collections;
@@ -108,7 +109,11 @@ class LateRepeatsTest {
 
   @Test
   void inTheNewFormItIsNeverCalledAnotherRequestOnceTheFirstBodyIsGone() {
-    assertThat(repeat(taking(Order.class), FIRST, MIGRATED, "{'labels':['a','b']}")).isEqualTo(410);
+    int ofTrueRepeat = repeat(taking(Order.class), FIRST, MIGRATED, "{'labels':['a','b']}");
+    OpenBug.expect(
+        "A hash can't be migrated",
+        () -> assertThat(ofTrueRepeat).isEqualTo(200),
+        () -> assertThat(ofTrueRepeat).isEqualTo(410));
     assertThat(repeat(taking(Order.class), FIRST, MIGRATED, "{'labels':['c']}")).isEqualTo(410);
     assertThat(repeat(MIGRATED, "{'labels':['a']}", MIGRATED, "{'labels':['c']}")).isEqualTo(409);
   }
@@ -171,12 +176,20 @@ class LateRepeatsTest {
   public record Noted(Set<String> tags, String note) {}
 
   @Test
-  void oneForANewerPlanThatHasAddedAFieldNeedsTheFirstBody() {
+  void thoughItIsWrittenForANewerPlanThatHasAddedAField() {
     App next = taking(Order.class).saga(plan(2, Noted.class));
 
     assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['a','b'],'note':''}"))
-        .isEqualTo(410);
+        .isEqualTo(200);
     assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['a','b'],'note':'x'}"))
+        .isEqualTo(409);
+    assertThat(repeat(taking(Order.class), FIRST, next, "{'tags':['c'],'note':''}")).isEqualTo(409);
+    assertThat(
+            repeat(
+                taking(Order.class),
+                FIRST,
+                taking(Order.class).saga(plan(2, Migrated.class)),
+                "{'labels':['a','b']}"))
         .isEqualTo(410);
   }
 

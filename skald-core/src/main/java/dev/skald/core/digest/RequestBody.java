@@ -20,8 +20,11 @@ import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The body of a call, a start or a signal, which tells its repeat from another use of its key. A
@@ -125,11 +128,56 @@ public final class RequestBody {
     byte[] body = firstBody.get();
     if (body != null && body.length > 0) {
       return run("compare", () -> readings.stream().anyMatch(reading -> holds(body, reading)));
-    } else if (!readings.stream()
+    }
+    for (Codec<Object> own : codecs) {
+      if (stored == null && first.isOf(own, own.version())) {
+        Codec<Object> newer = readings.getLast().codec();
+        Optional<Boolean> same = run("compare", () -> compareWithoutAddedFields(first, own, newer));
+        if (same.isPresent()) {
+          return same.get();
+        }
+      }
+    }
+    if (!readings.stream()
         .allMatch(read -> first.mayBeOf(read.codec(), 0) && read.codec().version() == 0)) {
       throw incomparable("its body is no longer kept");
     }
     return false;
+  }
+
+  /**
+   * For a body of a newer type, when the first's {@code own} type is still known. It is a repeat if
+   * its other fields have the first's hash, and its added ones are as they would be in the first.
+   * Empty unless fields were only added.
+   */
+  private Optional<Boolean> compareWithoutAddedFields(
+      RequestDigest first, Codec<Object> own, Codec<Object> newer) {
+    if (own.version() != newer.version()) {
+      return Optional.empty();
+    }
+    try {
+      Object value = newer.fromClient(json);
+      byte[] whole = newer.toStore(value);
+      Object older = own.fromStore(whole);
+      byte[] part = own.toStore(older);
+      return isPartOf(Json.tree(Stored.json(part)), Json.tree(Stored.json(whole)))
+          ? Optional.of(
+              own.hash(older) == first.value()
+                  && newer.hash(newer.fromStore(part)) == newer.hash(value))
+          : Optional.empty();
+    } catch (BadJsonException | UnreadableException another) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isPartOf(JsonNode part, JsonNode whole) {
+    if (part.isObject()) {
+      return part.properties().stream()
+          .allMatch(field -> isPartOf(field.getValue(), whole.path(field.getKey())));
+    } else if (part.isArray()) {
+      return IntStream.range(0, part.size()).allMatch(i -> isPartOf(part.get(i), whole.path(i)));
+    }
+    return part.equals(whole);
   }
 
   private boolean hasTextOf(RequestDigest first) throws Failure {
