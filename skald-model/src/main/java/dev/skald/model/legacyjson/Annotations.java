@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Set;
@@ -32,8 +33,16 @@ final class Annotations {
                 on(element)
                     .anyMatch(
                         annotation ->
-                            !TYPE_TAGS.contains(annotation.annotationType())
+                            (!TYPE_TAGS.contains(annotation.annotationType())
+                                    || tagsField(annotation, element))
                                 && !renames(annotation, element, type)));
+  }
+
+  /** Only Jackson reads a tag that a field asks for, which may even lie beside that field. */
+  private static boolean tagsField(Annotation annotation, AnnotatedElement element) {
+    return annotation instanceof JsonTypeInfo
+        && element instanceof Field field
+        && !field.getType().isRecord();
   }
 
   static boolean any(Class<?> type) {

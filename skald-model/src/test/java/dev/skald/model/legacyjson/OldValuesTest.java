@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.Added;
 import dev.skald.api.App;
@@ -268,5 +269,29 @@ class OldValuesTest {
     assertThat(read.half).isEqualTo(new BigDecimal("0.5"));
     assertThat(read.any.keySet()).containsExactly("b", "a");
     assertThat(read.linked).containsOnlyKeys("a");
+  }
+
+  @JsonSubTypes(@JsonSubTypes.Type(value = Disc.class, name = "disc"))
+  sealed interface Figure {}
+
+  record Disc(int radius) implements Figure {}
+
+  record Tagged(
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.NAME,
+              include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+              property = "sort")
+          Figure figure,
+      int count) {}
+
+  @Test
+  void aTagBesideItsFieldIsRead() {
+    byte[] stored = Codecs.json("{'figure':{'radius':2},'sort':'disc','count':3}");
+    Tagged expected = new Tagged(new Disc(2), 3);
+    assertThat(OldReader.MAPPER.writeValueAsBytes(expected)).isEqualTo(stored);
+    ValueCodec state = Codecs.state(new Tagged(new Disc(0), 0));
+
+    assertThat(Codecs.message(Tagged.class).read(stored)).isEqualTo(expected);
+    assertThat(Codecs.turn(state, stored, same -> same)).isEqualTo(state.write(expected));
   }
 }
