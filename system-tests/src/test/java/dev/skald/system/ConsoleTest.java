@@ -279,6 +279,8 @@ class ConsoleTest {
     String call = rows.nth(1).getByText(Pattern.compile("^call ")).textContent().substring(5);
     String owner = shown.get(1);
     String stopped = Cli.run("resolve", owner, call, "--not-applied", "--dir", dir).err();
+    assertThat(Cli.succeed("stalled", "--json", "--limit", 1000, "--dir", dir).out())
+        .contains("stopped for an operator");
     String last = stopped.replaceFirst("(?s).*--after-attempt (\\d+).*", "$1");
     Cli.succeed("resolve", owner, call, "--not-applied", "--after-attempt", last, "--dir", dir);
     assertThat(rows.nth(1)).hasAttribute("inert", "");
@@ -316,7 +318,7 @@ class ConsoleTest {
 
   @Test
   void aSearchTellsSpacesFromPlusSignsAndShowsThem() throws Refusal {
-    for (String key : List.of("a b", "a  b", "a b ", "a+plus")) {
+    for (String key : List.of("a b", "a  b", "a b ", "a b\u3164", "a+plus")) {
       shop.client().send(new Wallet.Deposit(1), key);
     }
     signIn("adminToken");
@@ -326,7 +328,8 @@ class ConsoleTest {
     page.keyboard().press("Enter");
     assertThat(page.locator("tbody tr").first()).isVisible();
     assertThat(page.locator("tbody a").allInnerTexts())
-        .containsExactlyInAnyOrder("wallet/a b", "wallet/\"a  b\"", "wallet/\"a b \"");
+        .containsExactlyInAnyOrder(
+            "wallet/a b", "wallet/\"a  b\"", "wallet/\"a b \"", "wallet/\"a b\\u3164\"");
   }
 
   /** Has the console see five stalled calls, whose reason is given, and nothing after them. */
@@ -407,6 +410,48 @@ class ConsoleTest {
     find("checkout", "wide");
 
     assertThat(part("p", "Waiting for pay (children left: 100)")).isInViewport();
+  }
+
+  private void pretend(String path, Object body) {
+    page.route(
+        "**/v1/" + path,
+        route -> route.fulfill(new Route.FulfillOptions().setBodyBytes(Json.write(body))));
+  }
+
+  @Test
+  void aSagaShowsItsParentItsStalledChildAndNoPartOfANumber() {
+    var own = Map.of("time", 1, "outcome", "started", "sender", "checkout/root");
+    var child =
+        Map.of(
+            "time",
+            2,
+            "outcome",
+            "started",
+            "key",
+            "1",
+            "sender",
+            "checkout/leaf",
+            "body",
+            List.of("x".repeat(152), 123456789));
+    pretend("sagas/checkout/middle", Map.of("status", "running", "childrenLeft", 1));
+    pretend("sagas/checkout/middle/journal*", Map.of("entries", List.of(child, own)));
+    pretend("sagas/checkout/leaf", Map.of("status", "running", "stalled", "no route"));
+    signIn("adminToken");
+    find("checkout", "middle");
+
+    assertThat(part("p", "A step of")).containsText("checkout/root");
+    assertThat(part(".banner", "A child is stalled")).containsText("checkout/leaf: no route");
+    assertThat(part("code", "xxx")).containsText("x\",…");
+  }
+
+  @Test
+  void aSilentDirectoryIsNotTakenForOneWithNothingToDo() {
+    page.route(
+        "**/v1/admin/nodes",
+        route -> route.fulfill(new Route.FulfillOptions().setStatus(503).setBody("{}")));
+    signIn("adminToken");
+
+    assertThat(part(".banner", "The directory did not answer")).isVisible();
   }
 
   @Test

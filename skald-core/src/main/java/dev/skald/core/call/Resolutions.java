@@ -98,6 +98,11 @@ final class Resolutions {
   /** How long a call is stopped, for an operator to look it up with no attempt in between. */
   private static final long STOP_MILLIS = 600_000;
 
+  private static final String STOPPED =
+      "stopped for an operator to resolve it, for "
+          + STOP_MILLIS / 60_000
+          + " minutes or until it is retried. Before that, ";
+
   private final Context context;
   private final KeyAges ages;
   private final Outcomes outcomes;
@@ -156,7 +161,8 @@ final class Resolutions {
   private static String reasonOf(Call call, StalledWork.Item listed) {
     String title = call.title() + ": ";
     String reason = listed.reason();
-    return reason.startsWith(title) ? reason.substring(title.length()) : reason;
+    reason = reason.startsWith(title) ? reason.substring(title.length()) : reason;
+    return reason.startsWith(STOPPED) ? reason.substring(STOPPED.length()) : reason;
   }
 
   private StalledWork.@Nullable Item listingOf(Call call) {
@@ -249,7 +255,7 @@ final class Resolutions {
     Call call = calls.get(row);
     if (ServiceQueue.queueOf(row) != CallQueue.PARKED) {
       long due = Math.max(calls.due(row), context.time.after(STOP_MILLIS));
-      String reason = reasonOf(call, requireNonNull(listingOf(call)));
+      String reason = STOPPED + reasonOf(call, requireNonNull(listingOf(call)));
       calls.remove(row);
       outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
     }

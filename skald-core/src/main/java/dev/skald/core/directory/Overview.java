@@ -18,7 +18,8 @@ import java.util.function.IntUnaryOperator;
  *     more can be improved for now
  * @param rebuildsHeld whether so many nodes are silent that none is rebuilt unasked
  * @param crowdedShards how many have two replicas on one machine, in one rack or in one zone
- * @param movesLeft how many replicas the present plan has still to copy. Another plan may follow.
+ * @param movesLeft how many replicas the present plan has still to copy, or drains to move if that
+ *     is more
  * @param splitsLeft likewise, how many shards it has still to split
  */
 public record Overview(
@@ -74,7 +75,13 @@ public record Overview(
     double[] loads = state.leading(measured);
     Map<Integer, Integer> leads = new HashMap<>();
     state.led().forEach(shard -> leads.merge(leaderOf.applyAsInt(shard), 1, Integer::sum));
-    int movesLeft = rebalancer.copiesLeft(state.topology());
+    // A drain may take several plans, and there is none between them.
+    int toEmpty =
+        state.nodes().stream()
+            .filter(n -> EMPTYING.contains(n.state()))
+            .mapToInt(n -> held.get(n.id()).size())
+            .sum();
+    int movesLeft = Math.max(toEmpty, rebalancer.copiesLeft(state.topology()));
     boolean settled =
         rebalancer.hasPlanned(state)
             && orders.isEmpty()

@@ -286,6 +286,7 @@ class SchemaTest {
   }
 
   @Test
+  @SuppressWarnings("NullableOptional") // An application may declare one.
   void aFieldThatMayBeAbsentMustStaySo() {
     record Marked(@Nullable String zip) {}
     record Wrapped(Optional<String> zip) {}

@@ -134,7 +134,7 @@ export function toast(text) {
 
 /** A key with spaces or other characters that a reader would not see is quoted, with escapes. */
 export function nameOf(type, key) {
-  const unseen = /[^\S ]|[\p{Cc}\p{Cf}]/gu;
+  const unseen = /[^\S ]|[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2800]/gu;
   if (!/^[ "]| $| {2}/.test(key) && key.search(unseen) < 0) return `${type}/${key}`;
   const escape = (text) => text.split("").map((unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`).join("");
   return `${type}/${JSON.stringify(key).replace(unseen, escape)}`;
@@ -159,6 +159,10 @@ export function inline(value) {
   if (value === undefined || value === null) return "";
   const text = typeof value === "string" ? value : JSON.stringify(value);
   return text.length > 160
-    ? el("code", { title: text.slice(0, 4000) }, `${text.slice(0, 160)}…`)
+    ? el("code", { title: shorten(text, 4000) }, shorten(text, 160))
     : el("code", text);
 }
+
+/** It leaves no part of a number, which would read as a smaller one, nor half a character. */
+const shorten = (text, most) =>
+  text.length > most ? `${text.slice(0, most).replace(/-?\d[\d.eE+-]*$|[\ud800-\udbff]$/, "")}…` : text;

@@ -22,11 +22,11 @@ const PAGES = new Map(Object.entries({
   lookup: lookUpPage,
   open: (state, type, key, cursor) =>
     type && key
-      ? (state.cluster.sagas.includes(type) ? sagaPage : objectPage)(type, key, cursor)
+      ? (state.cluster.sagas.includes(type) ? sagaPage(type, key, state.cluster.sagas) : objectPage(type, key, cursor))
       : empty("This address needs a type and a key. Open one at the top right."),
 }));
 
-const state = { cluster: null, page: 0, stalled: null, directory: null, history: new History() };
+const state = { cluster: null, page: 0, stalled: null, directory: null, directorySilent: false, history: new History() };
 
 /** The address whose page is being loaded, so that a slow page never piles up requests. */
 let loading = null;
@@ -91,6 +91,7 @@ async function refreshStalled() {
 /** The directory may be down while the rest of the cluster serves. */
 async function refreshDirectory() {
   state.directory = await request("GET", ["admin", "nodes"]).catch(() => null);
+  state.directorySilent = !state.directory;
 }
 
 function showApp(signedIn) {

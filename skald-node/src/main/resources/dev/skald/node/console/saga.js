@@ -7,6 +7,7 @@ import { party } from "./object.js";
 import { cancelButton, retryButton, stalledCalls, statusBadge } from "./work.js";
 
 const MOST_ENTRIES = 3000;
+const MOST_CHILDREN_ASKED = 16;
 /** A longer timeline ends off the screen, so what its saga waits for is also said at the top. */
 const SCREENFUL = 12;
 
@@ -25,7 +26,7 @@ const LOOKS = {
   compensated: ["plain", "✓", "Everything is undone"],
 };
 
-export async function sagaPage(type, id) {
+export async function sagaPage(type, id, sagaTypes) {
   const [saga, journal, calls] = await Promise.all([
     request("GET", ["sagas", type, id]),
     list(["sagas", type, id, "journal"], "entries", MOST_ENTRIES),
@@ -34,6 +35,10 @@ export async function sagaPage(type, id) {
   const entries = journal.rows.toReversed();
   const start = entries.find((entry) => entry.outcome === "started" && !entry.key);
   const now = waiting(saga);
+  const isSaga = (name = "") => sagaTypes.some((each) => name.startsWith(`${each}/`));
+  // Only its journal tells an ended child's parent.
+  const parent = saga.parent ?? (isSaga(start?.sender) && start.sender);
+  const children = saga.childrenLeft ? await stalledAmong(entries.filter((entry) => entry.key && isSaga(entry.sender))) : [];
   return [
     el("div.row.wrap",
       el("h1", nameOf(type, id)),
@@ -41,11 +46,12 @@ export async function sagaPage(type, id) {
       el("div.row.end",
         saga.stalled && retryButton(type, id),
         cancelButton(type, id, saga))),
-    saga.parent && el("p", "A step of ", party(saga.parent), ", with which it completes or is undone."),
+    parent && el("p", "A step of ", party(parent), ", with which it completes or is undone."),
     saga.reason && el("p.banner.warn",
       el("strong", `${saga.status === "compensated" ? "Undone" : "Being undone"}${saga.step ? ` at the step ${saga.step}` : ""}: `),
       saga.reason),
     saga.stalled && el("p.banner.warn", el("strong", "Stalled: "), saga.stalled),
+    children.map(({ name, stalled }) => el("p.banner.warn", el("strong", "A child is stalled: "), party(name), `: ${stalled}`)),
     now && entries.length > SCREENFUL && el("p", el("strong", now)),
     calls,
     el("div.columns.wide-first.top",
@@ -58,6 +64,17 @@ export async function sagaPage(type, id) {
         start && card("Input", "", json(start.body)),
         saga.result != null && card("Result", "", json(saga.result)))),
   ];
+}
+
+/** Asks after the children in these entries, beginning with those that have been silent longest. */
+async function stalledAmong(entries) {
+  const last = new Map(entries.map(({ sender, outcome }) => [sender, outcome]));
+  const names = ["started", "refused", "applied"].flatMap((outcome) => [...last.keys()].filter((name) => last.get(name) === outcome));
+  const children = await Promise.all(names.slice(0, MOST_CHILDREN_ASKED).map(async (name) => {
+    const child = await request("GET", ["sagas", ...name.split(/\/(.*)/s, 2)]).catch(() => null);
+    return { name, stalled: child?.stalled };
+  }));
+  return children.filter(({ stalled }) => stalled);
 }
 
 const item = (time, tone, mark, content, bar) =>

@@ -38,8 +38,10 @@ export function totalsOf(cluster) {
 }
 
 /** What is left of a rebalancing, and what each drain waits for. */
-export function rebalancingNotices({ directory }) {
-  if (!directory) return false;
+export function rebalancingNotices({ directory, directorySilent }) {
+  if (!directory) {
+    return directorySilent && el("p.banner.warn", el("strong", "The directory did not answer. "), "Any drain or rebalancing is not shown.");
+  }
   const { movesLeft, splitsLeft, orders, nodes } = directory;
   const notices = [
     movesLeft + splitsLeft > 0 && el("p.banner.second", el("strong", "Rebalancing. "),
