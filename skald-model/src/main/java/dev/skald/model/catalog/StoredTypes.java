@@ -17,7 +17,7 @@ record StoredTypes(Schema schema) {
     for (Handler handler : object.handlers()) {
       addDuties(handler.part(), dutiesOf(handler.kind()), handler.resultCodec());
       if (handler.kind() != Handler.Kind.QUERY) {
-        add("the message of " + handler.part(), Use.MESSAGE, handler.codec());
+        add(Schema.messageOf(handler.part()), Use.MESSAGE, handler.codec());
         add(
             Schema.resultOf(handler.part()),
             handler.kind() == Handler.Kind.COMMAND ? Use.COMMAND_RESULT : Use.MESSAGE,
@@ -38,7 +38,7 @@ record StoredTypes(Schema schema) {
     String part = Parts.action(action.service(), action.name());
     boolean undoes = ExternalStep.class.isAssignableFrom(action.type());
     addDuties(part, undoes ? Set.of(Duty.UNDO) : Set.of(), action.resultCodec());
-    add("the fields of " + part, Use.MESSAGE, action.codec());
+    add(Schema.fieldsOf(part), Use.MESSAGE, action.codec());
     add(Schema.resultOf(part), Use.MESSAGE, action.resultCodec());
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.skald.model.json.Codec;
+import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,6 +27,8 @@ public record Schema(
     SortedMap<String, Value> values,
     SortedMap<String, Migrated> migrated) {
   private static final String RESULT = "the result of ";
+  private static final String MESSAGE = "the message of ";
+  private static final String FIELDS = "the fields of ";
 
   /**
    * As long as {@link #RESULT}, since a directory of release 0.4.0 cuts either off by its length.
@@ -98,6 +101,14 @@ public record Schema(
     return new Placements(byPrefix);
   }
 
+  public static String messageOf(String handler) {
+    return MESSAGE + handler;
+  }
+
+  public static String fieldsOf(String action) {
+    return FIELDS + action;
+  }
+
   /** {@code part} is a handler or an action. */
   public static String resultOf(String part) {
     return RESULT + part;
@@ -129,6 +140,23 @@ public record Schema(
         DUTIES + part,
         new Value(
             Use.COMMAND_RESULT, List.of(new TreeSet<>(Set.of(id))), List.of(new TreeSet<>())));
+  }
+
+  /**
+   * Reads a cluster's history. Format 4 recorded no duties, but has a message with no result beside
+   * it for each handler and action that had none.
+   */
+  public static Schema readHistory(byte[] json) {
+    Schema history = Json.read(json, Schema.class);
+    for (String what : List.copyOf(history.values.keySet())) {
+      if (what.startsWith(MESSAGE) || what.startsWith(FIELDS)) {
+        String part = what.substring((what.startsWith(MESSAGE) ? MESSAGE : FIELDS).length());
+        if (history.written(resultOf(part)).isEmpty() && history.written(DUTIES + part).isEmpty()) {
+          history.addDuties(part, Set.of(Duty.NO_RESULT));
+        }
+      }
+    }
+    return history;
   }
 
   public void addRecord(String javaName, String storedName, int migrations) {

@@ -1,0 +1,161 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.StepWithResult;
+import dev.skald.api.Turn;
+import dev.skald.api.Work;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Schema;
+import dev.skald.model.json.Json;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A deploy gives a result to a step or an action that sagas have applied without one. */
+class AddedResultTest {
+  record Taken(long cents) {}
+
+  record Wallet(long cents) {
+    record Debit() implements Step<Wallet> {
+      @Override
+      public Wallet apply(Wallet wallet, Turn<Wallet> turn) {
+        return new Wallet(wallet.cents - 30);
+      }
+
+      @Override
+      public Wallet undo(Wallet wallet, Turn<Wallet> turn) {
+        return new Wallet(wallet.cents + 30);
+      }
+    }
+  }
+
+  record NextWallet(long cents) {
+    record Debit() implements StepWithResult<NextWallet, Taken> {
+      @Override
+      public Reply<NextWallet, Taken> apply(NextWallet wallet, Turn<NextWallet> turn) {
+        return turn.reply(new NextWallet(wallet.cents - 30), new Taken(30));
+      }
+
+      @Override
+      public NextWallet undo(NextWallet wallet, Taken taken, Turn<NextWallet> turn) {
+        return new NextWallet(wallet.cents + taken.cents);
+      }
+    }
+  }
+
+  record Bank() {
+    record Charge() implements ExternalStep<Bank, Void> {
+      @Override
+      public CompletionStage<Void> run(Bank bank, Attempt attempt) {
+        return CompletableFuture.allOf();
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, Void none, Attempt attempt) {
+        return run(bank, attempt);
+      }
+    }
+  }
+
+  record NextBank() {
+    record Charge() implements ExternalStep<NextBank, String> {
+      @Override
+      public CompletionStage<String> run(NextBank bank, Attempt attempt) {
+        return CompletableFuture.completedStage("ch_1");
+      }
+
+      @Override
+      public CompletionStage<?> undo(NextBank bank, String id, Attempt attempt) {
+        return run(bank, attempt);
+      }
+    }
+  }
+
+  private static final Saga<String, Boolean> BUY = buy(false, false);
+
+  private final Sim sim = Sim.of(build(false, false));
+  private final SagaRun<?> waiting = sim.start(BUY, "b", "ann");
+
+  private static Saga<String, Boolean> buy(boolean nextWallet, boolean nextBank) {
+    Work<?> debit = nextWallet ? new NextWallet.Debit().to("ann") : new Wallet.Debit().to("ann");
+    Work<?> charge = nextBank ? new NextBank.Charge() : new Bank.Charge();
+    return Saga.of(
+        "buy",
+        String.class,
+        plan -> {
+          plan.step("debit", (name, done) -> debit);
+          plan.step("charge", (name, done) -> charge);
+          return plan.awaitSignal("review", Boolean.class, Duration.ofDays(1));
+        });
+  }
+
+  private static App build(boolean nextWallet, boolean nextBank) {
+    App app = App.named("shop").saga(buy(nextWallet, nextBank));
+    return (nextWallet
+            ? app.object("wallet", new NextWallet(100))
+            : app.object("wallet", new Wallet(100)))
+        .service(
+            nextBank
+                ? Service.of("bank", NextBank.class, new NextBank())
+                : Service.of("bank", Bank.class, new Bank()));
+  }
+
+  @BeforeEach
+  void awaitReview() {
+    sim.advance(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void itIsRefusedWhileASagaMayUndoSuchAStepOrAction() {
+    assertThatThrownBy(() -> sim.upgrade(build(true, false))).hasMessageContaining("debit");
+    assertThatThrownBy(() -> sim.upgrade(build(false, true))).hasMessageContaining("charge");
+  }
+
+  @Test
+  void itGoesAheadOnceThoseHaveEndedAndHoldsUpNoLaterDeploy() {
+    waiting.cancel();
+    waiting.await();
+    sim.upgrade(build(true, true));
+    SagaRun<?> next = sim.start(buy(true, true), "c", "ann");
+    sim.advance(Duration.ofSeconds(5));
+    sim.upgrade(build(true, true).object("other", new Taken(0)));
+    next.cancel();
+    next.await();
+
+    assertThat(sim.state(NextWallet.class, "ann").cents).isEqualTo(100);
+  }
+
+  @Test
+  void ifItIsForcedTheUndoStallsRatherThanGetAnInventedResult() {
+    sim.forceDeploy(build(true, false)).finish();
+    waiting.cancel();
+    sim.advance(Duration.ofSeconds(30));
+
+    assertThat(sim.stalled()).singleElement().asString().contains("none was stored");
+  }
+
+  @Test
+  void theHistoryOfFormat4ShowsWhatHadNoResult() {
+    Schema history = Schema.empty().union(schemaOf(false));
+    history.values().keySet().removeIf(what -> what.startsWith("the duties of "));
+    Schema read = Schema.readHistory(Json.write(history));
+
+    assertThat(read.commandsUnreadableBy(schemaOf(false))).isEmpty();
+    assertThat(read.commandsUnreadableBy(schemaOf(true))).hasSize(2);
+  }
+
+  private static Schema schemaOf(boolean next) {
+    return new Catalog(build(next, next)).manifest().schema();
+  }
+}
