@@ -87,7 +87,10 @@ public final class Http {
 
     byte[] body();
 
-    /** Reads the body as JSON, ignoring fields that {@code type} lacks. */
+    /**
+     * Reads the body as JSON, ignoring fields that {@code type} lacks. It throws rather than make
+     * up a value, as for a primitive that is missing.
+     */
     <T> T json(Class<T> type);
 
     /**

@@ -2,6 +2,7 @@ package dev.skald.testkit;
 
 import dev.skald.api.Http;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.OutsideJson;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,6 @@ public record FakeResponse(int status, Map<String, String> headers, byte[] body)
 
   @Override
   public <T> T json(Class<T> type) {
-    return Json.read(body, type);
+    return OutsideJson.read(body, type);
   }
 }

@@ -229,6 +229,10 @@ public final class Json {
   }
 
   static byte[] orEmptyObject(byte[] json) {
+    return isBlank(json) ? EMPTY_OBJECT : json;
+  }
+
+  static boolean isBlank(byte[] json) {
     boolean hasMark =
         json.length >= 3
             && json[0] == (byte) 0xEF
@@ -236,9 +240,9 @@ public final class Json {
             && json[2] == (byte) 0xBF;
     for (int i = hasMark ? 3 : 0; i < json.length; i++) {
       if (json[i] != ' ' && json[i] != '\n' && json[i] != '\r' && json[i] != '\t') {
-        return json;
+        return false;
       }
     }
-    return EMPTY_OBJECT;
+    return true;
   }
 }

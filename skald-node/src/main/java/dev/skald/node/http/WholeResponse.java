@@ -1,7 +1,7 @@
 package dev.skald.node.http;
 
 import dev.skald.api.Http;
-import dev.skald.model.json.Json;
+import dev.skald.model.json.OutsideJson;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -27,6 +27,6 @@ public record WholeResponse(int status, Headers headers, byte[] body, boolean ke
 
   @Override
   public <T> T json(Class<T> type) {
-    return Json.read(body, type);
+    return OutsideJson.read(body, type);
   }
 }
