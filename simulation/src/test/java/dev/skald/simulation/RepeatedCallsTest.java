@@ -1285,6 +1285,32 @@ class RepeatedCallsTest {
   }
 
   @Test
+  void itsCallbackHearsThatOnceThoughARetryFailsToo() {
+    answers(500);
+    tell(1, true);
+    pass(5);
+    client.askOk(Request.retry("clerk", "c"));
+    pass(5);
+
+    assertThat(seen).hasSize(2);
+    assertThat(heard()).hasSize(1);
+  }
+
+  @Test
+  void anAnswerIsKeptThoughItsOwnerIsQuarantinedMeanwhile() {
+    answers(SLOW_200);
+    tell(1, true);
+    cluster.time().runUntil(() -> !seen.isEmpty(), 1000);
+    cluster.ask(cluster.node(0), client.call("clerk", "c", new Clerk.Freeze()));
+    pass(15);
+    client.askOk(Request.retry("clerk", "c"));
+    pass(15);
+
+    assertThat(heard()).singleElement().asString().contains("Done");
+    assertThat(seen).hasSize(1);
+  }
+
+  @Test
   void aBuildThatLacksAnActionUsesUpNoneOfItsAttempts() {
     answers(UNREACHABLE, 200);
     tell(2, false);

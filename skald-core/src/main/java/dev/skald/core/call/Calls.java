@@ -110,6 +110,7 @@ public final class Calls implements CallIntake {
 
   private boolean anyInherited;
 
+  private final WindDown windDown = new WindDown();
   private final KeyAges ages;
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
@@ -252,7 +253,9 @@ public final class Calls implements CallIntake {
     for (boolean any = true; any; ) {
       any = false;
       for (int i = 0; i < advanced; i++) {
-        Throttle.Choice choice = throttles.get(i).next(ranAt);
+        Throttle throttle = throttles.get(i);
+        Throttle.Choice choice =
+            windDown.holds(throttle.service(), ranAt) ? null : throttle.next(ranAt);
         if (choice != null) {
           mark(choice, listener);
           any = true;
@@ -552,12 +555,24 @@ public final class Calls implements CallIntake {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Before {@link #close}, sets aside the attempts of all but the owner whose code has hung. */
-  public Survivors handOver(@Nullable Address culprit) {
-    List<InFlightCall> others =
-        Stream.concat(settling.stream(), flights.stream())
-            .filter(flight -> !flight.call().owner().equals(culprit))
-            .toList();
+  /**
+   * Says whether the leader may end with no answer lost, or has waited for that as long as it may.
+   * New attempts are held back for as long as this keeps being asked.
+   */
+  public boolean windDown(long mostMillis) {
+    return windDown.isOver(flights, context.loop.millis(), mostMillis);
+  }
+
+  /** Before {@link #close}, sets aside the attempts, but for one whose code has hung. */
+  public Survivors handOver() {
+    List<InFlightCall> all = Stream.concat(settling.stream(), flights.stream()).toList();
+    for (InFlightCall hung : all) {
+      if (hung.inItsCode) {
+        String service = hung.throttle.service();
+        all.forEach(flight -> flight.mayHang |= flight.throttle.service().equals(service));
+      }
+    }
+    List<InFlightCall> others = all.stream().filter(flight -> !flight.inItsCode).toList();
     handedOver = Set.copyOf(others);
     return new Survivors(others, tasks);
   }

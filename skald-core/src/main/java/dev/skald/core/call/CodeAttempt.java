@@ -228,7 +228,7 @@ final class CodeAttempt extends InFlightCall {
     awaitTurn(
         () -> {
           try {
-            home().context().user.runFirmly(call().owner(), input, continuations);
+            hear(continuations);
           } catch (Failure failure) {
             end(failure);
           }

@@ -74,6 +74,13 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   private long launchedAt;
   private boolean ended;
   private boolean timedOut;
+
+  /** Whether the loop is in this attempt's code. It stays set if that is abandoned. */
+  volatile boolean inItsCode;
+
+  /** Whether another attempt at its service has hung, as this one's code may do too. */
+  boolean mayHang;
+
   private @Nullable Throwable error;
 
   /** {@code code} is for the chosen call, with its mark. */
@@ -262,7 +269,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
       takeBackCount();
       end(new NotSentException("its permit ran out before the call could be made", null));
     } else {
+      inItsCode = true;
       begin();
+      inItsCode = false;
     }
   }
 
@@ -330,11 +339,29 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     Throwable objection = objection();
     Throwable cause = objection != null ? objection : Ending.unwrap(error);
     try {
-      return cause != null
-          ? failure(cause)
-          : home.context.user.runFirmly(call.owner(), input, this::conclude);
+      return cause != null ? failure(cause) : hear(this::conclude);
     } catch (Failure failure) {
       return failure(failure);
+    }
+  }
+
+  /**
+   * Runs the code that takes in an answer. A quarantine for the owner's other code does not bar
+   * that, or the answer would be lost.
+   */
+  final <T> T hear(UserCode.Code<T> reading) throws Failure {
+    UserCode user = home.context.user;
+    inItsCode = true;
+    try {
+      T heard =
+          mayHang
+              ? user.runFirmly(call.owner(), input, reading)
+              : user.finish(call.owner(), input, reading);
+      inItsCode = false;
+      return heard;
+    } catch (Failure failure) {
+      inItsCode = false;
+      throw failure;
     }
   }
 

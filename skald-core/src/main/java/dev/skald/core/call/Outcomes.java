@@ -169,7 +169,9 @@ final class Outcomes {
                 history.inDoubt() ? "its outcome is unknown" : "was never sent",
                 history.lastFailure().isEmpty() ? "" : ": " + history.lastFailure());
     list(calls, CallQueue.PARKED, FOR_GOOD, call, reason, listener);
-    listener.gaveUp(calls.name, call, reason);
+    if (history.attemptsGranted() == 0) { // Otherwise it has given up before, and said so.
+      listener.gaveUp(calls.name, call, reason);
+    }
   }
 
   void applied(

@@ -415,7 +415,12 @@ public final class Leader {
    * Before {@link #close}, sets aside the outside calls that a hung turn has nothing to do with.
    */
   public Survivors handOverCalls() {
-    return calls.handOver(running());
+    return calls.handOver();
+  }
+
+  /** See {@link Calls#windDown}. */
+  public boolean windDownCalls(long mostMillis) {
+    return calls.windDown(mostMillis);
   }
 
   public void inherit(Survivors survivors) {

@@ -5,6 +5,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.Placement;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +60,11 @@ public final class Mover {
     return closing;
   }
 
-  /** {@code mayChange} is false while the leader is busy with another change. */
-  public void tick(boolean mayChange) {
+  /**
+   * {@code mayChange} is false while the leader is busy with another change. {@code mayClose} is
+   * asked once all else is ready.
+   */
+  public void tick(boolean mayChange, BooleanSupplier mayClose) {
     List<Integer> nodes = target;
     if (closing || nodes == null) {
       return;
@@ -84,7 +88,8 @@ public final class Mover {
     // A move that begins with a member down would leave no room for a death during it.
     if (mayChange
         && founders.size() == nodes.size()
-        && nodes.stream().allMatch(node -> node == context.env.node() || replica.inStep(node))) {
+        && nodes.stream().allMatch(node -> node == context.env.node() || replica.inStep(node))
+        && mayClose.getAsBoolean()) {
       closing = true;
       context.rows.put(
           Placement.KEY, new Placement(moved, term + Replica.TERMS_BETWEEN_GROUPS, founders));

@@ -10,6 +10,7 @@ import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.UpperHalf;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * A leader's part in halving its shard: it stops running turns, commits a last batch for the whole,
@@ -50,9 +51,10 @@ public final class Splitter {
 
   /**
    * Goes on if every replica has just answered. Call it only if no other change is under way, and
-   * the upper half of any earlier split has committed an entry.
+   * the upper half of any earlier split has committed an entry. {@code mayClose} is asked once all
+   * else is ready.
    */
-  public void tick() {
+  public void tick(BooleanSupplier mayClose) {
     if (remembersHalf) {
       remembersHalf = false;
       context.rows.delete(UpperHalf.KEY);
@@ -74,7 +76,7 @@ public final class Splitter {
       checkpoints.hurry();
       byte[] notice = Frames.start(Frames.Kind.SPLIT_NOTICE, whole.id(), 0).toBytes();
       peers.forEach(peer -> context.loop.send(peer, notice));
-    } else if (!checkpoints.hurrying() || now >= closesBy) {
+    } else if ((!checkpoints.hurrying() || now >= closesBy) && mayClose.getAsBoolean()) {
       closing = true;
       replica.setLearner(Replica.NOBODY);
       context.prepareSplit();

@@ -49,6 +49,9 @@ final class Proposer {
   /** A leader that no rest of one queue can help tries again after this long. */
   private static final long STOPPED_MILLIS = 5000;
 
+  /** How long a planned change waits for outside calls: a little over their usual time-out. */
+  static final long WIND_DOWN_MILLIS = 11_000;
+
   private final int node;
   private final int term;
   private final Loop loop;
@@ -229,8 +232,8 @@ final class Proposer {
     Unconfirmed batch = unconfirmed;
     unconfirmed = null;
     if (batch != null && !batch.timeWasRight.getAsBoolean()) {
-      end(node);
-      beginSpeculation();
+      proposing = false;
+      startOver();
       return false;
     }
     if (batch != null && batch.entry != null) {
@@ -321,10 +324,11 @@ final class Proposer {
       return;
     }
     current.leader().tick();
+    BooleanSupplier woundDown = () -> current.leader().windDownCalls(WIND_DOWN_MILLIS);
     if (free && unchanging(current) && !checkpoints.backlogged()) {
-      current.splitter().tick();
+      current.splitter().tick(woundDown);
     }
-    current.mover().tick(free && unchanging(current));
+    current.mover().tick(free && unchanging(current), woundDown);
     if (unchanging(current)) {
       successor = successors.getAsInt();
     }

@@ -222,6 +222,26 @@ public final class UserCode {
       Address owner, CodeName name, byte[] input, boolean timed, Code<T> code)
       throws Refusal, Failure {
     check(owner, name);
+    return runUnchecked(owner, name, input, timed, code);
+  }
+
+  /** As {@link #runFirmly}, for the rest of work that began before any quarantine or pause. */
+  public <T extends @Nullable Object> T finish(Address owner, byte[] input, Code<T> code)
+      throws Failure {
+    try {
+      return runUnchecked(owner, new CodeName(owner.type(), ""), input, false, code);
+    } catch (Refusal refusal) {
+      throw mayNotRefuse(refusal);
+    }
+  }
+
+  private static Failure mayNotRefuse(Refusal refusal) {
+    return new Failure(ResultCode.FAILED, "it refused, which it may not: " + refusal.getMessage());
+  }
+
+  private <T extends @Nullable Object> T runUnchecked(
+      Address owner, CodeName name, byte[] input, boolean timed, Code<T> code)
+      throws Refusal, Failure {
     long work = fatalWork.fingerprint(owner, name, input);
     checkWait(owner, name, work);
     if (fatalWork.suspects(work)) {
@@ -334,7 +354,7 @@ public final class UserCode {
     try {
       return run(owner, name, input, false, code);
     } catch (Refusal refusal) {
-      throw new Failure(ResultCode.FAILED, "it refused, which it may not: " + refusal.getMessage());
+      throw mayNotRefuse(refusal);
     }
   }
 

@@ -1,0 +1,124 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** A planned change of a shard loses no call's answer, so a plain decline needs no operator. */
+class PlannedChangesTest {
+  record Bank() {
+    record Charge() implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
+      @Override
+      public Http.Request request(Bank bank, Attempt attempt) {
+        return Http.post(URI.create("http://bank.test/"), this);
+      }
+
+      @Override
+      public String read(Http.Response answer) throws Refusal {
+        throw new Refusal("declined");
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String id, Attempt attempt) {
+        throw new IllegalStateException("nothing was charged");
+      }
+    }
+  }
+
+  private static final Saga<Boolean, String> SALE =
+      Saga.of("sale", Boolean.class, plan -> plan.step("pay", (any, done) -> new Bank.Charge()));
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("shop").saga(SALE).service(Service.of("bank", Bank.class, new Bank())),
+          new Layout(4, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+  private final Reshaper operator = new Reshaper(cluster);
+  private final Node first = settledLeader();
+  private final Node gateway = cluster.node((first.index() + 1) % 4);
+
+  @Test
+  void aSplit() {
+    ShardSpec whole = cluster.topology().shards().getFirst();
+    sellThrough(
+        4000,
+        () -> {},
+        () -> {
+          operator.split(whole); // As the directory repeats its order.
+          return cluster.topology().shards().getFirst().end() < whole.end();
+        });
+  }
+
+  @Test
+  void aMove() {
+    int follower = cluster.topology().shards().getFirst().nodes().getLast();
+    sellThrough(
+        4000,
+        () -> operator.tell("drain", cluster.node(follower)),
+        () -> cluster.topology().shardsOn(follower).isEmpty());
+  }
+
+  private Node settledLeader() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    operator.settle(60_000);
+    return cluster.node(cluster.topology().shards().getFirst().nodes().getFirst());
+  }
+
+  /** Starts sales, which the bank declines after that long, from before a change until its end. */
+  private void sellThrough(long bankMillis, Runnable change, BooleanSupplier changed) {
+    cluster
+        .outside()
+        .serve(
+            "bank.test",
+            request -> {
+              CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+              cluster
+                  .time()
+                  .afterMillis(bankMillis, () -> answer.complete(FakeResponse.status(402)));
+              return answer;
+            });
+    String prefix = cluster.time().micros() + "-";
+    int sales = 0;
+    for (; sales <= 5 || !changed.getAsBoolean(); sales++) {
+      assertThat(sales).as("the sales before the change ends").isLessThan(300);
+      if (sales == 5) {
+        change.run();
+      }
+      gateway.submit(List.of(start(prefix + sales)), answers -> {});
+      cluster.time().runFor(200);
+    }
+    cluster.time().runFor(40_000);
+
+    for (int sale = 0; sale < sales; sale++) {
+      var saga = Json.tree(cluster.ask(gateway, Request.inspect("sale", prefix + sale)).body());
+      assertThat(saga.path("status").asString()).as("%s", saga).isEqualTo("compensated");
+      assertThat(saga.path("reason").asString()).contains("declined");
+    }
+  }
+
+  private static Request start(String id) {
+    return Request.start("sale", id, Json.write(true), 0);
+  }
+}
