@@ -191,7 +191,8 @@ def errors(h, check):
                     if attempt["status"] == 429 and not attempt.get("stream"):
                         check("a 429 has Retry-After", attempt.get("retry"), attempt)
                     if attempt["status"] == 500 and attempt["body"]:
-                        check("a 500 comes only from a handler that threw", "asked to" in body["detail"], attempt)
+                        cause = "did not return" if op["f"] == "hang" else "asked to"
+                        check("a 500 comes only from a handler that threw or hung", cause in body["detail"], attempt)
     for op in h.of("surprise"):
         check("only documented statuses", False, op)
     check.facts["429 and 503"] = dict(Counter(f"{a['status']} {a['body']['detail'][:70]}" for ops in h.ops.values() for op in ops for a in op["tries"]
