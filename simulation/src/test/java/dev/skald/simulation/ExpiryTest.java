@@ -107,24 +107,53 @@ class ExpiryTest {
   }
 
   @Test
-  void norOnTheLastNodeToGetARaiseThoughItCannotHearTheDirectory() {
+  void norOnANodeThatWasDownDuringARaise() {
     Node absent = cluster.node(2);
     absent.crash();
     raiseWithoutNode2();
     keepDirectoryFromNode2();
-    absent.configure(retention(5 * RETENTION_MILLIS));
     absent.start();
     assertKeepsItsKey(absent);
   }
 
   @Test
-  void norIfThatNodeFindsNobodyLeading() {
+  void norOnANodeThatWasPausedDuringARaise() {
+    Node absent = cluster.node(2);
+    absent.pause();
+    raiseWithoutNode2();
+    keepDirectoryFromNode2();
+    absent.resume();
+    assertKeepsItsKey(absent);
+  }
+
+  @Test
+  void norOnANodeThatWasCutOffDuringARaise() {
+    Runnable heal = cluster.network().isolate(List.of(2));
+    raiseWithoutNode2();
+    keepDirectoryFromNode2();
+    heal.run();
+    assertKeepsItsKey(cluster.node(2));
+  }
+
+  @Test
+  void aCutTakesBackNoExtension() {
+    cluster.nodes().forEach(node -> restart(node, 10 * RETENTION_MILLIS));
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+    cluster.nodes().forEach(node -> restart(node, RETENTION_MILLIS));
+    cluster.time().runFor(2 * RETENTION_MILLIS);
+    cluster.nodes().forEach(this::assertKeepsItsKey);
+
+    cluster.time().runFor(8 * RETENTION_MILLIS);
+    assertThat(cluster.nodes()).allMatch(node -> expiringRows(node) == 0);
+  }
+
+  @Test
+  void norOnANodeThatMissedARaiseAndFindsNobodyLeading() {
     cluster.node(2).crash();
     raiseWithoutNode2();
     cluster.nodes().forEach(node -> node.disk().setFull(true));
     cluster.node(0).submit(List.of(deposit("second")), answers -> {});
     cluster.time().runFor(5000);
-    cluster.node(2).configure(retention(5 * RETENTION_MILLIS));
     cluster.node(2).start();
     assertKeepsItsKey(cluster.node(2));
 
@@ -136,7 +165,8 @@ class ExpiryTest {
   @Test
   void norWhileARaiseWaitsForALeader() {
     cluster.nodes().forEach(node -> node.disk().setFull(true));
-    cluster.nodes().forEach(node -> restart(node, 5 * RETENTION_MILLIS));
+    restart(cluster.node(0), 5 * RETENTION_MILLIS);
+    restart(cluster.node(1), 5 * RETENTION_MILLIS);
     cluster.time().runFor(2 * RETENTION_MILLIS);
     assertKeepsItsKey(cluster.node(2));
   }

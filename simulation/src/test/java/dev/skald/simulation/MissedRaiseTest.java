@@ -21,9 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The last node to get a raised retention comes to lead a shard, with no word from the directory.
- */
+/** A node comes to lead a shard before the directory has told it of a raised retention. */
 class MissedRaiseTest {
   private static final int WALLETS = 20;
 
@@ -44,7 +42,7 @@ class MissedRaiseTest {
     start(3);
     depositInEach();
     FinalState.awaitCheckpoints(cluster);
-    cluster.node(2).crash();
+    cluster.node(2).pause();
     cluster
         .network()
         .trap(
@@ -55,7 +53,7 @@ class MissedRaiseTest {
     cluster.time().runFor(5000);
     raiseOn(0, 1);
     cluster.time().runFor(60_000);
-    raiseOn(2);
+    cluster.node(2).resume();
     cluster.time().runFor(30_000);
     assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() == 2);
 
@@ -68,7 +66,7 @@ class MissedRaiseTest {
     depositInEach();
     FinalState.awaitCheckpoints(cluster);
     List<Node> absent = List.of(cluster.node(3), cluster.node(4));
-    absent.forEach(Node::crash);
+    absent.forEach(Node::pause);
     cluster.time().runFor(5000);
     raiseOn(0, 1, 2);
     cluster.time().runFor(60_000);
@@ -80,7 +78,7 @@ class MissedRaiseTest {
                 frame.to() >= 3
                     && frame.kind() == Frames.Kind.HEARTBEAT_REPLY
                     && cluster.time().micros() < heardAt);
-    raiseOn(3, 4);
+    absent.forEach(Node::resume);
     cluster.time().runFor(30_000);
     assertThat(cluster.leaders().values()).anyMatch(shard -> shard.leader() >= 3);
 
@@ -90,9 +88,7 @@ class MissedRaiseTest {
   private void raiseOn(int... nodes) {
     for (int index : nodes) {
       Node node = cluster.node(index);
-      if (node.up()) {
-        node.crash();
-      }
+      node.crash();
       node.configure(retention(3600));
       node.start();
       cluster.time().runFor(5000);

@@ -23,6 +23,8 @@ public final class ClusterMap {
   private volatile History history = History.FIRST;
   private volatile Placements placements = Agreement.INITIAL.placements();
   private volatile Agreement agreement = Agreement.INITIAL;
+  private volatile boolean needsConfirming;
+  private volatile @Nullable Moment confirmedAt;
 
   /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
   public ClusterMap(Topology founding, List<NodeSpec> known) {
@@ -116,6 +118,22 @@ public final class ClusterMap {
       agreement = offered;
     }
     listeners.forEach(Runnable::run);
+  }
+
+  /** From now on the agreement may change without this node, as it is not alone. */
+  public void requireConfirmation() {
+    needsConfirming = true;
+  }
+
+  /** Other nodes have shown that there is no later agreement. */
+  public void confirmAgreement(Moment now) {
+    confirmedAt = now;
+  }
+
+  /** False if this node may have missed an agreement, such as one that raised the retention. */
+  public boolean agreementIsCurrent(Moment now) {
+    Moment confirmed = confirmedAt;
+    return !needsConfirming || (confirmed != null && confirmed.isRecentAt(now));
   }
 
   /** The shard that holds {@code hash}, and how to reach its replicas. */

@@ -155,6 +155,16 @@ public sealed class BatchContext permits TurnContext {
     lastSeen.note(time);
   }
 
+  /** Whether the retention may have been raised without this node's having heard of it. */
+  protected boolean mayHaveMissedRaise() {
+    return false;
+  }
+
+  /** As {@link #hasExpired}, but a key that may have been extended still answers its repeats. */
+  public boolean keyHasExpired(long expiry) {
+    return hasExpired(expiry) && !mayHaveMissedRaise();
+  }
+
   /** Records this leader's retention, so that a longer one can later be applied to its rows. */
   public void noteRetention() {
     retention = retention.adopt(rows, retentionMillis(), now());

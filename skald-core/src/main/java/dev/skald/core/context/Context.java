@@ -1,5 +1,6 @@
 package dev.skald.core.context;
 
+import dev.skald.core.cluster.Moment;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.metrics.Counters;
@@ -38,5 +39,10 @@ public final class Context extends TurnContext {
         env.observer(),
         counters);
     this.env = env;
+  }
+
+  @Override
+  protected boolean mayHaveMissedRaise() {
+    return !env.clusterMap().agreementIsCurrent(new Moment(loop.millis(), loop.wallMillis()));
   }
 }

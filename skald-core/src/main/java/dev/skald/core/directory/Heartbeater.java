@@ -2,11 +2,13 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.Moment;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import java.util.HashMap;
@@ -50,6 +52,9 @@ public final class Heartbeater {
    */
   private static final int MOST_EXTRA_REPORTS = 2;
 
+  /** Much longer than an election. */
+  private static final long LEADERLESS_MILLIS = 10_000;
+
   private static final long INFORMED_MILLIS = 10_000;
 
   private final Environment env;
@@ -63,6 +68,10 @@ public final class Heartbeater {
   private History versionIn = History.FIRST;
 
   private final LeaderClient directory;
+  private final Witnesses witnesses = new Witnesses();
+
+  /** Counted in heartbeats, so that a pause of this process adds nothing. */
+  private long unansweredMillis;
 
   private int unanswered;
   private int firstHeartbeats = MOST_FIRST_HEARTBEATS;
@@ -80,6 +89,9 @@ public final class Heartbeater {
     this.loop = loop;
     this.owner = owner;
     directory = new LeaderClient(env.leaders());
+    if (holders().size() > 1) {
+      env.clusterMap().requireConfirmation();
+    }
   }
 
   /** A cluster of one node has no use for a directory. */
@@ -109,6 +121,7 @@ public final class Heartbeater {
   private void tick() {
     long interval = firstHeartbeats == 0 ? HEARTBEAT_MILLIS : firstHeartbeatMillis();
     loop.schedule(interval, this::tick);
+    unansweredMillis += interval;
     firstHeartbeats = Math.max(0, firstHeartbeats - 1);
     if (unanswered++ == 0) {
       directory.begin(Directory.SHARD, loop.millis());
@@ -129,6 +142,9 @@ public final class Heartbeater {
               .toList();
       if (!all.isEmpty()) {
         heartbeat(all.get(loop.random().nextInt(all.size())).id());
+      }
+      if (unansweredMillis > LEADERLESS_MILLIS) {
+        holders().forEach(this::heartbeat); // They can confirm the agreement without a leader.
       }
     }
   }
@@ -175,7 +191,12 @@ public final class Heartbeater {
   }
 
   /** Answers a {@link Heartbeat} that came to this node though it does not lead the directory. */
-  public void redirect(int node) {
+  public void redirect(int node, Input frame) {
+    Agreement known = env.clusterMap().agreement();
+    // Sending it denies that the sender's is current, as does a raise that waits for a leader.
+    boolean outdated =
+        Heartbeat.read(frame).build().revision() < known.revision()
+            || known.retentionMillis() < env.settings().retention().toMillis();
     int leader = env.leaders().of(Directory.SHARD);
     int other = leader == env.node() ? Leaders.NOBODY : leader;
     loop.send(
@@ -187,7 +208,7 @@ public final class Heartbeater {
                 0,
                 env.clusterMap().about(Directory.SHARD),
                 List.of(),
-                BuildReport.Reply.NOTHING,
+                outdated ? new BuildReport.Reply(false, known) : BuildReport.Reply.NOTHING,
                 null)
             .toFrame());
   }
@@ -195,16 +216,20 @@ public final class Heartbeater {
   public void receive(int node, Input frame) {
     HeartbeatReply heartbeatReply = HeartbeatReply.read(frame);
     env.clusterMap().learn(heartbeatReply.update());
-
+    Moment now = new Moment(loop.millis(), loop.wallMillis());
     if (heartbeatReply.leader() == node) {
       env.leaders().answered(Directory.SHARD, node);
       unanswered = 0;
+      unansweredMillis = 0;
       answered = true;
       stamp = heartbeatReply.stamp();
       stampArrivedAt = loop.millis();
       manifestWanted = heartbeatReply.builds().wantsManifest();
       if (heartbeatReply.builds().agreement() != null) {
         env.clusterMap().learn(heartbeatReply.builds().agreement());
+      }
+      if (witnesses.leaderAnswered(now)) {
+        env.clusterMap().confirmAgreement(now);
       }
 
       List<NodeSpec> lost = lostFrom(heartbeatReply);
@@ -221,6 +246,10 @@ public final class Heartbeater {
       heartbeatReply.orders().forEach(owner::carryOut);
     } else {
       env.leaders().doubt(Directory.SHARD, node, heartbeatReply.leader());
+      if (heartbeatReply.builds().agreement() == null
+          && witnesses.knowsNoLater(node, holders(), now)) {
+        env.clusterMap().confirmAgreement(now);
+      }
     }
   }
 

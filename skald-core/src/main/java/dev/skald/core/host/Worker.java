@@ -150,7 +150,7 @@ public final class Worker {
     } else if (kind == Frames.Kind.HEARTBEAT_REPLY) {
       heartbeater.receive(node, frame);
     } else if (!shards.receiveHeartbeat(node, frame)) {
-      heartbeater.redirect(node);
+      heartbeater.redirect(node, frame);
     }
   }
 

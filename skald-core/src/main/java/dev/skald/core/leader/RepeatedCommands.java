@@ -153,7 +153,7 @@ final class RepeatedCommands {
 
   private @Nullable Remembered recall(Key key) {
     Remembered earlier = context.rows.get(key, Remembered::read);
-    return earlier == null || context.hasExpired(earlier.expiresAt()) ? null : earlier;
+    return earlier == null || context.keyHasExpired(earlier.expiresAt()) ? null : earlier;
   }
 
   private static Output key(Address owner, Verb verb, String name) {

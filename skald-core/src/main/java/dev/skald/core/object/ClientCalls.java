@@ -165,7 +165,7 @@ final class ClientCalls {
 
   private static @Nullable Remembered recall(TurnContext context, Key key) {
     Remembered remembered = context.rows.get(key, Remembered::read);
-    return remembered == null || context.hasExpired(remembered.expiresAt()) ? null : remembered;
+    return remembered == null || context.keyHasExpired(remembered.expiresAt()) ? null : remembered;
   }
 
   /** {@code keyed} is null unless the call has an idempotency key. */

@@ -1,6 +1,7 @@
 package dev.skald.core.shard;
 
 import dev.skald.core.backup.Retention;
+import dev.skald.core.cluster.Moment;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Log;
@@ -43,22 +44,26 @@ final class ExpiryClock {
     this.store = store;
   }
 
-  void tick(ShardSpec spec, ShardClock clock, CommittedState state, Replica.Owner frames) {
+  void tick(
+      ShardSpec spec,
+      ShardClock clock,
+      CommittedState state,
+      Replica replica,
+      Replica.Owner frames) {
     // A learner's clock has no other to check it against.
     if (!spec.isOn(node)) {
       return;
     }
     long passed = clock.passed();
-    long retention = env.clusterMap().agreement().retentionOr(env.settings().retention());
-    long advanced = state.time() - reviewedUpTo;
-    if (state.time() != 0
-        && (loop.millis() >= reviewAt || advanced > (record == null ? 0 : REVIEW_MILLIS))) {
-      reviewAt = loop.millis() + REVIEW_MILLIS;
-      reviewedUpTo = state.time();
-      Retention stored = Retention.load(new Rows(state), retention);
-      record = stored.inForce() == 0 ? null : stored;
+    // A full disk can't follow its log, and expiry is what frees it.
+    boolean follows = (replica.caughtUp() && !replica.trailing()) || log.trouble() != null;
+    if (follows
+        && env.clusterMap().agreementIsCurrent(new Moment(loop.millis(), loop.wallMillis()))) {
+      store.keepFrom(keepsFrom(state, passed));
+    } else {
+      // The retention may have been raised meanwhile, and what is dropped can't be brought back.
+      reviewAt = Long.MIN_VALUE;
     }
-    store.keepFrom(record == null ? 0 : record.keepsFrom(retention, passed));
     store.expire(passed);
     // Clocks' readings ride on Raft's messages, and replicas whose disks are all full send none.
     // Nor do followers send each other any, though the next leader must know whose clock is wrong.
@@ -70,5 +75,19 @@ final class ExpiryClock {
         }
       }
     }
+  }
+
+  private long keepsFrom(CommittedState state, long passed) {
+    long retention = env.clusterMap().agreement().retentionOr(env.settings().retention());
+    boolean recorded = record != null && record.inForce() == retention;
+    if (state.time() != 0
+        && (loop.millis() >= reviewAt
+            || state.time() - reviewedUpTo > (recorded ? REVIEW_MILLIS : 0))) {
+      reviewAt = loop.millis() + REVIEW_MILLIS;
+      reviewedUpTo = state.time();
+      Retention stored = Retention.load(new Rows(state), retention);
+      record = stored.inForce() == 0 ? null : stored;
+    }
+    return record == null ? 0 : record.keepsFrom(retention, passed);
   }
 }

@@ -486,7 +486,7 @@ final class Shard implements Replica.Owner {
     }
     boolean held = splitChild != null && splitChild.needsCopy();
     log.setStoreStuck(held || store.trouble() != null || replica.storeLost());
-    expiry.tick(spec, clock, state, this);
+    expiry.tick(spec, clock, state, replica, this);
     retainedCut.tick();
     reconfiguration.tick();
     if (replica.fetching()) {
