@@ -180,9 +180,6 @@ final class Fill {
       return;
     }
     Address owner = Address.read(key.from(Table.OWNER_AT));
-    if (!context.shard.holds(owner.hash())) {
-      return; // A split has given it to the other half.
-    }
     if (table == Table.INDEX_POSTED) {
       postings.prepareFill(owner, state.whole(), declared);
     } else if (anyPending(index -> index.type().equals(owner.type()))) {

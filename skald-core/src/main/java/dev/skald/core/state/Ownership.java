@@ -6,6 +6,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Tells which half of a split each row belongs to, since both start with all of them. */
@@ -139,6 +140,7 @@ final class Ownership {
             stretches.add(new Stretch(start, start.endOfPrefix()));
       }
     }
+    stretches.sort(Comparator.comparing(Stretch::from)); // Tables are not declared in order of id.
     return stretches;
   }
 }
