@@ -121,7 +121,7 @@ public final class IndexEngine {
     try {
       return ownersOf(owner).readTerms(owner).terms().contains(term);
     } catch (Failure notNow) {
-      return true; // This very build filed it, as before it was quarantined.
+      return true; // This very build filed it, and its row will give the error.
     }
   }
 

@@ -83,23 +83,21 @@ final class CollectionReader {
   private JsonObject describe(ObjectRow object, Key row, int prefixLength) {
     Input names = row.from(prefixLength);
     String collection = names.string();
-    return new JsonObject()
-        .text("collection", collection)
-        .text("key", new String(names.raw(names.remaining()), UTF_8))
-        .json("value", show(object, collection, context.rows.require(row, Row.Raw::read).bytes()));
-  }
-
-  /** A value in the form of this build, or as it is stored if this build can't read it. */
-  private byte[] show(ObjectRow object, String collection, byte[] stored) {
+    JsonObject entry =
+        new JsonObject()
+            .text("collection", collection)
+            .text("key", new String(names.raw(names.remaining()), UTF_8));
+    byte[] stored = context.rows.require(row, Row.Raw::read).bytes();
     Keyed<?> declared = model.collections().get(collection);
     if (declared == null) {
-      return stored;
+      return entry.json("value", stored);
     }
     Codec<Object> codec = context.catalog.codecOf(declared);
     try {
-      return context.user.runFirmly(object.address, () -> codec.write(codec.fromStore(stored)));
+      return entry.json(
+          "value", context.user.read(object.address, () -> codec.write(codec.fromStore(stored))));
     } catch (Failure unreadable) {
-      return stored;
+      return entry.text("error", unreadable.reason());
     }
   }
 }

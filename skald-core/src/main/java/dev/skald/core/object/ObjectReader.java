@@ -55,15 +55,7 @@ public final class ObjectReader implements Owners {
   }
 
   private byte[] show(ObjectModel model, Address object, int version, byte[] state) throws Failure {
-    try {
-      return context.user.runFirmly(object, () -> model.show(model.read(version, state)));
-    } catch (Failure failure) {
-      // What is stored can still be shown, such as when the object is quarantined.
-      if (state.length == 0 || version != model.version() || failure.needsAnotherBuild()) {
-        throw failure;
-      }
-      return state;
-    }
+    return context.user.read(object, () -> model.show(model.read(version, state)));
   }
 
   public Response find(Search.Objects search, String cursor, int limit) throws Failure {
@@ -107,8 +99,7 @@ public final class ObjectReader implements Owners {
       return Owners.Reading.NOTHING;
     }
     return new Owners.Reading(
-        context.user.runFirmly(
-            owner, () -> model.termsOf(model.read(object.version, object.state))),
+        context.user.read(owner, () -> model.termsOf(model.read(object.version, object.state))),
         NEVER);
   }
 

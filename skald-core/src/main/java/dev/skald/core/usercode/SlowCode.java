@@ -133,6 +133,11 @@ public final class SlowCode {
     return hangs(code) > 0;
   }
 
+  boolean hasHungFor(CodeName code, Address owner) {
+    History history = anyHung ? histories.get(code) : null;
+    return history != null && history.hung.contains(owner);
+  }
+
   boolean hangsTooOften(CodeName code) {
     return hangs(code) >= MAX_HANGS;
   }

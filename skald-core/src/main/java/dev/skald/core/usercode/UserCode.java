@@ -358,6 +358,28 @@ public final class UserCode {
     }
   }
 
+  /**
+   * Runs code that only decodes or shows a stored value. A quarantine stops it only once such code
+   * has itself hung for that owner, on this node.
+   */
+  public <T extends @Nullable Object> T read(Address owner, Supplier<T> code) throws Failure {
+    CodeName name = new CodeName(owner.type(), "");
+    if (slowCode.hasHungFor(name, owner)) {
+      check(owner, name);
+    }
+    pauses.check(name);
+    try {
+      return runUnchecked(owner, name, Bytes.EMPTY, false, code::get);
+    } catch (Refusal refusal) {
+      throw new Failure(ResultCode.FAILED, Failure.describe(refusal));
+    } catch (Failure failure) {
+      if (failure.reason().equals(HUNG)) {
+        slowCode.hung(name, owner); // It ran out of memory.
+      }
+      throw failure;
+    }
+  }
+
   /** A client's value, and its JSON as this build writes it. */
   public record Parsed<T>(T value, byte[] json) {}
 
