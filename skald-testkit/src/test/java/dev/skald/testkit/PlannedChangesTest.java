@@ -72,12 +72,25 @@ class PlannedChangesTest {
   }
 
   @Test
+  void aHandOver() {
+    sellThrough(
+        4000, () -> operator.tell("lead-nothing", first), () -> first.host().leading() == 0);
+  }
+
+  @Test
   void aMove() {
     int follower = cluster.topology().shards().getFirst().nodes().getLast();
     sellThrough(
         4000,
         () -> operator.tell("drain", cluster.node(follower)),
         () -> cluster.topology().shardsOn(follower).isEmpty());
+  }
+
+  @Test
+  void aStopAndTheClaimAfterTheRestart() {
+    sellThrough(1500, () -> first.host().retire(), () -> first.host().leading() == 0);
+    first.crash();
+    sellThrough(4000, first::start, () -> first.host().leading() > 0);
   }
 
   private Node settledLeader() {

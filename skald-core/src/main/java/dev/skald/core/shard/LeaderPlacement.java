@@ -83,6 +83,13 @@ final class LeaderPlacement {
     claimedUntil = loop.millis() + CLAIM_MILLIS;
   }
 
+  /** The leader is getting ready to hand over to that node. */
+  void keepClaimOf(int node) {
+    if (node == claimant) {
+      claimedBy(node);
+    }
+  }
+
   /** On the leader, the node to hand over to now, or nobody. */
   int successor(ShardSpec spec, Replica replica, Willingness own) {
     return own == Willingness.WILLING ? claimant(spec, replica) : relief(spec, replica, own);

@@ -52,6 +52,9 @@ import org.slf4j.LoggerFactory;
 final class Shard implements Replica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
+  /** How long a node that is stopping waits for outside calls, within its time to hand over. */
+  private static final long LAST_CALLS_MILLIS = 2000;
+
   private final Environment env;
   private final Loop loop;
   private final Log log;
@@ -514,7 +517,17 @@ final class Shard implements Replica.Owner {
     Willingness own = storeIsFailing() ? Willingness.LEAVING : willingness;
     Speculation current = speculation();
     boolean stays = own != Willingness.LEAVING && current != null && current.leader().expectsCut();
-    return stays ? Replica.NOBODY : placement.successor(spec, replica, own);
+    int successor = stays ? Replica.NOBODY : placement.successor(spec, replica, own);
+    // A leader that runs no turns could not record its calls' answers.
+    if (successor == Replica.NOBODY || current == null || checkpoints.backlogged()) {
+      return successor;
+    }
+    long mostMillis = own == Willingness.LEAVING ? LAST_CALLS_MILLIS : Proposer.WIND_DOWN_MILLIS;
+    if (current.leader().windDownCalls(mostMillis)) {
+      return successor;
+    }
+    placement.keepClaimOf(successor);
+    return Replica.NOBODY;
   }
 
   /** Call it at each tick, on a voting member. */
