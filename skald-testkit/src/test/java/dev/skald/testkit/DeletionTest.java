@@ -307,6 +307,26 @@ class DeletionTest {
     assertUndos(4);
   }
 
+  @Test
+  void thatSagaKeepsItsOrderAndMeanwhileTheObjectTakesNoWrite() throws Refusal {
+    SagaRun<?> a = use("a", List.of(), List.of("p"));
+    SagaRun<?> b = use("b", List.of("p"), List.of("q"));
+    SagaRun<?> c = use("c", List.of("q"), List.of());
+    b.cancel();
+    sim.advance(Duration.ofSeconds(1));
+    a.cancel();
+    assertUndos(1);
+    sim.restart();
+
+    assertThatThrownBy(() -> sim.send(new Purse.Fill(5), "p")).hasMessageContaining("429");
+    assertThat(sim.call(new Purse.Exists(), "p")).isTrue();
+    c.cancel();
+    b.await();
+    assertDeleted();
+    sim.send(new Purse.Fill(5), "p");
+    assertThat(sim.state(Purse.class, "p").coins).isEqualTo(5);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 900})
   void anUndoDeletesThoughEarlierStepsOfItsSagaHoldTheObject(int earlier) throws Refusal {

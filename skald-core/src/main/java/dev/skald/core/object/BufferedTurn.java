@@ -143,9 +143,14 @@ final class BufferedTurn implements Turn<Object> {
     return storesResult;
   }
 
-  /** Takes back {@link #delete}. */
-  void keepObject() {
-    deletes = false;
+  /** Says whether the turn deletes its object, whatever its handler has asked for. */
+  void overruleDeletion(boolean deletes) {
+    this.deletes = deletes;
+  }
+
+  /** Has the turn see those changes to the collections, and add its own to them. */
+  void continueFrom(TurnEntries earlier) {
+    entries = earlier;
   }
 
   @Override

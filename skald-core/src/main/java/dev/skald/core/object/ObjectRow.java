@@ -18,6 +18,11 @@ final class ObjectRow implements Row {
   /** Added to the version, which is far smaller, if a {@link #feedKey} follows. */
   private static final int HAS_FEED_KEY = 1 << 20;
 
+  /** Added to the version if it is {@link #condemned}. */
+  private static final int CONDEMNED = 1 << 21;
+
+  static final int CONDEMNING_FORMAT = 5;
+
   final Address address;
   private final Key key;
   int version;
@@ -40,6 +45,12 @@ final class ObjectRow implements Row {
   long life;
 
   long parkedEvents;
+
+  /**
+   * Whether an undo has asked to delete it while other steps were left to undo. The last of their
+   * undos deletes it, and until then it takes no other write, which that would erase.
+   */
+  boolean condemned;
 
   /** See {@link StateSeals}. It is empty until a state is sealed, and after a deletion. */
   byte[] feedKey = Bytes.EMPTY;
@@ -67,14 +78,24 @@ final class ObjectRow implements Row {
 
   private ObjectRow restore(Input in) {
     int tagged = in.varint();
-    version = tagged & ~HAS_FEED_KEY;
-    feedKey = tagged == version ? Bytes.EMPTY : in.bytes();
+    version = tagged & ~(HAS_FEED_KEY | CONDEMNED);
+    condemned = (tagged & CONDEMNED) != 0;
+    feedKey = (tagged & HAS_FEED_KEY) == 0 ? Bytes.EMPTY : in.bytes();
     state = in.bytes();
     journal = Head.read(in);
     life = in.varlong();
     parkedEvents = in.varlong();
     journalBegan = in.remaining() > 0 ? in.varlong() : 0;
     return this;
+  }
+
+  /** What a handler can see of it, in a row that must never be saved. */
+  ObjectRow copyOfState() {
+    ObjectRow copy = new ObjectRow(address, key);
+    copy.version = version;
+    copy.state = state;
+    copy.life = life;
+    return copy;
   }
 
   void save(Rows rows) {
@@ -100,10 +121,11 @@ final class ObjectRow implements Row {
 
   @Override
   public void writeTo(Output out) {
+    int tagged = condemned ? version | CONDEMNED : version;
     if (feedKey.length == 0) {
-      out.varint(version);
+      out.varint(tagged);
     } else {
-      out.varint(version | HAS_FEED_KEY).bytes(feedKey);
+      out.varint(tagged | HAS_FEED_KEY).bytes(feedKey);
     }
     journal.writeTo(out.bytes(state)).varint(life).varint(parkedEvents);
     if (journalBegan != 0) {

@@ -113,9 +113,20 @@ final class Turns {
             ((Event<Object>) handler.codec().fromStore(body)).apply(state, cause.apply(turn)));
   }
 
-  /** Fails a turn that would delete the object from under a saga's undo. */
+  /**
+   * Fails a turn that would delete the object from under a saga's undo, or change one that is
+   * condemned.
+   */
   Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
+    if (object.condemned && handler.kind() != Handler.Kind.QUERY) {
+      if (stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
+        throw new Failure(
+            ResultCode.BUSY,
+            "the object is to be deleted once sagas have undone their steps on it");
+      }
+      object.condemned = false; // The undos were lost, as with a node that was given up.
+    }
     Done done = runUnguarded(object, handler, body, invocation);
     if (done.turn().deletes() && stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
       throw deletionMustWait();
@@ -216,6 +227,7 @@ final class Turns {
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
       object.life = 0;
+      object.condemned = false;
       object.feedKey = Bytes.EMPTY;
     } else {
       object.version = done.model().version();
