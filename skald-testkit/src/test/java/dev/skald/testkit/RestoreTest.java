@@ -1191,7 +1191,12 @@ class RestoreTest {
   }
 
   private int applyCalls(String reason) {
-    JsonNode held = ask(new Request.ListStalled(0, "", 10)).path("stalled");
+    List<JsonNode> held =
+        ask(new Request.ListStalled(0, "", 10))
+            .path("stalled")
+            .valueStream()
+            .filter(row -> !row.path("refused").asString("").equals("reconcile"))
+            .toList();
     byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
     for (JsonNode call : held) {
       assertThat(call.path("reason").asString()).contains(reason);

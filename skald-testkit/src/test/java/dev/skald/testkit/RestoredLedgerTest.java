@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -129,6 +130,10 @@ class RestoredLedgerTest {
     }
     for (JsonNode row : listed) {
       String reason = row.path("reason").asString();
+      if (row.path("refused").asString("").equals("reconcile")) {
+        Address saga = new Address(row.path("type").asString(), row.path("key").asString());
+        send(new Request.Dismiss(saga, "reconcile")); // The ledger is audited as it is.
+      }
       if ((reason.contains("another key") || reason.contains("forget its key"))
           && random.nextInt(oneIn) == 0) {
         String effect =

@@ -149,10 +149,13 @@ public final class Builds {
 
   /** Those of every type that the cluster has run. Only the directory's shard has any. */
   public static Placements placementsIn(Rows rows) {
+    return agreementIn(rows).placements().with(historyIn(rows).byWholeKey());
+  }
+
+  /** Only the directory's shard has any but the initial one. */
+  public static Agreement agreementIn(Rows rows) {
     Row.Raw stored = rows.get(key(AGREEMENT, 0), Row.Raw::read);
-    Agreement agreed =
-        stored == null ? Agreement.INITIAL : Agreement.read(new Input(stored.bytes()));
-    return agreed.placements().with(historyIn(rows).byWholeKey());
+    return stored == null ? Agreement.INITIAL : Agreement.read(new Input(stored.bytes()));
   }
 
   private void place(Placements more) {

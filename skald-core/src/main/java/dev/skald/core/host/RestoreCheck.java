@@ -39,6 +39,7 @@ public final class RestoreCheck {
     Schema history = Builds.historyIn(rows);
     unreadable.addAll(history.unreadableBy(build.schema()));
     unreadable.addAll(Builds.placementsIn(rows).changedBy(placements));
+    unreadable.addAll(Builds.agreementIn(rows).routes().lackedBy(build));
     changedCommands.addAll(history.commandsUnreadableBy(build.schema()));
     var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
     Needs.forEach(rows, needed::add);

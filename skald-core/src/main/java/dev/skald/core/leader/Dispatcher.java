@@ -22,6 +22,7 @@ import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.core.webhook.EventLedger;
 import dev.skald.model.catalog.Address;
@@ -217,17 +218,22 @@ final class Dispatcher {
     };
   }
 
-  private JsonObject describeStalled(Key key) {
+  private @Nullable JsonObject describeStalled(Key key) {
     StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
+    if (Reconciliation.isPutOff(item, context.restores.recovering())) {
+      return null;
+    }
     JsonObject json = item.describe();
     if (item.kind() == StalledWork.Kind.CALL) {
       json.json("body", Call.bodyToShow(context, new Key(item.work())));
+      json.json("otherKeys", sagas.otherKeys(item.owner()));
     }
     return sagas.addStatus(item.owner(), json);
   }
 
   private Response dismiss(Request.Dismiss request) {
-    int count = refused.dismiss(request.address(), request.id()) ? 1 : 0;
+    Address owner = request.address();
+    int count = sagas.dismiss(owner, () -> refused.dismiss(owner, request.id())) ? 1 : 0;
     return Response.ok(new JsonObject().number("dismissed", count).toBytes());
   }
 
@@ -277,7 +283,9 @@ final class Dispatcher {
 
   private @Nullable String retryForOperator(StalledWork.Item item) {
     context.user.waiveWaits(item.owner());
-    if (item.kind() == StalledWork.Kind.REFUSED) {
+    if (Reconciliation.is(item)) {
+      return "there is nothing to send: do as its reason says, and dismiss it";
+    } else if (item.kind() == StalledWork.Kind.REFUSED) {
       return refused.retry(item, this::handle);
     }
     String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;

@@ -7,6 +7,7 @@ import dev.skald.core.metrics.Workload;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,8 +66,12 @@ final class StalledCensus {
 
   private void countStalled(Key key) {
     StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
+    if (Reconciliation.isPutOff(item, context.restores.recovering())) {
+      return;
+    }
     String type = item.owner().type();
-    String kind = item.kind().name().toLowerCase(Locale.ROOT);
+    String kind =
+        Reconciliation.is(item) ? "reconcile" : item.kind().name().toLowerCase(Locale.ROOT);
     String service = item.kind() == StalledWork.Kind.CALL ? serviceOf(item) : "";
     Cause cause = new Cause(type, kind, service, generalize(item.reason()));
     if (stalledSoFar.size() >= MOST_CAUSES && !stalledSoFar.containsKey(cause)) {

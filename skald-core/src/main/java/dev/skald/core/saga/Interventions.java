@@ -271,6 +271,7 @@ final class Interventions {
       return true;
     }
     if (saga.status == SagaRow.Status.COMPENSATING || saga.status == SagaRow.Status.COMPENSATED) {
+      machine.inDoubt.cameTooLate(saga, "a signal");
       throw new Failure(
           ResultCode.CONFLICT, "the saga is " + saga.status.label + ": " + saga.reason);
     }
@@ -288,6 +289,7 @@ final class Interventions {
           ResultCode.NOT_FOUND, saga.address.type() + " waits for no signal \"" + name + "\"");
     }
     if (plan == null || saga.ended() || saga.hasPassed(step, plan.step(step).stage())) {
+      machine.inDoubt.cameTooLate(saga, "a signal");
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
@@ -329,6 +331,7 @@ final class Interventions {
 
   private void cancel(SagaRow saga, String sender) throws Failure {
     if (saga.status == SagaRow.Status.FINISHING || saga.status == SagaRow.Status.COMPLETED) {
+      machine.inDoubt.cameTooLate(saga, "a cancel");
       throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
     }
     if (saga.parent != null && !saga.ended() && saga.status != SagaRow.Status.COMPENSATING) {

@@ -40,6 +40,7 @@ import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -245,7 +246,8 @@ public final class SagaEngine {
 
   /** A saga that waits for a signal has not yet tried to use its plan, but will need it. */
   private String stalled(SagaRow saga) {
-    String stored = saga.stalled(true);
+    String waiting = machine.inDoubt.whyWaiting(saga);
+    String stored = waiting.isEmpty() ? saga.stalled(true) : waiting;
     boolean needsPlan = saga.status != SagaRow.Status.COMPENSATING;
     return stored.isEmpty() && needsPlan && planner.planOf(saga) == null
         ? Planner.lacking(saga)
@@ -274,6 +276,25 @@ public final class SagaEngine {
   public JsonObject addStatus(Address owner, JsonObject json) {
     SagaRow saga = store.load(owner);
     return saga == null ? json : markDecided(saga, json.text("status", saga.status.label));
+  }
+
+  /** As JSON, the calls that a lost cluster may have made in place of this saga's, or no bytes. */
+  public byte[] otherKeys(Address owner) {
+    SagaRow saga = store.load(owner);
+    return saga == null ? Bytes.EMPTY : machine.inDoubt.otherKeys(saga);
+  }
+
+  /** Runs {@code dismissal}, and lets {@code owner} go on if it is a saga that waited for that. */
+  public boolean dismiss(Address owner, BooleanSupplier dismissal) {
+    SagaRow saga = store.load(owner);
+    boolean waited = saga != null && !saga.ended() && !machine.inDoubt.whyWaiting(saga).isEmpty();
+    boolean dismissed = dismissal.getAsBoolean();
+    if (saga != null && waited) {
+      saga.restartDeadline(context.now());
+      machine.save(saga);
+      wake(saga, false);
+    }
+    return dismissed;
   }
 
   /** A saga past its point of no return is still "running", but can't be cancelled. */

@@ -40,6 +40,7 @@ final class SagaMachine {
   private final Tries tries;
   private final WideStages wide;
   final Family family;
+  final SagasInDoubt inDoubt;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
   private final Consumer<SagaRow> tellWaiters;
@@ -62,6 +63,7 @@ final class SagaMachine {
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
     tries = new Tries(context, planner);
+    inDoubt = new SagasInDoubt(context, store, planner);
     wide = new WideStages(context);
     family = new Family(context, outbox, journal, new ChildWindow());
   }
@@ -87,6 +89,7 @@ final class SagaMachine {
     }
     boolean wasStalled = !branch.stall.isEmpty();
     branch.settle(Branch.State.APPLIED);
+    inDoubt.applied(saga, branch);
     journal.branch(
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
     if (saga.status == SagaRow.Status.RUNNING && !wasStalled && !allApplied(saga)) {
@@ -305,9 +308,9 @@ final class SagaMachine {
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
   void wake(SagaRow saga, boolean retryNow) {
     tries.endDueRests(saga);
+    boolean listed = saga.waitsForListedCall() || !inDoubt.whyWaiting(saga).isEmpty();
     long earliest =
-        context.restores.earliestDeadline(
-            saga.epoch, saga.startedAt, saga.waitsForListedCall(), context.now());
+        context.restores.earliestDeadline(saga.epoch, saga.startedAt, listed, context.now());
     if (earliest != 0) {
       saga.postponeTo(earliest);
     }
@@ -432,11 +435,14 @@ final class SagaMachine {
         stall(saga, Planner.lacking(saga));
         return;
       }
-      if (saga.status == SagaRow.Status.PREPARED) {
+      if (saga.status == SagaRow.Status.PREPARED || !inDoubt.whyWaiting(saga).isEmpty()) {
         saga.stall = "";
         return;
       }
       try {
+        if (saga.stages == 0) {
+          inDoubt.begin(saga, model);
+        }
         if (mustDecide(saga, model)) {
           decideOrPrepare(saga, model);
         } else if (saga.hasPagesLeft()) {
@@ -751,6 +757,7 @@ final class SagaMachine {
     saga.status = status;
     saga.endedVersion = saga.terms.version();
     journal.ended(saga);
+    inDoubt.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
       outbox.post(

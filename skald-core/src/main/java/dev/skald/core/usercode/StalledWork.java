@@ -23,7 +23,10 @@ public final class StalledWork {
     SAGA("saga"),
     /** An object that clients call, and that this build can't read. */
     STATE("state"),
-    /** A handler's message that was refused. Its work is the message's body, if that is small. */
+    /**
+     * A handler's message that was refused. Its work is the message's body, if that is small. Also
+     * a {@link Reconciliation}.
+     */
     REFUSED("refused"),
     /** An object or a saga that can't be read for its indexes. */
     INDEX("index");
@@ -65,10 +68,11 @@ public final class StalledWork {
     }
 
     public JsonObject describe() {
+      String what = name.isEmpty() ? kind.label : kind.label + " " + name;
       return new JsonObject()
           .text("type", owner.type())
           .text("key", owner.key())
-          .text("what", name.isEmpty() ? kind.label : kind.label + " " + name)
+          .text("what", Reconciliation.is(this) ? name : what)
           .text("call", kind == Kind.CALL ? name : "")
           .text("refused", kind == Kind.REFUSED ? name : "")
           .json("body", kind == Kind.REFUSED ? work : Bytes.EMPTY)

@@ -1,0 +1,199 @@
+package dev.skald.core.saga;
+
+import dev.skald.api.StepOptions;
+import dev.skald.core.backup.Restores;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
+import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Bytes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a saga that {@link Restores} doubts against every course that the lost cluster could have
+ * taken with it. See journal/work-in-doubt.md.
+ *
+ * <ul>
+ *   <li>If another plan would have done other work, all its calls wait for an operator.
+ *   <li>If a step is applied before its last try, the saga waits: a later try may stand too.
+ *   <li>Any saga may have ended otherwise, which nothing here can show. So each that ends is listed
+ *       with the keys of every course.
+ * </ul>
+ */
+record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
+  /** Plans with more pieces than this are not compared, and count as different. */
+  private static final int MOST_COMPARED = 20_000;
+
+  /** Nodes of an earlier format can't read a message whose epoch is {@link Restores#RENAMED}. */
+  private static final int RENAMES_FROM_FORMAT = 5;
+
+  private static final String COMPARE =
+      ": see that just the calls which stand here are in effect at their services, and dismiss this";
+
+  /** Call it before a saga's first step. A child's plan is its parent's choice. */
+  void begin(SagaRow saga, SagaModel plan) throws Failure {
+    if (!applies(saga)
+        || !context.restores.keepsNames(saga.epoch)
+        || saga.parent != null
+        || plansAgree(saga, plan)) {
+      return;
+    }
+    if (context.rows.format() < RENAMES_FROM_FORMAT) {
+      throw Failure.duringDeploy(
+          "it may repeat a lost saga of another plan, and waits until every node has this release");
+    }
+    saga.epoch = Restores.RENAMED;
+    saga.recordedStatus = null; // Only a whole record has the epoch.
+  }
+
+  private boolean applies(SagaRow saga) {
+    return context.restores.doubts(saga.epoch) && !context.catalog.services().isEmpty();
+  }
+
+  private boolean plansAgree(SagaRow saga, SagaModel own) {
+    List<SagaModel> plans = context.catalog.plansOf(own.saga().name());
+    if (plans.size() == 1) {
+      return true;
+    }
+    Set<Set<Courses.Piece>> distinct = new HashSet<>();
+    try {
+      for (SagaModel plan : plans) {
+        List<Courses.Piece> pieces = new Courses(context, store).of(saga, plan, MOST_COMPARED);
+        if (pieces.size() >= MOST_COMPARED) {
+          return false;
+        }
+        // The names of several unknown pieces come from the plan's own code.
+        if (pieces.stream().anyMatch(piece -> piece.target() == null && !piece.alone())) {
+          return false;
+        }
+        distinct.add(new HashSet<>(pieces));
+      }
+    } catch (Failure unknown) {
+      return false;
+    }
+    return distinct.size() == 1;
+  }
+
+  /** Call it when a branch has been applied. */
+  void applied(SagaRow saga, Branch branch) {
+    if (!hasLaterTries(branch) || saga.status == SagaRow.Status.COMPENSATING || !applies(saga)) {
+      return;
+    }
+    SagaModel plan = planner.planOf(saga);
+    PossibleCalls later = new PossibleCalls(context.names, saga.address);
+    if (plan != null) {
+      List<StepOptions.Try<Object>> tries = plan.step(branch.step).options().laterTries();
+      int number = branch.tryNumber();
+      String name = number == 0 ? plan.step(branch.step).name() : tries.get(number - 1).name();
+      for (StepOptions.Try<Object> next : tries.subList(number, tries.size())) {
+        if (branch.kind == Branch.Kind.CALL || !next.name().equals(name)) {
+          later.add(new Courses.Piece(saga.address, next.label(), true, null));
+        }
+      }
+    }
+    if (plan == null || !later.isEmpty()) {
+      String reason =
+          planner.tryName(saga, branch)
+              + " was applied, but a later try may have been made before the restore:"
+              + " reverse any that is in effect at its service, and dismiss this to let the saga go on";
+      Reconciliation.ofTries(branch.step)
+          .list(context.stalledWork, saga.address, reason, later.toJson());
+    }
+  }
+
+  private static boolean hasLaterTries(Branch branch) {
+    return branch.attempt != null && !branch.attempt.last();
+  }
+
+  /** Why a saga may go no further until an operator says so, or empty. */
+  String whyWaiting(SagaRow saga) {
+    if (context.restores.latest() == 0 || saga.status == SagaRow.Status.COMPENSATING) {
+      return "";
+    }
+    for (Branch branch : saga.branches) {
+      StalledWork.Item item =
+          hasLaterTries(branch) && branch.state == Branch.State.APPLIED
+              ? Reconciliation.ofTries(branch.step).find(context.stalledWork, saga.address)
+              : null;
+      if (item != null) {
+        return item.reason();
+      }
+    }
+    return "";
+  }
+
+  /** Call it when a saga has ended, while it still has its input and its branches. */
+  void ended(SagaRow saga) {
+    PossibleCalls calls = applies(saga) ? callsOf(saga) : null;
+    if (calls != null && !calls.isEmpty()) {
+      String reason = "it may have taken another course before the restore" + COMPARE;
+      Reconciliation.ENDED_SAGA.list(context.stalledWork, saga.address, reason, calls.toJson());
+    }
+  }
+
+  /** The saga is past taking {@code what}, which may be a repeat of one that came in time. */
+  void cameTooLate(SagaRow saga, String what) {
+    if (!context.restores.recovering()) {
+      return;
+    }
+    StalledWork.Item end = Reconciliation.ENDED_SAGA.find(context.stalledWork, saga.address);
+    byte[] calls =
+        end != null
+            ? end.work()
+            : !saga.ended() && applies(saga) ? callsOf(saga).toJson() : Bytes.EMPTY;
+    if (calls.length > 0) {
+      String reason = what + " came too late, but may have been taken before the restore" + COMPARE;
+      Reconciliation.LATE_REPEAT.list(context.stalledWork, saga.address, reason, calls);
+    }
+  }
+
+  /** As JSON, the calls of every plan, if the saga's own may have had other keys. Or no bytes. */
+  byte[] otherKeys(SagaRow saga) {
+    return saga.ended() || context.restores.keepsNames(saga.epoch)
+        ? Bytes.EMPTY
+        : callsOf(saga).toJson();
+  }
+
+  private PossibleCalls callsOf(SagaRow saga) {
+    PossibleCalls calls = new PossibleCalls(context.names, saga.address);
+    for (int i = 0; i < saga.branches.size() && !calls.isFull(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.kind == Branch.Kind.CALL && branch.hasDetail) {
+        addMade(saga, branch, store.detail(saga, i), calls);
+      }
+    }
+    FinalPages.applied(saga, page -> FinalPages.stored(context.rows, saga, page))
+        .filter(done -> done.branch().kind == Branch.Kind.CALL)
+        .takeWhile(unused -> !calls.isFull())
+        .forEach(done -> addMade(saga, done.branch(), done.detail(context.rows, saga), calls));
+    // Children that complete list themselves. Those of a saga that is undone may never have begun.
+    int most = saga.status == SagaRow.Status.COMPENSATED ? MOST_COMPARED : 0;
+    if (planner.planOf(saga) == null) {
+      calls.leaveIncomplete();
+    }
+    for (SagaModel plan : context.catalog.plansOf(saga.address.type())) {
+      try {
+        List<Courses.Piece> pieces = new Courses(context, store).of(saga, plan, most);
+        pieces.forEach(calls::add);
+        if (pieces.size() >= MOST_COMPARED) {
+          calls.leaveIncomplete();
+        }
+      } catch (Failure unknown) {
+        calls.leaveIncomplete();
+      }
+    }
+    return calls;
+  }
+
+  private void addMade(
+      SagaRow saga, Branch branch, SagaStore.@Nullable Detail detail, PossibleCalls calls) {
+    if (detail != null && detail.callKey() != null) {
+      calls.addMade(
+          planner.tryName(saga, branch), detail.callKey(), branch.state == Branch.State.APPLIED);
+    }
+  }
+}

@@ -1,0 +1,312 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.host.RestoreCheck;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.PlanRoutes;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.Snapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Sagas that the lost cluster took another way than the restored one does. */
+class RestoredCoursesTest {
+  private static final Saga<Boolean, Boolean> WALLET_OR_CARD =
+      Saga.of(
+          "bill",
+          Boolean.class,
+          plan ->
+              plan.step("wallet", (in, done) -> new Wallet.Debit().to("ada"))
+                  .onRefused("card", (in, done, reason) -> new Cards.Charge())
+                  .fellBack());
+
+  private static final Saga<Boolean, String> WALLET_AND_CARD =
+      Saga.of(
+          "bill",
+          Boolean.class,
+          plan -> {
+            plan.step("wallet", (in, done) -> new Wallet.Debit().to("ada"))
+                .retryRefusals(Duration.ofMillis(100));
+            return plan.step("card", (in, done) -> new Cards.Charge());
+          });
+
+  private static final Saga<Boolean, Boolean> CONFIRMED =
+      Saga.of(
+          "bill",
+          Boolean.class,
+          plan -> {
+            plan.step("card", (in, done) -> new Cards.Charge());
+            return plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1));
+          });
+
+  record Wallet(int balance) {
+    record Debit() implements Step<Wallet> {
+      @Override
+      public Wallet apply(Wallet wallet, Turn<Wallet> turn) throws Refusal {
+        if (wallet.balance == 0) {
+          throw new Refusal("too little");
+        }
+        return new Wallet(wallet.balance - 1);
+      }
+
+      @Override
+      public Wallet undo(Wallet wallet, Turn<Wallet> turn) {
+        return new Wallet(wallet.balance + 1);
+      }
+    }
+  }
+
+  record Cards(Set<String> ledger) {
+    record Charge() implements ExternalStep<Cards, String> {
+      @Override
+      public CompletionStage<String> run(Cards cards, Attempt attempt) {
+        cards.ledger.add(attempt.idempotencyKey());
+        return CompletableFuture.completedStage("ok");
+      }
+
+      @Override
+      public CompletionStage<?> undo(Cards cards, String result, Attempt attempt) {
+        return run(cards, attempt);
+      }
+    }
+  }
+
+  private final SequencedSet<String> ledger = new LinkedHashSet<>();
+  private Cluster cluster = start(shop(), null);
+
+  private static Saga<Boolean, String> bill(int version, String step) {
+    return Saga.of(
+        "bill", version, Boolean.class, plan -> plan.step(step, (in, done) -> new Cards.Charge()));
+  }
+
+  private App shop(Saga<?, ?>... sagas) {
+    App app = App.named("shop").object("wallet", new Wallet(1));
+    for (Saga<?, ?> saga : sagas) {
+      app = app.saga(saga);
+    }
+    return app.service(Service.of("cards", Cards.class, new Cards(ledger)));
+  }
+
+  private static Cluster start(App app, @Nullable Snapshot backup) {
+    Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null, backup);
+    started.time().runUntil(started::healthy, 60_000);
+    started.time().runFor(3000);
+    return started;
+  }
+
+  private Snapshot backUpNew(Saga<?, ?>... sagas) throws IOException {
+    cluster = start(shop(sagas), null);
+    return new Snapshot.Taker(cluster).take();
+  }
+
+  private void restore(Snapshot backup) {
+    cluster = start(cluster.app(), backup);
+    cluster.time().skip(600_000);
+    ask(new Request.ReleaseCalls(0));
+  }
+
+  private void restartOn(App build) {
+    cluster.node(0).crash();
+    cluster.node(0).install(build);
+    cluster.node(0).start();
+    cluster.time().runFor(5000);
+  }
+
+  private JsonNode ask(Request request) {
+    JsonNode answer = Json.tree(cluster.ask(cluster.node(0), request).body());
+    cluster.time().runFor(1000);
+    return answer;
+  }
+
+  private String pay(String id) {
+    ask(Request.start("bill", id, Json.write(true), 0));
+    return ask(Request.inspect("bill", id)).path("status").asString();
+  }
+
+  private JsonNode stalled() {
+    return ask(new Request.ListStalled(0, "", 10)).path("stalled");
+  }
+
+  private void endRecovery() {
+    ask(new Request.EndRecovery(0, 0, false));
+  }
+
+  private void dismiss(JsonNode row) {
+    Address owner = new Address("bill", row.path("key").asString());
+    ask(new Request.Dismiss(owner, row.path("refused").asString()));
+  }
+
+  private void payUnderPlanOneAndRestore(Saga<?, ?>... sagas) throws IOException {
+    Snapshot backup = backUpNew(sagas);
+    ask(Request.cluster("route", "bill", Json.write(new PlanRoutes.Target(1))));
+    assertThat(pay("a")).isEqualTo("completed");
+    restore(backup);
+  }
+
+  private static JsonNode call(String step, String key, boolean stands) {
+    return Json.tree(Json.write(Map.of("step", step, "key", key, "stands", stands)));
+  }
+
+  @Test
+  void aCallWaitsIfAnotherPlanNamesItOtherwise() throws IOException {
+    payUnderPlanOneAndRestore(bill(1, "charge"), bill(2, "pay"));
+
+    assertThat(pay("a")).isEqualTo("running");
+
+    JsonNode row = stalled().get(0);
+    assertThat(row.path("otherKeys").findValuesAsString("key")).contains(ledger.getFirst());
+    byte[] found = Json.write(Map.of("applied", true, "result", "ok"));
+    ask(Request.resolve("bill", "a", row.path("call").asString(), found));
+    assertThat(pay("a")).isEqualTo("completed");
+    assertThat(ledger).hasSize(1);
+  }
+
+  @Test
+  void soDoesThatOfAChildWhichAnotherPlanGivesAnotherId() throws IOException {
+    Saga<Boolean, String> child =
+        Saga.of("part", Boolean.class, plan -> plan.step("pay", (in, done) -> new Cards.Charge()));
+    payUnderPlanOneAndRestore(
+        child,
+        Saga.of("bill", 1, Boolean.class, p -> p.child("one", child, (in, done) -> in)),
+        Saga.of("bill", 2, Boolean.class, p -> p.child("two", child, (in, done) -> in)));
+
+    assertThat(pay("a")).isEqualTo("running");
+    assertThat(ledger).hasSize(1);
+    assertThat(stalled().findValuesAsString("call")).hasSize(1);
+  }
+
+  @Test
+  void aRestoreRefusesABuildThatLacksTheRoutedPlan() throws IOException {
+    backUpNew(bill(1, "pay"), bill(2, "pay"));
+    ask(Request.cluster("route", "bill", Json.write(new PlanRoutes.Target(1))));
+    restore(new Snapshot.Taker(cluster).take());
+    RestoreCheck check = new RestoreCheck(new Catalog(shop(bill(2, "pay"))).manifest());
+
+    check.add(cluster.topology().shardOf(0), cluster.node(0).disk().copyOfStore(0));
+
+    assertThat(check.obstacles()).singleElement().asString().contains("lacks plan 1 of bill");
+  }
+
+  @Test
+  void itGoesOnIfEveryPlanDoesTheSame() throws IOException {
+    payUnderPlanOneAndRestore(bill(1, "pay"), bill(2, "pay"));
+
+    assertThat(pay("a")).isEqualTo("completed");
+    assertThat(ledger).hasSize(1);
+  }
+
+  @Test
+  void aCallWaitsAfterADeployButNotAfterARestartOrOnceTheRecoveryHasEnded() throws IOException {
+    Snapshot backup = backUpNew(bill(1, "charge"));
+    List.of("a", "b").forEach(this::pay);
+    restore(backup);
+
+    restartOn(cluster.app());
+    assertThat(pay("a")).isEqualTo("completed");
+    restartOn(shop(bill(2, "pay")));
+    assertThat(pay("b")).isEqualTo("running");
+
+    assertThat(ledger).hasSize(2);
+    assertThat(stalled().toString()).contains("under another key");
+    endRecovery();
+    assertThat(pay("c")).isEqualTo("completed");
+  }
+
+  @Test
+  void aSagaWaitsWithItsFallbacksKeyIfItsFirstTryIsApplied() throws IOException {
+    Snapshot backup = backUpNew(WALLET_OR_CARD);
+    List.of("a", "b").forEach(this::pay);
+    restore(backup);
+
+    pay("b");
+    new Pace(cluster).advance(Duration.ofHours(1));
+    restartOn(cluster.app());
+
+    assertThat(pay("b")).isEqualTo("running");
+    JsonNode row = stalled().get(0);
+    assertThat(row.at("/body/calls")).containsExactly(call("card", ledger.getFirst(), false));
+    dismiss(row);
+    assertThat(pay("b")).isEqualTo("completed");
+    assertThat(pay("a")).as("one that comes to its last try").isEqualTo("completed");
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aCancelThatIsRepeatedTooLateIsListedAtOnce() throws IOException {
+    Snapshot backup = backUpNew(CONFIRMED);
+    pay("a");
+    ask(Request.cancel("bill", "a"));
+    restore(backup);
+    pay("a");
+    ask(Request.signal("bill", "a", "go", Json.write(true)));
+    assertThat(stalled()).isEmpty();
+
+    ask(Request.cancel("bill", "a"));
+
+    assertThat(stalled().at("/0/body/calls"))
+        .containsExactly(call("card", ledger.getFirst(), true));
+  }
+
+  @Test
+  void aSagaThatHadTimedOutIsListedOnceTheRecoveryHasEnded() throws IOException {
+    Snapshot backup = backUpNew(CONFIRMED);
+    pay("a");
+    new Pace(cluster).advance(Duration.ofMinutes(2));
+    assertThat(ledger.getLast()).isEqualTo(ledger.getFirst() + "-undo");
+    restore(backup);
+    pay("a");
+    ask(Request.signal("bill", "a", "go", Json.write(true)));
+
+    endRecovery();
+
+    JsonNode row = stalled().get(0);
+    assertThat(row.at("/body/calls")).containsExactly(call("card", ledger.getFirst(), true));
+    ask(Request.retry("bill", "a"));
+    assertThat(stalled()).hasSize(1);
+    dismiss(row);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void soIsOneThatIsRefusedBeforeItsLostChargeButNotANewOne() throws IOException {
+    Snapshot backup = backUpNew(WALLET_AND_CARD);
+    pay("a");
+    restore(backup);
+    assertThat(pay("b")).isEqualTo("completed");
+    assertThat(pay("a")).isEqualTo("compensated");
+
+    endRecovery();
+    pay("new");
+
+    assertThat(stalled())
+        .hasSize(2)
+        .filteredOn(row -> row.path("key").asString().equals("a"))
+        .map(row -> row.at("/body/calls/0"))
+        .containsExactly(call("card", ledger.getFirst(), false));
+  }
+}
