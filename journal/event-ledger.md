@@ -38,3 +38,7 @@ leaves `KeptKeys` unset unless a build of format 4 runs, and with it unset no no
 ## Cost
 
 One more commit for each event that has a call, and two or three small rows that stay for ever. A checkout is untouched, and a client's call gains two comparisons. A client's signal gains one hash and one read.
+
+## What it broke
+
+I put the new table beside `USED_NAME` in the enum, with a higher number. A split's sweep went through the tables in the enum's order, so it skipped the indexes' tables, and `SeedsTest` found entries left behind. I had run only the webhooks' tests.

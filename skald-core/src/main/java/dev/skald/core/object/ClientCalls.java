@@ -191,12 +191,14 @@ final class ClientCalls {
     UserCode.Parsed<Object> message =
         keyed != null
             ? keyed.read(handler.codec())
-            : context.user.parse(
-                address,
-                new CodeName(handler.owner(), handler.name()),
-                handler.codec(),
-                request.body(),
-                Request.MAX_BODY);
+            : request.offer() != null
+                ? readStored(address, handler, request.body())
+                : context.user.parse(
+                    address,
+                    new CodeName(handler.owner(), handler.name()),
+                    handler.codec(),
+                    request.body(),
+                    Request.MAX_BODY);
     byte[] body = message.json();
     try {
       Turns.Done done =
@@ -233,6 +235,16 @@ final class ClientCalls {
       }
       throw failure;
     }
+  }
+
+  /** Another build may have made it, so it is migrated, or fails until this one can read it. */
+  private UserCode.Parsed<Object> readStored(Address object, Handler handler, byte[] stored)
+      throws Failure {
+    return context.user.runFirmly(
+        object,
+        new CodeName(handler.owner(), handler.name()),
+        UserCode.inputOf("read", stored),
+        () -> new UserCode.Parsed<>(handler.codec().fromStore(stored), stored));
   }
 
   private static Entry entry(Request.Call call, byte[] body, Entry.Verdict verdict, byte[] detail) {

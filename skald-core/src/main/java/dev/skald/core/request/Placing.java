@@ -61,7 +61,8 @@ public final class Placing {
           new Request.Start(to, r.body(), r.waitMillis(), r.trace(), r.caller());
       case Request.Inspect r -> new Request.Inspect(to, r.waitMillis(), r.caller());
       case Request.Signal r ->
-          new Request.Signal(to, r.name(), r.body(), r.caller(), r.mayBeEarly(), r.offer());
+          new Request.Signal(
+              to, r.name(), r.body(), r.caller(), r.mayBeEarly(), r.planVersion(), r.offer());
       case Request.RecallEvent r -> new Request.RecallEvent(to, r.eventId(), r.others());
       case Request.Cancel r -> new Request.Cancel(to, r.caller(), r.operator());
       case Request.Purge r -> new Request.Purge(to, r.caller());

@@ -134,7 +134,8 @@ public sealed interface Request {
    * @param caller the name of the client's token, or empty
    * @param refuseInvalid whether a body that doesn't suit the handler counts as refused, which uses
    *     up the key
-   * @param offer for a webhook's event, what tells a repeat in place of the key
+   * @param offer for a webhook's event, what tells a repeat in place of the key. The body is then a
+   *     stored value.
    */
   record Call(
       Address address,
@@ -187,7 +188,7 @@ public sealed interface Request {
 
     @Override
     public int format() {
-      return formatOf(offer);
+      return offer == null ? Format.oldestWritten() : KeptKeys.LEDGER_FORMAT;
     }
 
     @Override
@@ -317,6 +318,8 @@ public sealed interface Request {
    * Gives a saga a signal, and answers as {@link Inspect} does.
    *
    * @param mayBeEarly whether a saga keeps it for a wait that it has not reached, and may never
+   * @param planVersion 0 if the body is a client's JSON, or else the plan for which it is a stored
+   *     value
    * @param offer for a webhook's event that has an id, what tells a repeat
    */
   record Signal(
@@ -325,10 +328,11 @@ public sealed interface Request {
       byte[] body,
       String caller,
       boolean mayBeEarly,
+      int planVersion,
       @Nullable Offer offer)
       implements Addressed {
     public Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly) {
-      this(address, name, body, caller, mayBeEarly, null);
+      this(address, name, body, caller, mayBeEarly, 0, null);
     }
 
     public Signal(Address address, String name, byte[] body, String caller) {
@@ -336,12 +340,12 @@ public sealed interface Request {
     }
 
     public Signal with(@Nullable Offer made) {
-      return new Signal(address, name, body, caller, mayBeEarly, made);
+      return new Signal(address, name, body, caller, mayBeEarly, planVersion, made);
     }
 
     @Override
     public int format() {
-      return formatOf(offer);
+      return planVersion == 0 ? Format.oldestWritten() : KeptKeys.LEDGER_FORMAT;
     }
 
     /** The saga has that signal with another body, has passed it over, or is being undone. */
@@ -665,10 +669,6 @@ public sealed interface Request {
 
   static Cluster cluster(String verb, String subject, byte[] body) {
     return new Cluster(verb, subject, body);
-  }
-
-  private static int formatOf(@Nullable Offer offer) {
-    return offer == null ? Format.oldestWritten() : KeptKeys.LEDGER_FORMAT;
   }
 
   private static void checkName(String name) {

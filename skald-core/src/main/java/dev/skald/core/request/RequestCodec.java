@@ -38,7 +38,7 @@ public final class RequestCodec {
     CHOICES,
     CALL_REFUSING_INVALID,
     OFFERED_CALL,
-    OFFERED_SIGNAL,
+    STORED_SIGNAL,
     OPEN_EVENT,
     SETTLE_OFFER,
     RECALL_EVENT
@@ -57,12 +57,7 @@ public final class RequestCodec {
               .string(r.trace())
               .string(r.caller());
       case Request.Call r ->
-          begin(
-                  r.refuseInvalid() ? Tag.CALL_REFUSING_INVALID : Tag.CALL,
-                  Tag.OFFERED_CALL,
-                  r.offer(),
-                  r,
-                  out)
+          beginCall(r, out)
               .string(r.handler())
               .bytes(r.body())
               .string(r.idempotencyKey())
@@ -74,7 +69,7 @@ public final class RequestCodec {
       case Request.Inspect r ->
           begin(Tag.INSPECT, r, out).varint(r.waitMillis()).string(r.caller());
       case Request.Signal r ->
-          begin(Tag.SIGNAL, Tag.OFFERED_SIGNAL, r.offer(), r, out)
+          beginSignal(r, out)
               .string(r.name())
               .bytes(r.body())
               .string(r.caller())
@@ -130,8 +125,8 @@ public final class RequestCodec {
       case READ -> new Request.Read(Address.read(in), in.string());
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint(), in.string());
-      case SIGNAL -> readSignal(null, in);
-      case OFFERED_SIGNAL -> readSignal(Offer.read(in), in);
+      case SIGNAL -> readSignal(0, null, in);
+      case STORED_SIGNAL -> readSignal(in.varint(), in.bool() ? Offer.read(in) : null, in);
       case OFFERED_CALL -> {
         Offer offer = Offer.read(in);
         yield readCall(in, false).with(offer);
@@ -184,9 +179,9 @@ public final class RequestCodec {
         refuseInvalid);
   }
 
-  private static Request.Signal readSignal(@Nullable Offer offer, Input in) {
+  private static Request.Signal readSignal(int version, @Nullable Offer offer, Input in) {
     return new Request.Signal(
-        Address.read(in), in.string(), in.bytes(), in.string(), in.bool(), offer);
+        Address.read(in), in.string(), in.bytes(), in.string(), in.bool(), version, offer);
   }
 
   private static Output strings(List<String> all, Output out) {
@@ -195,11 +190,20 @@ public final class RequestCodec {
     return out;
   }
 
-  private static Output begin(
-      Tag plain, Tag offered, @Nullable Offer offer, Request.Addressed request, Output out) {
+  private static Output beginCall(Request.Call call, Output out) {
+    Offer offer = call.offer();
     return offer == null
-        ? begin(plain, request, out)
-        : request.address().writeTo(offer.writeTo(out.u8(offered.ordinal())));
+        ? begin(call.refuseInvalid() ? Tag.CALL_REFUSING_INVALID : Tag.CALL, call, out)
+        : call.address().writeTo(offer.writeTo(out.u8(Tag.OFFERED_CALL.ordinal())));
+  }
+
+  private static Output beginSignal(Request.Signal signal, Output out) {
+    if (signal.planVersion() == 0) {
+      return begin(Tag.SIGNAL, signal, out);
+    }
+    Offer offer = signal.offer();
+    out.u8(Tag.STORED_SIGNAL.ordinal()).varint(signal.planVersion()).bool(offer != null);
+    return signal.address().writeTo(offer == null ? out : offer.writeTo(out));
   }
 
   private static Output begin(Tag tag, Request.Addressed request, Output out) {

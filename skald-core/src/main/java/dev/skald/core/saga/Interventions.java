@@ -6,6 +6,7 @@ import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.digest.RequestBody;
+import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
@@ -65,7 +66,11 @@ final class Interventions {
   SagaRow signal(Request.Signal request) throws Failure {
     SagaRow saga = openToClients(request.address());
     undoIfOverdue(saga);
-    RequestBody body = RequestBody.fromClient(context, saga.address, "", request.body());
+    int version = request.planVersion();
+    RequestBody body =
+        version > 0
+            ? RequestBody.fromHandler(context, saga.address, request.body())
+            : RequestBody.fromClient(context, saga.address, "", request.body());
     boolean taken =
         signal(
             saga,
@@ -77,7 +82,9 @@ final class Interventions {
               if (!request.mayBeEarly() && !awaits(saga, step)) {
                 throw new Failure(ResultCode.BUSY, "the saga is not yet waiting for that signal");
               }
-              return body.read(plan.signalCodec(step)).json();
+              return version > 0
+                  ? valueOf(plan, version, request.name(), request.body())
+                  : body.read(plan.signalCodec(step)).json();
             });
     if (!taken) {
       throw new Failure(ResultCode.CONFLICT, PASSED_OVER);
@@ -213,16 +220,20 @@ final class Interventions {
 
   /** The sender wrote it for the version of the plan that it named, which may be another. */
   private byte[] valueOf(Envelope.Signal message, SagaModel plan) throws Failure {
-    SagaModel named = context.catalog.saga(message.saga().type(), message.version());
+    return valueOf(plan, message.version(), message.name(), message.value());
+  }
+
+  private byte[] valueOf(SagaModel plan, int version, String name, byte[] stored) throws Failure {
+    SagaModel named = context.catalog.saga(plan.saga().name(), version);
     if (named == null) {
       throw new Failure(
           ResultCode.UNKNOWN,
-          "this build lacks version " + message.version() + " of the plan, which it was sent for");
+          "this build lacks version " + version + " of the plan, which it was sent for");
     }
-    if (!named.takesSameSignal(message.name(), plan)) {
+    if (!named.takesSameSignal(name, plan)) {
       throw new Failure(ResultCode.INVALID, "the saga's version takes another type of signal");
     }
-    return message.value();
+    return stored;
   }
 
   private void take(Envelope.Cancel message) {
@@ -293,10 +304,12 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
+    RequestDigest digest = body.digest(); // A stored value has only the hash of its text.
     // Whoever can ask again has been told that this is final, so no later build may judge it anew.
     Key passedOver =
         canAskAgain
-            ? context.names.rowOfPassedOver(saga.address, name, body.digest().value())
+            ? context.names.rowOfPassedOver(
+                saga.address, name, digest.value() != 0 ? digest.value() : digest.text())
             : null;
     if (passedOver != null && context.names.isUsed(passedOver)) {
       return false;

@@ -88,7 +88,10 @@ public final class Endpoint {
   private Next translate(Headers headers, byte[] body) {
     try {
       return translator.translate(
-          header -> String.join(",", headers.all(AsciiString.of(header))), body, Instant.now());
+          header -> String.join(",", headers.all(AsciiString.of(header))),
+          body,
+          Instant.now(),
+          agreement.get());
     } catch (Throwable e) {
       LOG.error("The code of the webhook {} failed", name, e);
       return new Reply(Answer.problem(500, "The webhook's code failed; see the node's log"));
@@ -102,10 +105,10 @@ public final class Endpoint {
       Consumer<Answer> done) {
     switch (next) {
       case Reply(var answer) -> done.accept(answer);
-      case Deliver(var event) ->
+      case Deliver(var event, var agreed) ->
           new Courier(
                   event,
-                  agreement.get(),
+                  agreed,
                   Instant.now(),
                   (request, then) -> loop.execute(() -> core.accept(request, then)),
                   response -> done.accept(Answer.of(response)))

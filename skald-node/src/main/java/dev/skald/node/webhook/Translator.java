@@ -12,7 +12,10 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.deploy.Agreement;
+import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import dev.skald.node.http.Answer;
 import java.time.Instant;
@@ -33,7 +36,7 @@ final class Translator<E> {
 
   record Reply(Answer answer) implements Next {}
 
-  record Deliver(WebhookEvent event) implements Next {}
+  record Deliver(WebhookEvent event, Agreement agreement) implements Next {}
 
   private final Webhook<E> webhook;
   private final Catalog catalog;
@@ -48,7 +51,7 @@ final class Translator<E> {
   }
 
   /** Throws what the mapping throws, or IllegalArgumentException if its result can't be sent. */
-  Next translate(UnaryOperator<String> header, byte[] body, Instant now) {
+  Next translate(UnaryOperator<String> header, byte[] body, Instant now, Agreement agreement) {
     if (!isSigned(header, body, now)) {
       return new Reply(Answer.problem(401, "The signature is missing, wrong or stale"));
     }
@@ -61,7 +64,9 @@ final class Translator<E> {
     }
     return event == null
         ? new Reply(Answer.problem(400, "The body must not be null"))
-        : new Deliver(eventOf(webhook.mapping().apply(event)));
+        : new Deliver(
+            eventOf(webhook.mapping().apply(event), agreement.format() >= KeptKeys.LEDGER_FORMAT),
+            agreement);
   }
 
   private boolean isSigned(UnaryOperator<String> header, byte[] body, Instant now) {
@@ -74,12 +79,13 @@ final class Translator<E> {
     }
   }
 
-  private WebhookEvent eventOf(Delivery whole) {
+  /** Stored values carry their migrations' count, and every field. Format 4 can't send them. */
+  private WebhookEvent eventOf(Delivery whole, boolean stored) {
     List<Delivery> deliveries = flatten(whole).toList();
     List<Stop> stops = new ArrayList<>();
     for (Delivery delivery : deliveries) {
       try {
-        stops.add(stopOf(delivery, stops.size() == deliveries.size() - 1));
+        stops.add(stopOf(delivery, stops.size() == deliveries.size() - 1, stored));
       } catch (IllegalArgumentException e) {
         if (stops.isEmpty()) {
           throw e;
@@ -98,38 +104,41 @@ final class Translator<E> {
         : Stream.of(delivery);
   }
 
-  private Stop stopOf(Delivery delivery, boolean last) {
+  private Stop stopOf(Delivery delivery, boolean last, boolean stored) {
     return switch (delivery) {
       case Delivery.Ignore() -> new WebhookEvent.Ignore();
-      case Delivery.Signal signal -> toSaga(signal, last);
-      case Delivery.Call call -> toObject(call);
+      case Delivery.Signal signal -> toSaga(signal, last, stored);
+      case Delivery.Call call -> toObject(call, stored);
       case Delivery.OrElse unused -> throw new IllegalStateException("it has been flattened");
     };
   }
 
   /** A signal that was kept for later would miss its fallback if the saga never came to use it. */
-  private Stop toSaga(Delivery.Signal signal, boolean mayBeEarly) {
+  private Stop toSaga(Delivery.Signal signal, boolean mayBeEarly, boolean stored) {
     String type = signal.saga().name();
     SagaModel plan = catalog.saga(type, signal.saga().version());
     if (plan == null || !plan.saga().exposed()) {
       throw new IllegalArgumentException(type + " must be in the application, and not internal");
     }
-    long hash = plan.codecFor(signal.name(), signal.value()).hash(signal.value());
+    Codec<Object> codec = plan.codecFor(signal.name(), signal.value());
     var request =
         new Request.Signal(
             address(type, signal.id()),
             signal.name(),
-            Json.writeRequest(signal.value()),
+            stored ? codec.toStore(signal.value()) : Json.writeRequest(signal.value()),
             sender,
-            mayBeEarly);
-    return new WebhookEvent.ToSaga(request, hash);
+            mayBeEarly,
+            stored ? signal.saga().version() : 0,
+            null);
+    return new WebhookEvent.ToSaga(request, codec.hash(signal.value()));
   }
 
-  private Stop toObject(Delivery.Call call) {
+  private Stop toObject(Delivery.Call call, boolean stored) {
     Handler handler = catalog.handlerOf(call.message());
     Address.checkKey("The event's id", call.eventId());
     Address object = address(handler.owner(), call.key());
-    byte[] body = Json.writeRequest(call.message());
+    byte[] body =
+        stored ? handler.codec().toStore(call.message()) : Json.writeRequest(call.message());
     // Journals show this key. Only while the cluster has format 4 does it tell a repeat.
     String idempotencyKey = sender + ":" + handler.name() + ":" + call.eventId();
     var request = new Request.Call(object, handler.name(), body, idempotencyKey, "", "", sender);

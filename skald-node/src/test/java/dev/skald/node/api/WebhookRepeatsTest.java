@@ -188,6 +188,23 @@ class WebhookRepeatsTest extends ApiFixture {
     }
   }
 
+  record AddEuros(long cents) {}
+
+  @Test
+  void aMessageIsMigratedIfItsLeaderHasALaterBuild() throws IOException {
+    begin("psp");
+    App later =
+        shop(0).migration(Till.Add.class, AddEuros.class, old -> new Till.Add(100 * old.cents));
+    serve(later, "psp");
+    assertThat(post("psp", add("t1", 500))).as("at an earlier leader").isEqualTo(500);
+
+    deploy(later, "psp");
+    serve(shop(0), "psp");
+
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(500);
+  }
+
   @Test
   void anEventIsAppliedOnceHoweverOldItIs() throws IOException {
     begin("psp");
