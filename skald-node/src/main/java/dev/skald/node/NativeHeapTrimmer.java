@@ -19,6 +19,16 @@ final class NativeHeapTrimmer implements Runnable {
   private static final int TURNS_SKIPPED_WITH_ROOM = 4;
   private static final Path STATUS = Path.of("/proc/self/status");
 
+  // From malloc.h.
+  private static final int M_TRIM_THRESHOLD = -1;
+  private static final int M_MMAP_THRESHOLD = -3;
+
+  /**
+   * A freed block of this size goes straight back to the kernel. Left alone, glibc raises that to
+   * the largest block so far, and each arena keeps twice as much at its top, where no trim reaches.
+   */
+  private static final int THRESHOLD = 256 << 10;
+
   private final long limit;
   private final LongSupplier resident;
   private final Runnable trim;
@@ -27,6 +37,8 @@ final class NativeHeapTrimmer implements Runnable {
 
   NativeHeapTrimmer(long limit) {
     this(limit, NativeHeapTrimmer::residentBytes, NativeHeapTrimmer::mallocTrim);
+    callGlibc("mallopt", M_MMAP_THRESHOLD, THRESHOLD);
+    callGlibc("mallopt", M_TRIM_THRESHOLD, THRESHOLD);
   }
 
   NativeHeapTrimmer(long limit, LongSupplier resident, Runnable trim) {
@@ -63,10 +75,14 @@ final class NativeHeapTrimmer implements Runnable {
   }
 
   private static void mallocTrim() {
+    callGlibc("malloc_trim", 0L);
+  }
+
+  private static void callGlibc(String name, Object... arguments) {
     try {
-      Function.getFunction(Platform.C_LIBRARY_NAME, "malloc_trim").invokeInt(new Object[] {0L});
+      Function.getFunction(Platform.C_LIBRARY_NAME, name).invokeInt(arguments);
     } catch (LinkageError notGlibc) {
-      LoggerFactory.getLogger(NativeHeapTrimmer.class).debug("malloc can't be trimmed", notGlibc);
+      LoggerFactory.getLogger(NativeHeapTrimmer.class).debug("There is no {}", name, notGlibc);
     }
   }
 }

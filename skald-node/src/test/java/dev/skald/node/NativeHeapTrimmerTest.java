@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;
+import java.util.concurrent.Phaser;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NativeHeapTrimmerTest {
@@ -27,6 +29,30 @@ class NativeHeapTrimmerTest {
     for (int i = 0; i < blocks.length; i += 64) {
       Native.free(blocks[i]);
     }
+  }
+
+  @Test
+  void threadsKeepNoneOfTheLargeBlocksThatTheyHaveFreed() throws InterruptedException {
+    new NativeHeapTrimmer(Long.MAX_VALUE).run();
+    useLargeBlock();
+    long before = NativeHeapTrimmer.residentBytes();
+    Phaser allAlive = new Phaser(16);
+    Runnable work =
+        () -> {
+          useLargeBlock();
+          allAlive.arriveAndAwaitAdvance();
+        };
+    for (Thread thread :
+        Stream.generate(() -> Thread.ofPlatform().start(work)).limit(16).toList()) {
+      thread.join();
+    }
+    assertThat(NativeHeapTrimmer.residentBytes() - before).isLessThan(128 << 20);
+  }
+
+  private static void useLargeBlock() {
+    long block = Native.malloc(24 << 20);
+    new Pointer(block).setMemory(0, 24 << 20, (byte) 1);
+    Native.free(block);
   }
 
   @Test

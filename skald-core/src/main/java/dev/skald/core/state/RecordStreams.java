@@ -8,11 +8,19 @@ import java.util.List;
 
 /**
  * A replica's committed resident work: for each kind, the last image and the records since. They
- * are only bytes here. A checkpoint saves each stream as one row, and a new leader replays it.
+ * are only bytes here. A checkpoint saves each stream as rows, and a new leader replays it.
  */
 final class RecordStreams {
   private static final Resident.Kind[] KINDS = Resident.Kind.values();
   private static final int KEY_BYTES = 2;
+
+  /**
+   * A longer stream goes on in further rows. Each checkpoint has a version of it, and a compaction
+   * holds one row from each of dozens of those.
+   */
+  private static final int ROW_BYTES = 64 << 10;
+
+  private static final int FIRST_FORMAT_IN_PARTS = 5;
 
   /** A larger buffer is given up once it is mostly unused. */
   private static final int KEPT_BYTES = 1 << 20;
@@ -21,6 +29,9 @@ final class RecordStreams {
   private final Output[] rows = new Output[KINDS.length];
 
   private final boolean[] unsaved = new boolean[KINDS.length];
+
+  /** For each kind, how many rows the store has, or will have once its checkpoints have ended. */
+  private final int[] savedParts = new int[KINDS.length];
 
   RecordStreams(Store store) {
     for (int kind = 0; kind < rows.length; kind++) {
@@ -32,6 +43,14 @@ final class RecordStreams {
       } else {
         row.raw(stored);
       }
+      int parts = 1;
+      while (stored != null
+          && stored.length == ROW_BYTES
+          && (stored = store.get(keyOf(kind, parts).toBytes())) != null) {
+        row.raw(stored);
+        parts++;
+      }
+      savedParts[kind] = parts;
     }
   }
 
@@ -75,16 +94,38 @@ final class RecordStreams {
     return new Input(row.array(), KEY_BYTES, row.size());
   }
 
-  /** Copies the streams that have changed since the last call. */
-  Store.Changes takeChanges() {
-    List<byte[]> changed = new ArrayList<>();
+  /** Copies the streams that have changed since the last call, as rows of that format. */
+  Store.Changes takeChanges(int format) {
+    record Change(byte[] bytes, int keyLength, int valueLength) {}
+    int most = format < FIRST_FORMAT_IN_PARTS ? Integer.MAX_VALUE : ROW_BYTES;
+    List<Change> changed = new ArrayList<>();
     for (int kind = 0; kind < rows.length; kind++) {
-      if (unsaved[kind]) {
-        unsaved[kind] = false;
-        changed.add(rows[kind].toBytes());
+      if (!unsaved[kind]) {
+        continue;
       }
+      unsaved[kind] = false;
+      int parts = 0;
+      for (Input rest = value(KINDS[kind]); rest.remaining() > 0; ) {
+        Output row = keyOf(kind, parts++);
+        int keyLength = row.size();
+        int length = Math.min(most, rest.remaining());
+        changed.add(
+            new Change(
+                row.raw(rest.array(), rest.skip(length), length).array(), keyLength, length));
+      }
+      for (int stale = parts; stale < savedParts[kind]; stale++) {
+        Output key = keyOf(kind, stale);
+        changed.add(new Change(key.array(), key.size(), -1));
+      }
+      savedParts[kind] = parts;
     }
     return visitor ->
-        changed.forEach(row -> visitor.visit(row, 0, KEY_BYTES, KEY_BYTES, row.length - KEY_BYTES));
+        changed.forEach(
+            row -> visitor.visit(row.bytes, 0, row.keyLength, row.keyLength, row.valueLength));
+  }
+
+  private static Output keyOf(int kind, int part) {
+    Output key = Table.META.key().u8(kind);
+    return part == 0 ? key : key.i32(part);
   }
 }

@@ -8,9 +8,11 @@ import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.testsupport.Cases;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResidentTest {
@@ -103,6 +105,29 @@ class ResidentTest {
         assertThat(work.counts).isEqualTo(committed);
       }
     }
+  }
+
+  @Test
+  void aLongStreamIsSavedAsSmallRowsOnceEveryNodeCanReadThem() {
+    rows = new Rows(state, () -> 4);
+    rows.record(KIND, Tallies::new, 200, true).work().add("x".repeat(200_000), 1);
+    commit();
+    restartFromTheStore();
+    assertThat(store.rows).hasSize(2);
+
+    // Some of these end the stream exactly where a row ends.
+    for (int length :
+        IntStream.concat(IntStream.range(65_510, 65_540), IntStream.of(300_000, 1)).toArray()) {
+      Tallies work = lead();
+      List.copyOf(work.counts.keySet()).forEach(work::drop);
+      work.add("x".repeat(length), 1);
+      commit();
+      restartFromTheStore();
+
+      assertThat(lead().counts).isEqualTo(work.counts);
+      assertThat(store.rows.values()).allMatch(row -> row.length <= 64 << 10);
+    }
+    assertThat(store.rows).hasSize(2);
   }
 
   @Test
