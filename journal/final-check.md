@@ -96,7 +96,7 @@ Side by side on quieter cores, with the same seed, b780fba6 had 490 and 2.0 s, a
 | `class-with-equals-loses-field` | The whole class is now refused, so the error does not name the inner field. | Yes. It demands the refusal, and the whole value back under `storeAs`. |
 | `restore-shifts-call-keys` | A handler's call with no name now waits for an operator after a restore. | Yes, but only for named calls. `ledger-through-restores` has the others. |
 | `retry-strands-call-after-restore` | A recovery now lasts until `end-recovery`. | Yes. It only adds that command. |
-| `restore-undoes-optional-wait` | The node never becomes healthy under libfaketime's tenfold clock. Unlike the others, this is no documented change. | Yes. The clock jumps at the same pace, and the verdict is the same. |
+| `restore-undoes-optional-wait` | The node never becomes healthy under libfaketime's tenfold clock. That is not Skald's doing: with the script's settings, `Thread.sleep(100)` does not return in a bare JVM either. | Yes. The clock jumps at the same pace, and the verdict is the same. |
 
 ### Tests that were judged
 

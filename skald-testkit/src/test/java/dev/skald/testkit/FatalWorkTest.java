@@ -55,10 +55,10 @@ class FatalWorkTest {
     }
 
     @Exposed
-    public record Bind() implements Event<Album> {
+    public record Bind(boolean blocking) implements Event<Album> {
       @Override
       public Album apply(Album album, Turn<Album> turn) {
-        turn.call(new Printer.Glue());
+        turn.call(new Printer.Glue(blocking));
         return album;
       }
     }
@@ -78,15 +78,21 @@ class FatalWorkTest {
   }
 
   public record Printer() {
-    public record Glue() implements Action<Printer, String> {
+    public record Glue(boolean blocking) implements Action<Printer, String> {
       @Override
       public CompletionStage<String> run(Printer printer, Attempt attempt) {
 
-        return attempt.blocking(
-            () -> {
-              onRender.run();
-              return "glued";
-            });
+        return attempt
+            .blocking(() -> "spread")
+            .thenCompose(spread -> attempt.blocking(() -> render(blocking)))
+            .thenApply(pressed -> render(!blocking));
+      }
+
+      private static String render(boolean now) {
+        if (now) {
+          onRender.run();
+        }
+        return "glued";
       }
     }
 
@@ -206,17 +212,23 @@ class FatalWorkTest {
         () -> assertThat(deaths).isBetween(2, 6));
   }
 
-  @Test
-  void anActionWhoseBlockingCodeEndsItsProcessIsPutOffToo() {
-    onRender = this::die;
-    call(new Album.Bind(), "bind");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anActionWhoseLaterCodeEndsItsProcessIsPutOffToo(boolean blocking) {
+    deathsLeft = Integer.MAX_VALUE;
+    onRender = blocking ? this::die : onRender;
+    call(new Album.Bind(blocking), "bind");
 
     cluster.time().runFor(420_000);
 
-    OpenBug.expect(
-        "Only code that runs in a turn is noted in the file of running work",
-        () -> assertThat(deaths).isBetween(1, 9),
-        () -> assertThat(deaths).isGreaterThan(100));
+    assertThat(deaths).isBetween(1, 9);
+    assertThat(stalled("reason").getFirst()).contains("process has ended");
+
+    deathsLeft = 0;
+    onRender = this::dieIfWanted;
+    cluster.ask(cluster.node(0), new Request.Retry(new Address("album", "a")));
+    cluster.time().runFor(2000);
+    assertThat(returns).isOne();
   }
 
   private void dieIfWanted() {

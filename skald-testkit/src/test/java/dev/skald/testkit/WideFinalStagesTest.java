@@ -17,6 +17,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -148,6 +149,26 @@ class WideFinalStagesTest {
                 cluster.ask(node, Request.inspect("mailing", "m")).body(), StandardCharsets.UTF_8))
         .contains("completed", "3 up to 2");
     assertThat(storedParts(node)).isZero();
+  }
+
+  @Test
+  void aSagaWhoseResultProvesTooLargeAfterItsDecisionEnds() {
+    Saga<Run, String> saga =
+        Saga.of(
+            "mailing",
+            Run.class,
+            plan ->
+                plan.pointOfNoReturn()
+                    .finish("count", (run, done) -> new Desk.Count(run.bytes).to("list"))
+                    .map("x"::repeat));
+    Sim sim = Sim.of(app(saga));
+    SagaRun<String> run = sim.start(saga, "m", new Run(1, 1_100_000));
+    sim.advance(Duration.ofSeconds(5));
+
+    OpenBug.expect(
+        "Clients and callbacks would take a result that was left out for null",
+        () -> assertThat(run.status()).isEqualTo(SagaRun.Status.COMPLETED),
+        () -> assertThat(run.stalled().orElseThrow()).contains("the saga's result has"));
   }
 
   private static long storedParts(Node node) {

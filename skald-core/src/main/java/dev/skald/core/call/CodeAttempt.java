@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.api.Action;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
@@ -14,6 +16,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.FatalWork;
 import dev.skald.core.usercode.SlowCode;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
@@ -44,6 +47,9 @@ final class CodeAttempt extends InFlightCall {
 
   /** For each request that waits for such a commit, oldest first, what would save it again. */
   private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
+
+  /** Set as it begins. */
+  private volatile FatalWork.@Nullable Sequel sequel;
 
   private boolean orphaned;
 
@@ -95,6 +101,7 @@ final class CodeAttempt extends InFlightCall {
   private CompletionStage<?> beginWhereFit() throws Refusal, Failure {
     Address owner = call().owner();
     CodeName name = code.codeName();
+    sequel = home().context().user.sequelOf(owner, name, input);
     SlowCode slowCode = env.slowCode();
     if (!slowCode.isSlow(name, owner)) {
       return home().context().user.run(owner, name, input, this::open);
@@ -171,7 +178,18 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
-    Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), open.thread(work));
+    FatalWork.Sequel noted = requireNonNull(sequel);
+    Callable<T> noting =
+        () -> {
+          int slot = noted.begin();
+          try {
+            return work.call();
+          } finally {
+            noted.end(slot);
+          }
+        };
+    Callable<T> counted =
+        env.lingering().counted(code.call().idempotencyKey(), open.thread(noting));
     return open.stage(loop.blocking(code.service(), counted, timeLeft()));
   }
 
@@ -227,11 +245,14 @@ final class CodeAttempt extends InFlightCall {
   void continueInTurn(UserCode.Code<Boolean> continuations) {
     awaitTurn(
         () -> {
+          FatalWork.Sequel noted = requireNonNull(sequel);
+          int slot = noted.begin();
           try {
             hear(continuations);
           } catch (Failure failure) {
             end(failure);
           }
+          noted.end(slot);
           // They have usually completed the action's stage, which need not wait for the next round.
           Runnable task = completion;
           if (task != null) {
@@ -293,6 +314,7 @@ final class CodeAttempt extends InFlightCall {
 
   @Override
   Ending conclude() throws Failure {
+    requireNonNull(sequel).acquit();
     Action<?, ?> next = attempt.next();
     if (next == null) {
       return new Ending.Applied(code.encodeResult(value));

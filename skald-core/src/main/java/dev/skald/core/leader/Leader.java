@@ -175,6 +175,7 @@ public final class Leader {
     return switch (message) {
       case Envelope.Event event -> event.to();
       case Envelope.Step step -> step.to();
+      case Envelope.Undo undo -> undo.to();
       case Envelope.StepReply reply -> reply.saga();
       default -> null;
     };

@@ -176,8 +176,8 @@ final class Steps {
     StepId key = new StepId(undo.to().hash(), undo.key());
     Taken taken = keys.find(key);
     if (taken == null) {
-      keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
       withdrawIfParked(undo);
+      keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
     } else if (taken.object() != null) {
       try {
         if (!undos.run(undo, key, taken)) {
