@@ -29,6 +29,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -201,7 +202,46 @@ class UpgradeCheckTest {
             plan ->
                 plan.deadline(Duration.ofSeconds(10))
                     .step("ask", (key, done) -> new Old.Quote().to(key)));
-    Cluster cluster = new Cluster(OLD.saga(quote), new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+    assertSlowRollCompletes(quote, id -> List.of());
+  }
+
+  private static final Saga<String, Amount> APPROVAL =
+      Saga.of(
+          "approval",
+          String.class,
+          plan ->
+              plan.awaitSignal("go", Amount.class, Duration.ofSeconds(30))
+                  .matching((in, amount) -> amount.cents > 0));
+
+  record Clerk() {
+    @Exposed
+    record Approve(String id) implements Event<Clerk> {
+      @Override
+      public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
+        turn.signal(APPROVAL, id, "go", new Amount(5));
+        return clerk;
+      }
+    }
+  }
+
+  @Test
+  void aSignalThatCannotYetBeMatchedStopsItsTimeOut() {
+    assertSlowRollCompletes(
+        APPROVAL,
+        id ->
+            List.of(
+                Request.call(
+                    "clerk", "of" + id, "approve", Json.write(new Clerk.Approve(id)), id)));
+  }
+
+  private static void assertSlowRollCompletes(
+      Saga<String, ?> saga, Function<String, List<Request>> afterStart) {
+    Cluster cluster =
+        new Cluster(
+            OLD.object("clerk", new Clerk()).saga(saga),
+            new Layout(3, 1, 3, Settings.DEFAULT),
+            1,
+            null);
     Caller caller = new Caller(cluster, new Nemesis(cluster, EnumSet.noneOf(Fault.class), 1000));
     Deployment roll =
         new Deployment(
@@ -212,9 +252,10 @@ class UpgradeCheckTest {
     cluster.time().runFor(30_000);
     List<Request> starts =
         IntStream.range(0, 20)
-            .<Request>mapToObj(i -> Request.start("quote", "s" + i, Json.write("desk" + i), 0))
+            .<Request>mapToObj(i -> Request.start(saga.name(), "s" + i, Json.write("desk" + i), 0))
             .toList();
     starts.forEach(caller::expectSuccess);
+    IntStream.range(0, 20).forEach(i -> afterStart.apply("s" + i).forEach(caller::expectSuccess));
     cluster.time().runFor(2000);
     assertThat(caller.stalled()).isNotEmpty();
 

@@ -51,6 +51,16 @@ public sealed class TurnContext extends BatchContext permits Context {
     return agreement.get();
   }
 
+  /** Counts an outcome once it has committed, since a successor would otherwise count it again. */
+  public void count(Counters.Count outcome) {
+    afterEventualCommit(() -> counters.add(outcome, 1));
+  }
+
+  /** The same for the time that it took. */
+  public void measure(int measure, long millis) {
+    afterEventualCommit(() -> durations.add(measure, millis));
+  }
+
   /** Records a span of a traced saga, if {@code trace} is not empty. */
   public void span(String trace, String name, Address address, String outcome, long from) {
     long to = now();

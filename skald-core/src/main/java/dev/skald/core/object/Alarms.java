@@ -142,7 +142,7 @@ final class Alarms {
       long occurrence) {
     schedules.replace(
         timer, schedule, recurrence == null ? null : following(schedule, recurrence, occurrence));
-    context.counters.add(Counters.Count.SCHEDULES_FIRED, 1);
+    context.count(Counters.Count.SCHEDULES_FIRED);
   }
 
   /**

@@ -151,7 +151,8 @@ final class Interventions {
   }
 
   private void waitLonger(SagaRow saga) {
-    deferred.waitLonger(saga, planner.planOf(saga) == null);
+    deferred.waitLonger(
+        saga, planner.planOf(saga) == null || !context.agreement().outdated().isEmpty());
     store.save(saga);
   }
 
@@ -357,21 +358,27 @@ final class Interventions {
     }
   }
 
-  /** A saga is closed to clients if its own version is internal, or the newest is. */
+  /** A saga is open to clients if its own version is, whatever has been deployed since. */
   private SagaRow openToClients(Address address) throws Failure {
-    SagaModel newest = context.catalog.saga(address.type());
-    if (newest != null && !newest.saga().exposed()) {
+    List<SagaModel> plans = context.catalog.plansOf(address.type());
+    if (!plans.isEmpty() && plans.stream().noneMatch(plan -> plan.saga().exposed())) {
       throw notOpen(address);
     }
     SagaRow saga = existing(address);
-    SagaModel own = saga.ended() ? null : planner.planOf(saga);
-    if (own != null && !own.saga().exposed()) {
+    if (isInternal(saga)) {
       throw notOpen(address);
     }
-    if (newest == null && !saga.ended()) {
+    if (plans.isEmpty() && !saga.ended()) {
       throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga)); // It may be internal.
     }
     return saga;
+  }
+
+  /** The newest version stands in for one that this build lacks. */
+  boolean isInternal(SagaRow saga) {
+    SagaModel own = planOf(saga);
+    SagaModel plan = own != null ? own : context.catalog.saga(saga.address.type());
+    return plan != null && !plan.saga().exposed();
   }
 
   static Failure notOpen(Address saga) {

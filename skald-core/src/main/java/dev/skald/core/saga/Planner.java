@@ -111,6 +111,14 @@ final class Planner {
     return model == null ? "step " + (step + 1) : model.step(step).name();
   }
 
+  /** That of its step or, if it is one, of its fallback. */
+  String workName(SagaRow saga, Branch branch) {
+    SagaModel model = planOf(saga);
+    return model == null || branch.tryNumber() == 0
+        ? stepName(saga, branch.step)
+        : model.laterTry(branch.step, branch.tryNumber()).name();
+  }
+
   /** That of its step, unless it is a fallback or a further round. */
   String tryName(SagaRow saga, Branch branch) {
     SagaModel model = planOf(saga);

@@ -102,7 +102,10 @@ public final class SagaEngine {
   public void start(Address address, Request.Start request, long group, Consumer<Response> answer)
       throws Failure {
     SagaModel model = context.catalog.saga(address.type());
-    if (model != null && !model.saga().exposed()) {
+    if (model != null
+        && !model.saga().exposed()
+        && context.catalog.plansOf(address.type()).stream()
+            .noneMatch(plan -> plan.saga().exposed())) {
       throw Interventions.notOpen(address);
     }
     RequestBody body = RequestBody.fromClient(context, address, "", request.body());
@@ -118,7 +121,7 @@ public final class SagaEngine {
       if (reserved != null) {
         throw new Failure(ResultCode.INVALID, reserved);
       }
-      model = startable(model);
+      model = startable(address, model);
       UserCode.Parsed<Object> input = body.read(model.input());
       saga = draft(address, model.terms(), body, context.restores.epoch());
       saga.trace = request.trace();
@@ -130,6 +133,8 @@ public final class SagaEngine {
           new SagaStore.Origin(input.json(), null),
           input.value());
 
+    } else if (interventions.isInternal(saga)) {
+      throw Interventions.notOpen(address);
     } else if (!repeats.ofStart(body, saga, interventions.plansOf(saga))) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
@@ -143,7 +148,7 @@ public final class SagaEngine {
     return saga;
   }
 
-  private SagaModel startable(SagaModel highest) throws Failure {
+  private SagaModel startable(Address address, SagaModel highest) throws Failure {
     Agreement agreement = context.agreement();
     String type = highest.saga().name();
     int version = agreement.routes().versionFor(type, highest.saga().version());
@@ -152,6 +157,9 @@ public final class SagaEngine {
     if (routed == null) {
       throw Failure.duringDeploy(
           "new sagas are routed to plan " + version + ", which this build lacks; see skald route");
+    }
+    if (!routed.saga().exposed()) {
+      throw Interventions.notOpen(address);
     }
     SagaModel plan = context.catalog.startable(routed, agreement);
     if (plan == null || !plan.saga().exposed()) {
@@ -275,6 +283,9 @@ public final class SagaEngine {
   /** Adds the status of {@code owner}, if that is a saga. */
   public JsonObject addStatus(Address owner, JsonObject json) {
     SagaRow saga = store.load(owner);
+    if (saga != null) {
+      machine.family.describe(saga, json);
+    }
     return saga == null ? json : markDecided(saga, json.text("status", saga.status.label));
   }
 

@@ -59,7 +59,7 @@ final class SagaJournal {
             case DROPPED -> Measures.Outcome.DROPPED;
             default -> Measures.Outcome.FAILED;
           };
-      context.durations.add(plan.measureOfStep(branch.step, outcome), context.now() - saga.phaseAt);
+      context.measure(plan.measureOfStep(branch.step, outcome), context.now() - saga.phaseAt);
     }
     if (!saga.trace.isEmpty()) {
       context.span(
@@ -103,7 +103,7 @@ final class SagaJournal {
     // It can be undone without its own version of the plan.
     SagaModel plan = saga.plan != null ? saga.plan : context.catalog.saga(saga.address.type());
     if (plan != null) {
-      context.durations.add(plan.measureOfEnd(completed), context.now() - saga.startedAt);
+      context.measure(plan.measureOfEnd(completed), context.now() - saga.startedAt);
     }
   }
 

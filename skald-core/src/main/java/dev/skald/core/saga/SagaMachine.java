@@ -74,7 +74,7 @@ final class SagaMachine {
       Planner.keepInput(saga, parsedInput, origin.input().length);
     }
     journal.started(saga, sender, origin.input());
-    context.counters.add(Counters.Count.SAGAS_STARTED, 1);
+    context.count(Counters.Count.SAGAS_STARTED);
     proceed(saga);
   }
 
@@ -132,7 +132,7 @@ final class SagaMachine {
           launch(saga, model, List.of(next.piece()), next.number());
         }
       } catch (Failure failure) {
-        planFailed(saga, model.step(branch.step).name(), failure);
+        planFailed(saga, planner.workName(saga, branch), failure);
       }
     }
   }
@@ -148,7 +148,7 @@ final class SagaMachine {
     } else {
       branch.settle(Branch.State.CLOSED);
       journal.branch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
-      decideToUndo(saga, planner.stepName(saga, branch.step), reason);
+      decideToUndo(saga, planner.workName(saga, branch), reason);
     }
     proceed(saga);
   }
@@ -318,7 +318,7 @@ final class SagaMachine {
       if (branch.limitAt() <= context.passed()) {
         decideToUndo(
             saga,
-            planner.stepName(saga, branch.step),
+            planner.workName(saga, branch),
             "its step " + planner.tryName(saga, branch) + " did not end within its time limit");
       }
     }
@@ -338,7 +338,7 @@ final class SagaMachine {
       } else if (due && branch.kind == Branch.Kind.OPTIONAL_SIGNAL) {
         stopWaiting(saga, i);
       } else if (due) {
-        decideToUndo(saga, planner.stepName(saga, branch.step), "its signal did not come in time");
+        decideToUndo(saga, planner.workName(saga, branch), "its signal did not come in time");
       }
     }
     if (saga.status != SagaRow.Status.COMPENSATING && !allApplied(saga)) {
@@ -385,7 +385,7 @@ final class SagaMachine {
         .filter(
             branch -> branch.state != Branch.State.APPLIED && branch.state != Branch.State.CLOSED)
         .findFirst()
-        .map(branch -> planner.stepName(saga, branch.step))
+        .map(branch -> planner.workName(saga, branch))
         .orElse("");
   }
 
@@ -768,8 +768,7 @@ final class SagaMachine {
     deferred.sendAgain(saga);
     family.ended(saga);
     store.retire(saga);
-    context.counters.add(
-        completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED, 1);
+    context.count(completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);
     tellWaiters.accept(saga);
   }

@@ -376,6 +376,7 @@ class RebalancerTest {
     cluster.silent.add(1);
     cluster.set(0, State.DRAINING);
 
+    assertThat(cluster.overview().movesLeft()).isEqualTo(9);
     cluster.settle();
     assertThat(cluster.overview().settled()).isFalse();
     assertThat(cluster.overview().nodes().getFirst().waitsFor())
