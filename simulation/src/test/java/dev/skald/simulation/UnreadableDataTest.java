@@ -94,8 +94,8 @@ class UnreadableDataTest {
           assertThat(ask(stage, stage.client.call("relay", hearer, emit)).status())
               .isGreaterThanOrEqualTo(500);
           assertThat(append(stage, stage.keyOn(1, "tape")).status()).isEqualTo(200);
-          assertThat(stage.cluster.leaders().get(stage.id(1)).work().toString())
-              .contains("unreadable");
+          assertThat(stage.stalled())
+              .contains(hearer, "unreadable row", "unreadable message from shard 0");
 
           mend.run();
           stage.finish();
@@ -117,23 +117,14 @@ class UnreadableDataTest {
               new Relay.Emit("parked", 1, Flaw.throwing("always", Integer.MAX_VALUE), 0));
           garble(stage, 0, Table.PARKED_EVENT.key());
 
-          stage.await(
-              () ->
-                  stage
-                      .cluster
-                      .leaders()
-                      .get(stage.id(0))
-                      .work()
-                      .toString()
-                      .contains("unreadable"));
+          stage.await(() -> stage.stalled().contains("unreadable row"));
           for (int minute = 1; minute <= 12; minute++) {
             stage.call("relay", sender, new Relay.Emit("sound", 1, Flaw.NONE, 0));
             stage.time.runFor(60_000);
           }
           assertThat(stage.client.state("relay", "sound", Relay.class).heard())
               .containsEntry(sender, 12);
-          assertThat(stage.cluster.leaders().get(stage.id(0)).work().toString())
-              .contains("unreadable");
+          assertThat(stage.stalled()).contains("unreadable row");
         });
   }
 

@@ -30,7 +30,6 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.ObjectModel;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request and message to the part of the runtime that handles it. */
@@ -47,6 +46,7 @@ final class Dispatcher {
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
   private final RepeatedCommands commands;
+  private final Stoppages stoppages;
   private final EventLedger events;
   final CallRelease callRelease;
   final CallOwners callOwners;
@@ -60,7 +60,9 @@ final class Dispatcher {
       SagaEngine sagas,
       IndexEngine indexes,
       RefusedMessages refused,
-      @Nullable Directory directory) {
+      @Nullable Directory directory,
+      Stoppages stoppages) {
+    this.stoppages = stoppages;
     this.directory = directory;
     this.context = context;
     this.outbox = outbox;
@@ -185,8 +187,7 @@ final class Dispatcher {
           answer.accept(find(find.hash(), find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
           answer.accept(sagas.listRunning(page.cursor(), pageSize(page)));
-      case Request.ListStalled page ->
-          answer.accept(list(page, Table.STALLED, "stalled", this::describeStalled));
+      case Request.ListStalled page -> answer.accept(listStalled(page));
     }
   }
 
@@ -308,10 +309,15 @@ final class Dispatcher {
         });
   }
 
-  private Response list(
-      Request.Paged request, Table table, String name, Function<Key, @Nullable JsonObject> describe)
-      throws Failure {
-    return Scan.ofShard(context, table, request.cursor(), pageSize(request), name, describe);
+  private Response listStalled(Request.Paged request) throws Failure {
+    return Scan.ofShardWith(
+        stoppages.describe(),
+        context,
+        Table.STALLED,
+        request.cursor(),
+        pageSize(request),
+        "stalled",
+        this::describeStalled);
   }
 
   private static int pageSize(Request.Paged request) {

@@ -89,7 +89,8 @@ public final class Leader {
     inbox.fetchSagasOnlyIf(reply -> !sagas.isResident(reply.saga()));
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     dispatcher =
-        new Dispatcher(context, outbox, calls, objects, sagas, indexes, refused, directory);
+        new Dispatcher(
+            context, outbox, calls, objects, sagas, indexes, refused, directory, stoppages);
     inbox.warmWith(dispatcher::warm);
     admission = new Admission(context, dispatcher, objects, stoppages);
     cutRequests = new CutRequests(context);
