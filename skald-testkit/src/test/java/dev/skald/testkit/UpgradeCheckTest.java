@@ -159,6 +159,41 @@ class UpgradeCheckTest {
         .hasMessageContainingAll("action bank.charge", "kind");
   }
 
+  /** A parent whose children wait for a signal, and then do the work. */
+  private static <R> App tree(Work<R> work) {
+    Saga<String, R> part =
+        Saga.of(
+            "part",
+            String.class,
+            plan -> {
+              plan.awaitSignalOrContinue("go", Boolean.class, Duration.ofSeconds(5));
+              return plan.step("pay", (in, done) -> work);
+            });
+    return OLD.saga(part)
+        .saga(
+            Saga.of(
+                "all",
+                String.class,
+                plan ->
+                    plan.deadline(Duration.ofMinutes(20))
+                        .children("parts", part, (in, done) -> List.of("a", "b"), name -> name)));
+  }
+
+  @Test
+  @SuppressWarnings("unchecked") // Both plans take a string.
+  void aTreeThatHasBegunToUseALeavingActionMayFinish() {
+    App app = tree(new Bank.Charge()).service(Service.of("bank", Bank.class, new Bank()));
+    Saga<String, ?> all = (Saga<String, ?>) app.sagas().getLast();
+    Sim sim = Sim.of(app);
+    SagaRun<?> run = sim.start(all, "t", "");
+    sim.advance(Duration.ofSeconds(1));
+    sim.saga(app.sagas().getFirst(), all.childId("t", "parts", "a")).signal("go", true);
+
+    sim.upgrade(tree(new Old.Reserve().to("a")));
+
+    assertThat(run.status()).isEqualTo(Status.COMPLETED);
+  }
+
   private static final Saga<String, Void> RESERVING =
       twice(new Old.Reserve().to("a"), Duration.ofSeconds(5));
 

@@ -235,6 +235,15 @@ final class Planner {
     if (agreement.staying() == null) {
       return;
     }
+    if (!agreement.isLeaving(Parts.BEGUN_TREES)) {
+      if (saga.isInTree()) {
+        return;
+      }
+      if (pieces.stream().anyMatch(piece -> piece.branch().kind == Branch.Kind.CHILDREN)
+          && !holdsUpDeploy(saga, agreement)) {
+        throw Failure.duringDeploy("its children wait for an upgrade to be checked");
+      }
+    }
     List<String> leaving =
         pieces.stream()
             .filter(

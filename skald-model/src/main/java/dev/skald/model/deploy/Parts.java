@@ -9,6 +9,12 @@ import java.util.regex.Pattern;
 /** Names the pieces of an application that stored work can refer to. Operators see these names. */
 public final class Parts {
 
+  /**
+   * No build has this part. While an announced one is given it, trees of sagas that have begun may
+   * use any part, and no others begin.
+   */
+  public static final String BEGUN_TREES = "begun trees";
+
   private static final String ACTION = "action ";
   private static final String PLAN = "plan ";
 

@@ -2,6 +2,7 @@ package dev.skald.model.deploy;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +64,10 @@ public final class UpgradeCheck {
           drain(false, 0, missing); // Its refusal names the handlers too.
         }
         // The plans and handlers that stay may be making such work as fast as it ends.
-        drain(true, Math.max(firmTimeoutMillis, deadline - cluster.millis()), missing);
+        drainFirmly(
+            Math.max(firmTimeoutMillis, deadline - cluster.millis()), firmTimeoutMillis, missing);
       }
-      drain(true, firmTimeoutMillis, part -> true);
+      drainFirmly(firmTimeoutMillis, firmTimeoutMillis, part -> true);
     } catch (Refused refused) {
       cluster.withdraw();
       throw refused;
@@ -75,6 +77,19 @@ public final class UpgradeCheck {
   /** Announces the build whatever it would strand. */
   public void force() {
     cluster.announce(new Announcement(build, true, true));
+  }
+
+  /**
+   * One child may hold up the deploy while its sibling waits for it, so trees get a last chance.
+   */
+  private void drainFirmly(long timeoutMillis, long forTreesMillis, Predicate<String> counts) {
+    if (obstacleAfter(true, timeoutMillis, counts) != null) {
+      TreeSet<String> parts = new TreeSet<>(build.parts());
+      parts.add(Parts.BEGUN_TREES);
+      new UpgradeCheck(cluster, new Manifest(build.format(), parts, build.schema()))
+          .drain(true, forTreesMillis, counts);
+      drain(true, forTreesMillis, counts);
+    }
   }
 
   private void drain(boolean firm, long timeoutMillis, Predicate<String> counts) {
