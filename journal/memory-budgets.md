@@ -27,6 +27,8 @@ H is the heap, and C is a replica's checkpoint size: H / 9 / replicas, from 1 to
 | `BatchFormat.body` | 512 KiB between seal and commit | within the last |
 | `LogCache` and the log writer's queue: committed entries | four appends | H/32 |
 | The same: uncommitted entries | one batch | only the leaders' H/24 each. To refuse these could keep out the entry that commits them |
+| The same: applied entries | 512 KiB | H/32, beyond 32 KiB for each replica |
+| `AppendEncoder`: the latest frame | an append, until the next heartbeat | |
 | `Log.read`, for replays and followers | 2 MiB and an entry | H/32 |
 | `Inbox`: each lane | 8 MiB | H/40 for each lane |
 | `Inbox`: overtaking parcels; `Cuts`: held frames | 4 MiB a lane; 4,096 frames, of any size | H/64 |
@@ -44,13 +46,14 @@ H is the heap, and C is a replica's checkpoint size: H / 9 / replicas, from 1 to
 | `Rows`: sagas kept as objects | 8 MiB | H/16 |
 | `RowCache` | an equal share | H/10 |
 | Resident work | C/4 for each of four kinds | H/9, if the node led all its shards |
-| `RecordStreams` | an image and four times as many records, for each kind, for 4 s | in proportion to C |
+| `RecordStreams` | an image and four times as many records, for each kind, for 4 s | H/8. Beyond it, spare room is given up, and the node's leaders keep a sixteenth as much resident |
+
+We first took `RecordStreams` to be bounded by C. Four wide sagas on 48 shards then halted a node with 120 MiB in them, since each stream kept the buffer of its peak.
 
 These still have only a bound for each replica:
 
 | place | bound |
 | --- | --- |
-| `LogCache`: applied entries | 512 KiB |
 | `Output` buffers that are used again | 256 KiB each, and about four for a follower |
 | `ReadAhead` and `Prefetcher`: values of up to 16 KiB, on a leader | 1 MiB for each table that is scanned, and 4 MiB, until the next checkpoint |
 | `DueQueue`: the next keys of each of a leader's queues | 8,192 keys |

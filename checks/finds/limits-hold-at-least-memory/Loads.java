@@ -66,7 +66,7 @@ public class Loads {
   }
 
   static final Saga<Box.Work, Integer> SPREAD = Saga.of("spread", Box.Work.class, plan -> plan.deadline(Duration.ofHours(1))
-      .all("hold", (work, done) -> IntStream.range(0, 4).mapToObj(i -> new Box.Hold(work.text()).to(anyBox())).toList())
+      .all("hold", (work, done) -> IntStream.range(0, work.kind().equals("steps") ? 3 : 4).mapToObj(i -> new Box.Hold(work.text()).to(anyBox())).toList())
       .map(all -> all.size()));
 
   public static void main(String[] args) {

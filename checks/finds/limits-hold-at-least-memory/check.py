@@ -21,11 +21,13 @@ class Post(http.server.BaseHTTPRequestHandler):
 
 def request(kind):
     box = f"/v1/objects/box/b{random.randrange(200)}"
-    body = {"kind": kind, "text": TEXT if kind in ("slow", "sagas") else ""}
+    body = {"kind": kind, "text": TEXT[: {"slow": None, "sagas": None, "steps": 30_000}.get(kind, 0)]}
     if kind == "reads":
         return "GET", box
     return (
-        ("PUT", "/v1/sagas/spread/" + os.urandom(8).hex(), body) if kind == "sagas" else ("POST", box + "/work", body)
+        ("PUT", "/v1/sagas/spread/" + os.urandom(8).hex(), body)
+        if kind in ("sagas", "steps")
+        else ("POST", box + "/work", body)
     )
 
 
@@ -47,7 +49,7 @@ threading.Thread(target=post.serve_forever, daemon=True).start()
 options = ["--shards", os.environ.get("SHARDS", 48), "--loops", os.environ.get("LOOPS", 2)]
 c = Cluster("Loads", javac("Loads.java"), options=options, jvm=[f"-Dpost=http://127.0.0.1:{BASE + 99}/"])
 c.kill(2, 15)
-for kind in os.environ.get("KINDS", "states reads slow events sagas schedules calls").split():
+for kind in os.environ.get("KINDS", "states reads slow steps events sagas schedules calls").split():
     answers = collections.Counter()
     clients = [threading.Thread(target=client, args=(kind, time.time() + 20, answers)) for _ in range(64)]
     for thread in clients:

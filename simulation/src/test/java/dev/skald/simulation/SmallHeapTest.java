@@ -11,6 +11,7 @@ import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +60,7 @@ class SmallHeapTest {
             assertThat(relay.heard().values()).hasSize(HEARERS).containsOnly(4);
           }
           for (Node node : stage.cluster.nodes()) {
-            for (Use use : Use.values()) {
+            for (Use use : EnumSet.complementOf(EnumSet.of(Use.RECORDS, Use.KEPT_ENTRIES))) {
               stage.await(() -> node.host().budgets().of(use).used() == 0);
             }
           }

@@ -52,8 +52,14 @@ public sealed class BatchContext permits TurnContext {
   public final Names names;
   public final Restores restores;
 
-  /** Each kind of resident work spills its oldest once its image would be larger than this. */
-  public final int mostResidentBytes;
+  /**
+   * Each kind of resident work spills its oldest once its image would be larger than this. It is
+   * lower while the node's replicas hold too many records.
+   */
+  public int mostResidentBytes;
+
+  private final int usualResidentBytes;
+  private final Budget.Account records;
 
   private final CommittedState state;
   private final Budgets budgets;
@@ -89,7 +95,8 @@ public sealed class BatchContext permits TurnContext {
     settings = replica.settings();
     budgets = replica.budgets();
     keptRows = account(Use.KEPT_ROWS);
-    mostResidentBytes = Math.min(settings.checkpointBytes() / 4, 3 << 20);
+    records = account(Use.RECORDS);
+    mostResidentBytes = usualResidentBytes = Math.min(settings.checkpointBytes() / 4, 3 << 20);
     state = replica.state();
     rows = new Rows(state, replica.format(), settings.cacheBytes());
     shard = Placement.get(rows, replica.shard());
@@ -189,6 +196,7 @@ public sealed class BatchContext permits TurnContext {
 
   /** Logs images of resident work in the place of records that have grown old. */
   public void noteResidentWork() {
+    mostResidentBytes = records.hasRoom() ? usualResidentBytes : usualResidentBytes / 16;
     recorders.forEach(recorder -> recorder.tick(loop.millis()));
   }
 

@@ -8,6 +8,12 @@ public enum Use {
   /** Committed batches that await a checkpoint. */
   APPLIED_BATCHES(4),
 
+  /** Each replica's records of resident work. Leaders keep less resident while this is full. */
+  RECORDS(8),
+
+  /** Applied log entries, kept for followers that are slightly behind. */
+  KEPT_ENTRIES(32),
+
   /** Leaders' open and sealed batches, with the answers that they hold back. */
   UNCOMMITTED_BATCHES(24),
 

@@ -36,6 +36,8 @@ final class AppendEncoder {
   }
 
   Frame heartbeat(Position previous) {
+    latest = null; // It may be megabytes, and an idle leader would keep it.
+
     return encode(previous, List.of(), previous);
   }
 

@@ -74,14 +74,19 @@ final class LogCache {
     return entry;
   }
 
-  /** Forgets the oldest entries, up to {@code applied} at most, while over the limits. */
-  void trim(long applied) {
+  /**
+   * Forgets the oldest entries, up to {@code applied} at most, while over the limits. Gives at
+   * least the bytes of those that stay.
+   */
+  long trim(long applied, boolean nodeHasRoom) {
+    int most = nodeHasRoom ? KEPT_BYTES : KEPT_BYTES / 16;
     while (before.index() < applied
-        && (bytes > KEPT_BYTES || last.index() - before.index() > KEPT_ENTRIES)) {
+        && (bytes > most || last.index() - before.index() > KEPT_ENTRIES)) {
       long oldest = before.index() + 1;
       before = new Position(get(oldest).term(), oldest);
       remove(oldest);
     }
+    return Math.min(bytes, most);
   }
 
   @SuppressWarnings("NullAway") // Slots outside the held range are never read.

@@ -68,7 +68,7 @@ final class RaftLog {
     Log.Entry entry = cache.get(++applied);
     unappliedBytes -= entry.payload().length;
     context.unappliedMemory.hold(unappliedBytes);
-    cache.trim(applied);
+    context.keptMemory.hold(cache.trim(applied, context.keptMemory.hasRoom()));
     inSync.applied(applied);
     return entry;
   }

@@ -23,6 +23,7 @@ final class ReplicaContext {
   final Log log;
   final Store store;
   final Budget.Account unappliedMemory;
+  final Budget.Account keptMemory;
 
   /** See {@link Replica#setReluctant}. */
   boolean reluctant;
@@ -60,6 +61,7 @@ final class ReplicaContext {
     this.owner = owner;
     this.onBroken = onBroken;
     unappliedMemory = owner.budgets().of(Use.UNAPPLIED_ENTRIES).open(loop::millis);
+    keptMemory = owner.budgets().of(Use.KEPT_ENTRIES).open(loop::millis);
     readMemory = owner.budgets().of(Use.LOG_READS).open(loop::millis);
   }
 
@@ -186,6 +188,7 @@ final class ReplicaContext {
     phase = phase.become(next);
     if (phase.over()) {
       unappliedMemory.close();
+      keptMemory.close();
     }
   }
 

@@ -9,7 +9,6 @@ import dev.skald.core.leader.Leader;
 import dev.skald.core.leader.Stoppages;
 import dev.skald.core.legacy.Migration;
 import dev.skald.core.memory.Budgets;
-import dev.skald.core.memory.Use;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.metrics.Workload;
 import dev.skald.core.port.DamagedException;
@@ -118,12 +117,7 @@ final class Shard implements Replica.Owner {
 
   private CheckpointPolicy newCheckpointPolicy(CommittedState of) {
     return new CheckpointPolicy(
-        loop,
-        log,
-        of,
-        this::checkpointBytes,
-        budgets().of(Use.APPLIED_BATCHES).open(loop::millis),
-        index -> checkpointed(of, index));
+        loop, log, of, this::checkpointBytes, budgets(), index -> checkpointed(of, index));
   }
 
   private int checkpointBytes() {

@@ -1,6 +1,8 @@
 package dev.skald.core.state;
 
 import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Budgets;
+import dev.skald.core.memory.Use;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import java.util.function.IntSupplier;
@@ -23,6 +25,7 @@ public final class CheckpointPolicy {
   private final LongConsumer done;
   private final IntSupplier limit;
   private final Budget.Account memory;
+  private final Budget.Account records;
   private int early = EARLY_CHECKPOINTS;
   private long threshold;
   private long lastApplied;
@@ -36,13 +39,14 @@ public final class CheckpointPolicy {
       Log log,
       CommittedState state,
       IntSupplier limit,
-      Budget.Account memory,
+      Budgets budgets,
       LongConsumer done) {
     this.loop = loop;
     this.log = log;
     this.state = state;
     this.limit = limit;
-    this.memory = memory;
+    memory = budgets.of(Use.APPLIED_BATCHES).open(loop::millis);
+    records = budgets.of(Use.RECORDS).open(loop::millis);
     this.done =
         index -> {
           memory.hold(state.heapBytes());
@@ -60,6 +64,7 @@ public final class CheckpointPolicy {
   }
 
   public void applied() {
+    chargeRecords();
     memory.hold(state.heapBytes());
     if (hasEnough()) {
       start();
@@ -72,7 +77,15 @@ public final class CheckpointPolicy {
         || (!memory.hasRoom() && state.heapBytes() >= threshold / 8);
   }
 
+  private void chargeRecords() {
+    if (!records.hasRoom()) {
+      state.streams().trim();
+    }
+    records.hold(state.streams().heapBytes());
+  }
+
   public void tick() {
+    chargeRecords();
     long now = loop.millis();
     if (threshold > limit.getAsInt()) {
       threshold = nextThreshold();
@@ -138,5 +151,6 @@ public final class CheckpointPolicy {
   /** The state is being dropped. */
   public void close() {
     memory.close();
+    records.close();
   }
 }

@@ -76,6 +76,24 @@ final class RecordStreams {
     }
   }
 
+  long heapBytes() {
+    long bytes = 0;
+    for (Output row : rows) {
+      bytes += row.array().length;
+    }
+    return bytes;
+  }
+
+  /** Gives up the room that streams have had no use for since their last image. */
+  void trim() {
+    for (int kind = 0; kind < rows.length; kind++) {
+      Output row = rows[kind];
+      if (row.array().length > 2L * row.size() + ROW_BYTES / 8) {
+        rows[kind] = new Output(row.size()).raw(row.array(), 0, row.size());
+      }
+    }
+  }
+
   /** All that rebuilds that kind of work. It is valid until the next {@link #add}. */
   Input records(Resident.Kind kind) {
     Input value = value(kind);

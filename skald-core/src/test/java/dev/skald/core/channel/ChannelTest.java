@@ -7,6 +7,8 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.frame.Frames;
+import dev.skald.core.memory.Budgets;
+import dev.skald.core.memory.Use;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
@@ -102,6 +104,20 @@ class ChannelTest {
     assertThat(handle()).containsExactly(1);
     deliver(parcels);
     assertThat(handle()).containsExactly(2, 3);
+  }
+
+  @Test
+  void parcelsSpillSoonerWhileTheNodeHoldsTooManyRecords() {
+    from.budgets = new Budgets(1 << 30);
+    electSender(from.replica());
+    from.budgets.of(Use.RECORDS).open(from::millis).hold(1 << 30);
+    sender.noteResidentWork();
+    outbox.post(
+        new Envelope.StepReply(
+            neighbour, new StepKey(0, 1), Envelope.StepReply.Kind.APPLIED, "h", new byte[300_000]));
+    outbox.endRound();
+
+    assertThat(sender.rows.keys(Table.OUTBOX.key(), 10)).hasSize(1);
   }
 
   @Test

@@ -131,6 +131,21 @@ class ResidentTest {
   }
 
   @Test
+  void aStreamCanGiveBackTheRoomOfWorkThatHasEnded() {
+    Tallies work = lead();
+    work.add("kept", 1);
+    work.add("x".repeat(200_000), 1);
+    commit();
+    work = lead();
+    work.drop("x".repeat(200_000));
+    commit();
+    state.streams().trim();
+
+    assertThat(state.streams().heapBytes()).isLessThan(1000);
+    assertThat(lead().counts).containsOnlyKeys("kept");
+  }
+
+  @Test
   void whatANewLeaderReplaysDoesNotGrowWithTheLog() {
     Tallies work = lead();
     for (int i = 0; i < 10_000; i++) {
