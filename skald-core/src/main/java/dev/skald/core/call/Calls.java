@@ -1,5 +1,7 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.backup.Restores;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.pacing.Pacer;
@@ -115,6 +117,7 @@ public final class Calls implements CallIntake {
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
   private final Resolutions resolutions;
+  private final LateSteps late = new LateSteps();
   private long nextDeadlineCheck;
 
   /** The last reading of the loop's clock. */
@@ -296,7 +299,9 @@ public final class Calls implements CallIntake {
       long margin = throttle.marginMillis(choice);
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
         calls.spill(slot);
-        calls.take(slot); // Its saga will drop it.
+        Key row = requireNonNull(slot.row);
+        late.passOver(
+            calls.lineOf(row).rows, row, Math.max(context.passed(), listener.deadline(call)));
         return;
       }
     }
@@ -614,6 +619,7 @@ public final class Calls implements CallIntake {
     noticePause();
     long now = ranAt;
     throttles.forEach(throttle -> throttle.tick(silenceMillis, now));
+    late.giveBack(context.passed());
     if (now >= nextDeadlineCheck) {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));

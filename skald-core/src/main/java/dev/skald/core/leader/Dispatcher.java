@@ -282,12 +282,20 @@ final class Dispatcher {
     return null;
   }
 
+  private void handleAgain(Envelope message) {
+    if (message instanceof Envelope.Event event) {
+      objects.deliverAgain(event);
+    } else {
+      handle(message);
+    }
+  }
+
   private @Nullable String retryForOperator(StalledWork.Item item) {
     context.user.waiveWaits(item.owner());
     if (Reconciliation.is(item)) {
       return "there is nothing to send: do as its reason says, and dismiss it";
     } else if (item.kind() == StalledWork.Kind.REFUSED) {
-      return refused.retry(item, this::handle);
+      return refused.retry(item, this::handleAgain);
     }
     String why = item.kind() == StalledWork.Kind.CALL ? calls.whyNotRetried(item) : null;
     if (why == null) {

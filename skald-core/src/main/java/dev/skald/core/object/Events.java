@@ -28,8 +28,14 @@ import org.jspecify.annotations.Nullable;
  * has been parked, slow steps included.
  */
 final class Events {
-  /** Beyond this many parked events, an object refuses steps and its senders are throttled. */
+  /** Beyond this many parked messages, those who add to an object's are throttled. */
   static final int QUOTA = 10_000;
+
+  /** Refused events that are retried share this sender's queue, which keeps their order. */
+  private static final Address RETRIED = new Address("skald", "retry");
+
+  /** Earlier formats take a parked event's queue to be its sender's. */
+  private static final int SHARED_QUEUE_FORMAT = 5;
 
   private final TurnContext context;
   private final Turns turns;
@@ -61,19 +67,27 @@ final class Events {
   }
 
   void deliver(Envelope.Event event) {
+    deliver(event, event.from());
+  }
+
+  void deliverAgain(Envelope.Event event) {
+    deliver(event, context.rows.format() < SHARED_QUEUE_FORMAT ? event.from() : RETRIED);
+  }
+
+  private void deliver(Envelope.Event event, Address from) {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
-    Parking.Queue queue = parking.find(object, event.from());
+    Parking.Queue queue = parking.find(object, from);
     CodeName code = codeOf(event);
     if (queue != null) {
       parking.append(object, queue, event);
     } else if (cascades.isDemoted(code) || slow.mustQueue(event.to(), code)) {
-      parking.begin(object, event, dueTime(code), 0);
+      parking.begin(object, from, event, dueTime(code), 0);
     } else {
       Failure failure = handle(object, event);
       if (failure == null) {
         return;
       }
-      parking.begin(object, event, reportFailure(event, failure, 1), 1);
+      parking.begin(object, from, event, reportFailure(from, event, failure, 1), 1);
     }
     if (object.parkedEvents > QUOTA) {
       outbox.post(new Envelope.Congested(event.from().hash(), event.to()));
@@ -146,14 +160,14 @@ final class Events {
   }
 
   /** Lists the event as stalled, and gives the time of its next try. */
-  private long reportFailure(Envelope.Event event, Failure failure, int failures) {
+  private long reportFailure(Address from, Envelope.Event event, Failure failure, int failures) {
     context.stalledWork.report(
         event.to(),
         StalledWork.Kind.EVENTS,
-        event.from().toString(),
+        from.toString(),
         event.handler() + ": " + failure.reason(),
         failures,
-        event.from().writeTo(new Output(32)).toBytes());
+        from.writeTo(new Output(32)).toBytes());
     return spacing.next(codeOf(event), context.passed(), context.time.retryTime(failures));
   }
 
@@ -183,7 +197,8 @@ final class Events {
         Failure failure = handle(object, event);
         if (failure != null) {
           int failures = queue.failures() + 1;
-          parking.reschedule(queue, reportFailure(event, failure, failures), failures);
+          parking.reschedule(
+              queue, reportFailure(queue.from(), event, failure, failures), failures);
           return;
         }
         next = queue.head() + 1 < queue.tail() ? dueTime(codeOf(event)) : next;

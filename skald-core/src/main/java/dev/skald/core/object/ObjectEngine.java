@@ -135,6 +135,11 @@ public final class ObjectEngine {
     events.deliver(event);
   }
 
+  /** Delivers an event that was refused, after any others that are being retried. */
+  public void deliverAgain(Envelope.Event event) {
+    events.deliverAgain(event);
+  }
+
   /** These messages are about to be handled. */
   public void warm(List<Envelope> messages) {
     warmer.warm(messages);

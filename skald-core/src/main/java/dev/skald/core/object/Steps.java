@@ -53,10 +53,14 @@ final class Steps {
     Parking.Queue earlier = parking.find(object, step.saga());
     if (earlier != null) {
       parking.append(object, earlier, step);
-    } else if (object.parkedEvents <= Events.QUOTA && isSlow(step)) {
-      parking.begin(object, step, context.passed(), 0);
+    } else if (isSlow(step)) {
+      parking.begin(object, step.saga(), step, context.passed(), 0);
     } else {
       take(object, step, key);
+      return;
+    }
+    if (object.parkedEvents > Events.QUOTA) {
+      outbox.post(new Envelope.Congested(step.saga().hash(), step.to()));
     }
   }
 
@@ -71,9 +75,6 @@ final class Steps {
 
   private void take(ObjectRow object, Envelope.Step step, StepId key) {
     try {
-      if (object.parkedEvents > Events.QUOTA) {
-        throw new Failure(ResultCode.BUSY, "the object has too many events waiting");
-      }
       Turns.Done done = run(object, step);
       // After the point of no return it could only be refused for ever.
       int limit = step.undoable() ? Json.MAX_STEP_RESULT : Request.MAX_BODY;

@@ -65,7 +65,7 @@ final class Interventions {
 
   SagaRow signal(Request.Signal request) throws Failure {
     SagaRow saga = openToClients(request.address());
-    undoIfOverdue(saga);
+    wakeIfDue(saga);
     int version = request.planVersion();
     RequestBody body =
         version > 0
@@ -115,7 +115,7 @@ final class Interventions {
   }
 
   void signal(Envelope.Signal message) {
-    undoIfOverdue(store.load(message.saga()));
+    wakeIfDue(store.load(message.saga()));
     if (!queueBehindOthers(message.saga(), message)) {
       take(message);
     }
@@ -127,12 +127,9 @@ final class Interventions {
     }
   }
 
-  /** Its timer may be behind many others, and a signal that it took now would start doomed work. */
-  private void undoIfOverdue(@Nullable SagaRow saga) {
-    if (saga != null
-        && saga.status == SagaRow.Status.RUNNING
-        && !saga.isHeld()
-        && saga.deadline() <= context.passed()) {
+  /** What fell due before a signal came counts before it. */
+  private void wakeIfDue(@Nullable SagaRow saga) {
+    if (saga != null && machine.isDue(saga)) {
       machine.wake(saga, false);
     }
   }
@@ -300,7 +297,9 @@ final class Interventions {
       throw new Failure(
           ResultCode.NOT_FOUND, saga.address.type() + " waits for no signal \"" + name + "\"");
     }
-    if (plan == null || saga.ended() || saga.hasPassed(step, plan.step(step).stage())) {
+    if (plan == null
+        || saga.ended()
+        || (plan.step(step).stage() < saga.stages && !awaits(saga, step))) {
       machine.inDoubt.cameTooLate(saga, "a signal");
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
@@ -348,10 +347,15 @@ final class Interventions {
       machine.inDoubt.cameTooLate(saga, "a cancel");
       throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
     }
-    if (saga.parent != null && !saga.ended() && saga.status != SagaRow.Status.COMPENSATING) {
+    if (saga.parent != null && !saga.ended()) {
       throw new Failure(
           ResultCode.CONFLICT,
           "the saga is a step of " + saga.parent.key().parent() + ", so cancel that");
+    }
+    // An ended saga keeps no link to its parent, so its id must tell.
+    SagaModel plan = saga.ended() ? planOf(saga) : null;
+    if (plan != null && plan.whyReserved(saga.address) != null) {
+      throw new Failure(ResultCode.CONFLICT, "the saga was a step of another, and has been undone");
     }
     if (saga.status == SagaRow.Status.RUNNING) {
       machine.cancel(saga, sender);

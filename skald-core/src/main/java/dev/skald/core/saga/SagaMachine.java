@@ -84,6 +84,7 @@ final class SagaMachine {
     if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
       return; // Its undo is already on the way.
     }
+    boolean wasDue = catchUp(saga);
     if (detail != null) {
       store.putDetail(saga, index, detail);
     }
@@ -92,7 +93,7 @@ final class SagaMachine {
     inDoubt.applied(saga, branch);
     journal.branch(
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
-    if (saga.status == SagaRow.Status.RUNNING && !wasStalled && !allApplied(saga)) {
+    if (saga.status == SagaRow.Status.RUNNING && !wasStalled && !wasDue && !allApplied(saga)) {
       // Nothing else has changed, and looking at every branch for each reply would be quadratic.
       store.saveProgress(saga);
     } else {
@@ -103,6 +104,9 @@ final class SagaMachine {
   /** A branch's handler or service has refused it, which is final for its key. */
   void refused(SagaRow saga, int index, String reason) {
     Branch branch = saga.branches.get(index);
+    if (branch.state == Branch.State.PENDING) {
+      catchUp(saga);
+    }
     if (branch.state == Branch.State.PENDING
         && saga.status != SagaRow.Status.COMPENSATING
         && Tries.takeRefusal(branch, reason)) {
@@ -282,6 +286,7 @@ final class SagaMachine {
 
   /** Goes on from what {@link FamilyInbox} has recorded of one of a branch's children. */
   void childReported(SagaRow saga, int index) {
+    catchUp(saga);
     boolean doomed =
         saga.status == SagaRow.Status.COMPENSATING
             && saga.branches.get(index).state == Branch.State.PENDING;
@@ -305,8 +310,28 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  /** Acts on whatever is due, or on every retry if an operator has asked for that. */
-  void wake(SagaRow saga, boolean retryNow) {
+  /** Whether it is going forward, and its timer is due. That may be behind many others. */
+  boolean isDue(SagaRow saga) {
+    return saga.wakeAt != 0
+        && saga.wakeAt <= context.passed()
+        && (saga.status == SagaRow.Status.RUNNING || saga.status == SagaRow.Status.FINISHING)
+        && !saga.isHeld();
+  }
+
+  /** What fell due before an event counts before it. If this gives true, the saga must proceed. */
+  private boolean catchUp(SagaRow saga) {
+    boolean due = saga.status == SagaRow.Status.RUNNING && isDue(saga);
+    if (due) {
+      expire(saga);
+      if (saga.status == SagaRow.Status.RUNNING) {
+        tryNext(saga);
+      }
+    }
+    return due;
+  }
+
+  /** Ends the rests and waits that are due, which begins the deadline anew, before judging that. */
+  private void expire(SagaRow saga) {
     tries.endDueRests(saga);
     boolean listed = saga.waitsForListedCall() || !inDoubt.whyWaiting(saga).isEmpty();
     long earliest =
@@ -322,12 +347,39 @@ final class SagaMachine {
             "its step " + planner.tryName(saga, branch) + " did not end within its time limit");
       }
     }
-    if (saga.deadline() <= context.passed()) {
+    for (int i = saga.branches.size() - 1; i >= 0; i--) {
+      Branch branch = saga.branches.get(i);
+      boolean due = branch.isWait() && branch.timed() && branch.time <= context.passed();
+      if (due && branch.kind == Branch.Kind.OPTIONAL_SIGNAL) {
+        stopWaiting(saga, i);
+      } else if (due) {
+        decideToUndo(saga, planner.workName(saga, branch), "its signal did not come in time");
+      }
+    }
+    if (saga.status == SagaRow.Status.RUNNING && saga.deadline() <= context.passed()) {
+      reachDeadline(saga);
+    }
+  }
+
+  /**
+   * A child's deadline is only a forecast of its root's, which may have moved, so the root alone
+   * undoes a tree for time. But a parent that a restore has left in doubt waits for its children.
+   */
+  private void reachDeadline(SagaRow saga) {
+    if (saga.parent == null || context.restores.doubts(saga.epoch)) {
       decideToUndo(
           saga,
           currentStep(saga),
           "it was not decided within " + saga.terms.deadlineMillis() + " ms");
+    } else {
+      long age = Math.max(0, context.now() - saga.startedAt);
+      saga.restartDeadline(context.now() + age); // So that it wakes ever more rarely.
     }
+  }
+
+  /** Acts on whatever is due, or on every retry if an operator has asked for that. */
+  void wake(SagaRow saga, boolean retryNow) {
+    expire(saga);
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
       Branch branch = saga.branches.get(i);
       boolean due = branch.timed() && branch.time <= context.passed();
@@ -335,10 +387,6 @@ final class SagaMachine {
         sendUndo(saga, i);
       } else if (branch.state == Branch.State.TO_RESEND && (due || retryNow)) {
         resend(saga, i);
-      } else if (due && branch.kind == Branch.Kind.OPTIONAL_SIGNAL) {
-        stopWaiting(saga, i);
-      } else if (due) {
-        decideToUndo(saga, planner.workName(saga, branch), "its signal did not come in time");
       }
     }
     if (saga.status != SagaRow.Status.COMPENSATING && !allApplied(saga)) {
@@ -566,7 +614,13 @@ final class SagaMachine {
 
     saga.phaseAt = context.now();
     int first = saga.branches.size();
-    pieces.forEach(piece -> store.addBranch(saga, piece.branch()));
+    for (Planner.Piece piece : pieces) {
+      Branch branch = piece.branch();
+      store.addBranch(saga, branch);
+      if (branch.isWait()) { // Before any child beside it is told how much time is left.
+        branch.time = context.now() + model.step(branch.step).timeout().toMillis();
+      }
+    }
     for (int index = first; index < saga.branches.size(); index++) {
       launch(saga, model, index, pieces.get(index - first), tryNumber, since);
     }
@@ -629,7 +683,6 @@ final class SagaMachine {
       }
       case CHILDREN -> family.launch(saga, index, piece.body());
       case SIGNAL, OPTIONAL_SIGNAL -> {
-        branch.time = context.now() + model.step(branch.step).timeout().toMillis();
         if (saga.signal(model.step(branch.step).name()) != null) {
           journal.waited(saga, branch);
           saga.endWait(branch, context.now());

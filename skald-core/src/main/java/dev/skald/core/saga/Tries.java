@@ -72,10 +72,14 @@ record Tries(TurnContext context, Planner planner) {
 
   private int choose(SagaRow saga, SagaModel model, Branch branch, Try refused) throws Failure {
     List<StepOptions.Try<Object>> tries = model.step(branch.step).options().laterTries();
+    String name =
+        refused.number() == 0
+            ? model.step(branch.step).name()
+            : model.laterTry(branch.step, refused.number()).name();
     for (int number = refused.number() + 1; number <= tries.size(); number++) {
       StepOptions.Try<Object> next = model.laterTry(branch.step, number);
-      // A round is left out with the try before it.
-      if ((next.round() == 1 || number == refused.number() + 1)
+      // A fallback that is left out takes its rounds with it.
+      if ((next.round() == 1 || next.name().equals(name))
           && planner.wants(saga, model, next, refused.refusal())) {
         return number;
       }

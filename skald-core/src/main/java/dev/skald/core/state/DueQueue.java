@@ -61,6 +61,10 @@ public final class DueQueue {
   /** Adds a row under a new key. */
   public void add(Key key, Row row) {
     rows.insert(key, row);
+    show(key);
+  }
+
+  private void show(Key key) {
     idleUntil = Math.min(idleUntil, due(key));
     if (key.compareTo(horizon) >= 0) {
       return;
@@ -86,6 +90,13 @@ public final class DueQueue {
   public void take(Key key) {
     window.remove(key);
     taken.add(key);
+  }
+
+  /** Undoes {@link #take}, unless the row has been removed since. */
+  public void giveBack(Key key) {
+    if (taken.remove(key)) {
+      show(key);
+    }
   }
 
   public boolean isTaken(Key key) {

@@ -1,0 +1,125 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Parking an event changes neither its order nor the outcome of other work. */
+class ParkedEventsTest {
+  public record Show(int seats, List<String> seated) {
+    @Exposed
+    public record Ask(int times) implements Event<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) {
+        for (int i = 0; i < times; i++) {
+          turn.send(new Seat(turn.key()), "gala");
+        }
+        return show;
+      }
+    }
+
+    public record Seat(String who) implements Event<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) throws Refusal {
+        if (show.seated.size() == show.seats) {
+          throw new Refusal("full");
+        }
+        return new Show(show.seats, Stream.concat(show.seated.stream(), Stream.of(who)).toList());
+      }
+    }
+
+    public record Add(int seats) implements Step<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) {
+        return new Show(show.seats + seats, show.seated);
+      }
+
+      @Override
+      public Show undo(Show show, Turn<Show> turn) {
+        return new Show(show.seats - seats, show.seated);
+      }
+    }
+  }
+
+  private static final Saga<Integer, Void> ENLARGE =
+      Saga.of(
+          "enlarge",
+          Integer.class,
+          plan -> plan.step("add", (seats, done) -> new Show.Add(seats).to("gala")));
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("theatre").object("show", new Show(0, List.of())).saga(ENLARGE),
+          new Layout(1, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  @BeforeEach
+  void start() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000);
+  }
+
+  @Test
+  void aStepIsAppliedHoweverManyEventsItsObjectHasParked() {
+    seating(Request.Pause.Verb.PAUSE);
+    askForSeats("ada", 6000);
+    askForSeats("ada", 6000);
+    cluster.time().runFor(5000);
+
+    assertThat(addSeats("a")).isEqualTo("completed");
+  }
+
+  @Test
+  void retriedEventsKeepTheirOrderThoughTheyAreParkedAndRefusedAgain() {
+    List<String> guests = List.of("zoe", "max", "uma", "eve", "bob", "ada");
+    guests.forEach(guest -> askForSeats(guest, 1));
+
+    for (String round : List.of("a", "b")) {
+      addSeats(round);
+      seating(Request.Pause.Verb.PAUSE);
+      ask(Request.retry("show", "gala"));
+      ask(Request.retry("show", "gala"));
+      seating(Request.Pause.Verb.RESUME);
+      cluster.time().runFor(10_000);
+    }
+
+    JsonNode seated = ask(Request.read("show", "gala")).at("/state/seated");
+    assertThat(seated.valueStream().map(JsonNode::asString)).isEqualTo(guests.subList(0, 4));
+  }
+
+  private void seating(Request.Pause.Verb verb) {
+    ask(new Request.Pause(0, verb, "show", "seat"));
+  }
+
+  private void askForSeats(String who, int times) {
+    ask(Request.call("show", who, "ask", Json.write(new Show.Ask(times)), ""));
+    cluster.time().runFor(2000);
+  }
+
+  private String addSeats(String id) {
+    return ask(Request.start("enlarge", id, Json.write(2), 5000)).path("status").asString();
+  }
+
+  private JsonNode ask(Request request) {
+    var response = cluster.ask(cluster.node(0), request);
+    assertThat(response.status()).isEqualTo(200);
+    return Json.tree(response.body());
+  }
+}
