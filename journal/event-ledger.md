@@ -33,7 +33,7 @@ Nor can anything tell a reworded event from an id that is used twice. Within one
 
 For an event dated before the move to format 5, the courier first asks each object for keys of any route and handler. That reads one key for each such pair, by skipping, and not the object's whole day of keys.
 A leader in format 5 refuses an old-style call, or one that was on its way could land after that look. A new cluster must not give 410 to an event from before it was founded. It needs no mark for that: the directory
-leaves `KeptKeys` unset unless a build of format 4 runs, and with it unset no node, not even one of 0.4.0, delivers under a key.
+leaves `KeptKeys` unset until format 5, unless a build of format 4 runs, and with it unset no node, not even one of 0.4.0, delivers under a key.
 
 ## Cost
 
@@ -41,4 +41,4 @@ One more commit for each event that has a call, and two or three small rows that
 
 ## What it broke
 
-I put the new table beside `USED_NAME` in the enum, with a higher number. A split's sweep went through the tables in the enum's order, so it skipped the indexes' tables, and `SeedsTest` found entries left behind. I had run only the webhooks' tests.
+I put the new table beside `USED_NAME` in the enum, with a higher number. A split's sweep went through the tables in the enum's order, so it skipped the indexes' tables, and `SeedsTest` found entries left behind. I also left `KeptKeys` unset for good on a new cluster. I had searched the Java for its readers, and missed that the Kafka sink reads it as JSON, so the sink waited for ever. I had run only the webhooks' tests.

@@ -269,10 +269,13 @@ public final class Builds {
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
     KeptKeys keys = agreement.keys();
-    if (keys.retentionMillis() != 0
+    if (format >= KeptKeys.LEDGER_FORMAT) {
+      keys = keys.endedAt(context.now()).under(retentions.getMin(), context.now());
+    } else if (keys.retentionMillis() != 0
         || builds.stream().anyMatch(b -> b.format() < KeptKeys.LEDGER_FORMAT)) {
-      keys = keys.under(retentions.getMin(), context.now());
-      keys = format < KeptKeys.LEDGER_FORMAT ? keys : keys.endedAt(context.now());
+      keys =
+          keys.under(
+              retentions.getMin(), context.now()); // Not so for a new cluster's first moments.
     }
     Set<Integer> outdated = outdated(nodes);
     Placements placed = agreement.placements();

@@ -3,13 +3,12 @@ package dev.skald.model.deploy;
 import java.time.Instant;
 
 /**
- * Which of webhooks' events may have been delivered under clients' keys, as format 4 has it, and
- * how far back those keys reach. A longer retention brings back no key that has already expired.
+ * How far back clients' keys reach, which the Kafka sink and format 4's webhooks rely on. A longer
+ * retention brings back no key that has already expired.
  *
- * @param retentionMillis the shortest retention of any node, or 0 if no event has been allowed
- *     under such a key
+ * @param retentionMillis the shortest retention of any node. While it is 0, they send nothing.
  * @param from an event dated before this may have lost its key under an earlier retention
- * @param until no event dated after this has had such a key
+ * @param until no webhook's event dated after this has had such a key, nor any at all if it is 0
  */
 public record KeptKeys(long retentionMillis, long from, long until) {
   /** The first format that keeps events in a ledger, for ever. */
@@ -27,11 +26,12 @@ public record KeptKeys(long retentionMillis, long from, long until) {
 
   /** Allows the same tenth. */
   public KeptKeys endedAt(long now) {
-    return new KeptKeys(retentionMillis, from, Math.min(until, now + retentionMillis / 10));
+    long last = retentionMillis == 0 ? 0 : now + retentionMillis / 10;
+    return new KeptKeys(retentionMillis, from, Math.min(until, last));
   }
 
   public boolean mayCover(Instant created) {
-    return retentionMillis != 0 && !created.isAfter(Instant.ofEpochMilli(until));
+    return until != 0 && !created.isAfter(Instant.ofEpochMilli(until));
   }
 
   public boolean mayHaveForgotten(Instant created, Instant now) {
