@@ -7,6 +7,8 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Relay;
@@ -141,6 +143,32 @@ class HistoriesTest {
           assertThat(stage.marks("t")).containsExactly(1, 2, 3, 7, 8);
           lost.start();
           stage.finish();
+        });
+  }
+
+  @Test
+  void aRequestThatWaitsForALeaderIsNotCarriedIntoTheNextHistory() {
+    Stage.play(
+        1,
+        stage -> {
+          List<Node> nodes = stage.cluster.nodes();
+          stage.append("t", 1, 3);
+          nodes.forEach(Node::crash);
+          nodes.get(2).disk().wipe();
+          List<Node> left = stage.others(nodes.getFirst());
+          left.forEach(Node::start);
+          stage.time.runFor(3000);
+          Request call =
+              Request.call("stock", "s", "restock", Json.write(new Stock.Restock(1)), "k");
+          List<Response> answers = new ArrayList<>();
+          left.getFirst().submit(List.of(call), answers::addAll);
+          stage.time.runFor(10);
+
+          stage.cluster.assumeLost(nodes.getFirst(), left);
+          stage.time.runFor(10_000);
+
+          assertThat(answers).extracting(Response::code).containsExactly(ResultCode.UNKNOWN);
+          assertThat(stage.client.state("stock", "s", Stock.class).available()).isZero();
         });
   }
 

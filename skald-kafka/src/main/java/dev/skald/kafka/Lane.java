@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingDeque;
-import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +34,10 @@ final class Lane {
   private final boolean keepsDeadLetters;
   private final Runnable onProgress;
   private long restMillis;
-  private boolean metInvalid;
+  private int maxRecords = MAX_RECORDS;
+  private boolean metError;
 
-  /** Whether this attempt followed an invalid record, and began with no upgrade under way. */
+  /** Whether this attempt followed a lasting error, and began with no upgrade under way. */
   private boolean lastChance;
 
   Lane(
@@ -75,14 +75,16 @@ final class Lane {
   private List<Delivery> take() throws InterruptedException {
     List<Delivery> batch = new ArrayList<>();
     int bytes = 0;
-    while (batch.isEmpty()
-        || (!queue.isEmpty() && batch.size() < MAX_RECORDS && bytes < MAX_BYTES)) {
+    while (batch.isEmpty() || (!queue.isEmpty() && batch.size() < maxRecords)) {
       Delivery next = queue.take();
       if (next.entry().isRevoked()) {
         errors.remove(next);
-      } else {
+      } else if (batch.isEmpty() || bytes + next.size() <= MAX_BYTES) {
         batch.add(next);
-        bytes += next.message().body().length;
+        bytes += next.size();
+      } else {
+        queue.addFirst(next);
+        break;
       }
     }
     return batch;
@@ -98,11 +100,19 @@ final class Lane {
           .findFirst()
           .ifPresent(entry -> entry.stuck(window.objection(entry.record)));
       List<Delivery> free = batch.stream().takeWhile(each -> !each.entry().isStuck()).toList();
-      lastChance = metInvalid && !upgrade.underWay();
+      lastChance = metError && !upgrade.underWay();
       // With no dead-letter topic the task fails, and the record must stay fit for another build.
-      return free.isEmpty() ? List.of() : target.send(free, lastChance && keepsDeadLetters);
+      List<Outcome> outcomes =
+          free.isEmpty() ? List.of() : target.send(free, lastChance && keepsDeadLetters);
+      maxRecords = Math.min(MAX_RECORDS, maxRecords + 1 + maxRecords / 16);
+      return outcomes;
     } catch (ExecutionException whole) {
-      failed(batch.getFirst(), Outcome.of(whole));
+      Outcome outcome = Outcome.of(whole);
+      if (outcome.invalid() && batch.size() > 1) {
+        maxRecords = batch.size() / 2; // A record is to blame only if it is refused alone.
+      } else {
+        failed(batch.getFirst(), outcome);
+      }
       return List.of();
     }
   }
@@ -110,7 +120,7 @@ final class Lane {
   /** Puts back what must be repeated, and returns whether to rest first. */
   private boolean settle(List<Delivery> batch, List<Outcome> outcomes) {
     boolean troubled = outcomes.isEmpty();
-    metInvalid = outcomes.stream().anyMatch(Outcome::invalid);
+    metError = outcomes.isEmpty() ? metError : outcomes.stream().anyMatch(Outcome::lasting);
     List<Delivery> again = new ArrayList<>();
     Set<String> keys = new HashSet<>();
     for (int i = 0; i < outcomes.size(); i++) {
@@ -122,13 +132,13 @@ final class Lane {
       if (outcome.applied()) {
         delivery.entry().applied();
       } else if (rejected) {
-        delivery.entry().rejected(new DataException(outcome.toString()));
+        delivery.entry().rejected(outcome.toString());
       } else if (firstOfKey && !troubled) {
         troubled = true;
-        if (outcome.invalid()) {
-          logIfSlow(delivery, outcome); // It has a last chance to come.
-        } else {
+        if (lastChance) {
           failed(delivery, outcome);
+        } else {
+          logIfSlow(delivery, outcome); // Only the build that stays may judge it.
         }
       }
       if (delivery.entry().isStuck() || !(outcome.applied() || rejected)) {

@@ -20,17 +20,22 @@ import tools.jackson.databind.JsonNode;
  */
 final class ObjectTarget implements Target {
   private final Transport transport;
+  private final HistoryWatch history;
   private final String type;
 
-  ObjectTarget(Transport transport, String type) {
+  ObjectTarget(Transport transport, HistoryWatch history, String type) {
     this.transport = transport;
+    this.history = history;
     this.type = type;
   }
 
   @Override
   public List<Outcome> send(List<Delivery> batch, boolean lastChance)
       throws ExecutionException, InterruptedException {
-    HttpCall call = HttpCall.of("POST", "v1", "batch").withBody(encode(batch, lastChance));
+    HttpCall call =
+        HttpCall.of("POST", "v1", "batch")
+            .query("history", history.own())
+            .withBody(encode(batch, lastChance));
     JsonNode answers = transport.send(call.near(type, batch.getFirst().message().key())).get();
     if (!answers.isArray() || answers.size() != batch.size()) {
       return Collections.nCopies(

@@ -34,6 +34,11 @@ record Outcome(int status, String detail) {
     return status == 408 || status == 429 || status == 502 || status == 503;
   }
 
+  /** Whether it will be the same until an operator changes something, such as the build. */
+  boolean lasting() {
+    return !applied() && !rejected() && !passing();
+  }
+
   @Override
   public String toString() {
     return status + ": " + detail;

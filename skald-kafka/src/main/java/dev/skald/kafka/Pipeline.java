@@ -38,6 +38,7 @@ final class Pipeline implements AutoCloseable {
   private final @Nullable ErrantRecordReporter deadLetters;
   private final MessageReader reader;
   private final Transport transport;
+  private final HistoryWatch history;
   private final int bufferBytes;
   private volatile @Nullable Throwable crash;
 
@@ -47,16 +48,19 @@ final class Pipeline implements AutoCloseable {
     bufferBytes = config.getInt(SinkConfig.BUFFER);
     ClientOptions options = config.options();
     transport = new Transport(options);
+    history = new HistoryWatch(transport);
     Target target =
         config.startsSagas()
-            ? new SagaTarget(new SagaStarter(transport, options), config.getString(SinkConfig.SAGA))
-            : new ObjectTarget(transport, config.getString(ClusterConfig.OBJECT));
+            ? new SagaTarget(
+                new SagaStarter(transport, options), history, config.getString(SinkConfig.SAGA))
+            : new ObjectTarget(transport, history, config.getString(ClusterConfig.OBJECT));
     ReplayGuard guard = new ReplayGuard(transport, config, clock);
     Thread.Builder builder =
         Thread.ofPlatform()
             .daemon()
             .name("skald-sink-", 1)
             .uncaughtExceptionHandler((thread, e) -> crash = e);
+    threads.add(builder.start(history::run));
     for (int i = 0; i < LANES; i++) {
       Lane lane =
           new Lane(
@@ -80,7 +84,7 @@ final class Pipeline implements AutoCloseable {
           .add(new Delivery(backlog.add(record, message.body().length), message));
     } catch (DataException bad) {
       Backlog.Entry entry = backlog.add(record, sizeOfBad(record));
-      entry.rejected(bad);
+      entry.rejected(String.valueOf(bad.getMessage()));
       if (entry.isStuck()) {
         halted.add(partition);
       }
@@ -101,7 +105,8 @@ final class Pipeline implements AutoCloseable {
     return await(
         patience,
         () -> {
-          long bytes = trim();
+          long bytes = advance();
+          history.failIfChanged();
           if (crash != null) {
             throw new ConnectException("A record could not be delivered", crash);
           }
@@ -113,7 +118,7 @@ final class Pipeline implements AutoCloseable {
   /** The offsets that are safe to commit, after a wait for the records that are under way. */
   Map<TopicPartition, OffsetAndMetadata> settled(
       Map<TopicPartition, OffsetAndMetadata> read, Duration patience) {
-    await(patience, () -> trim() == 0);
+    await(patience, () -> advance() == 0);
     Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);
     backlogs.forEach(
         (partition, backlog) ->
@@ -129,8 +134,8 @@ final class Pipeline implements AutoCloseable {
     }
   }
 
-  private long trim() {
-    return backlogs.values().stream().mapToLong(Backlog::trim).sum();
+  private long advance() {
+    return backlogs.values().stream().mapToLong(Backlog::advance).sum();
   }
 
   private boolean await(Duration patience, BooleanSupplier condition) {

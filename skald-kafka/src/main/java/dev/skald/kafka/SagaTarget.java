@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import dev.skald.client.SagaStarter;
 import dev.skald.client.SkaldException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +15,22 @@ final class SagaTarget implements Target {
   private static final Outcome BEHIND = new Outcome(429, "An earlier record has the same key");
 
   private final SagaStarter starter;
+  private final HistoryWatch history;
   private final String type;
 
-  SagaTarget(SagaStarter starter, String type) {
+  SagaTarget(SagaStarter starter, HistoryWatch history, String type) {
     this.starter = starter;
+    this.history = history;
     this.type = type;
   }
 
   @Override
-  public List<Outcome> send(List<Delivery> batch, boolean lastChance) throws InterruptedException {
+  public List<Outcome> send(List<Delivery> batch, boolean lastChance)
+      throws ExecutionException, InterruptedException {
+    if (!history.ask()) {
+      return Collections.nCopies(
+          batch.size(), new Outcome(503, "The node is not known to be in this task's history"));
+    }
     // Starts race each other, so only the first with each id goes.
     Map<String, Future<?>> starts = new HashMap<>();
     for (Delivery delivery : batch) {

@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
@@ -15,6 +16,7 @@ final class SinkConfig extends ClusterConfig {
 
   static final String BUFFER = "skald.buffer.bytes";
   static final String ISOLATION = "consumer.override.isolation.level";
+  static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name";
 
   static final ConfigDef DEFINITION =
       common()
@@ -57,6 +59,12 @@ final class SinkConfig extends ClusterConfig {
     if (!"read_committed".equals(settings.get(ISOLATION))) {
       throw new ConfigException(
           "Set " + ISOLATION + " to read_committed, or aborted transactions would be applied");
+    }
+    if (toleratesErrors(settings) && Objects.toString(settings.get(DEAD_LETTERS), "").isBlank()) {
+      throw new ConfigException(
+          "Name a topic in "
+              + DEAD_LETTERS
+              + ", or set errors.tolerance to none. Connect would drop what it can't convert");
     }
     try {
       replayUntil = Instant.parse(getString(REPLAY_UNTIL));

@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
@@ -28,24 +27,28 @@ public final class SkaldSinkTask extends SinkTask {
   @Override
   public void start(Map<String, String> settings) {
     // Connect also has a reporter when it would only log a bad record, or fail at once.
-    boolean keepsBadRecords =
-        ClusterConfig.toleratesErrors(settings)
-            && !settings.getOrDefault("errors.deadletterqueue.topic.name", "").isBlank();
     pipeline =
         new Pipeline(
             new SinkConfig(settings),
-            keepsBadRecords ? context.errantRecordReporter() : null,
+            ClusterConfig.toleratesErrors(settings) ? context.errantRecordReporter() : null,
             InstantSource.system());
   }
 
+  /**
+   * Takes every record, and pauses the partitions while the buffer is full. A batch that was
+   * refused would stay with Connect, which can deliver it after a rebalance, ahead of its turn.
+   */
   @Override
   public void put(Collection<SinkRecord> records) {
     Pipeline running = requireNonNull(pipeline);
     context.timeout(200); // So that a stuck record fails the task even if no more arrive.
-    if (!running.awaitRoom(PATIENCE) && !records.isEmpty()) {
-      throw new RetriableException("Waiting for Skald to take earlier records");
-    }
     records.forEach(running::add);
+    TopicPartition[] assigned = context.assignment().toArray(TopicPartition[]::new);
+    if (running.awaitRoom(PATIENCE)) {
+      context.resume(assigned);
+    } else {
+      context.pause(assigned);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.skald.kafka;
 
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
@@ -47,8 +48,11 @@ final class SourceConfig extends ClusterConfig {
               Importance.LOW,
               "How long nothing must change before such a record is written.");
 
+  final boolean hasTransforms;
+
   SourceConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
+    hasTransforms = !Objects.toString(settings.get("transforms"), "").isBlank();
     if (getString(OBJECT).isEmpty() != followsSagas()) {
       throw new ConfigException("Set either " + OBJECT + " or " + SAGA);
     }

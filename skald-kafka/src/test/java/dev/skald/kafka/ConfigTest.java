@@ -39,7 +39,7 @@ class ConfigTest {
 
   @Test
   void goodSettingsPass() {
-    assertThat(errors(new SkaldSinkConnector()::validate, "errors.tolerance=all")).isEmpty();
+    assertThat(errors(new SkaldSinkConnector()::validate, "errors.tolerance=none")).isEmpty();
     assertThat(errors(new SkaldSourceConnector()::validate, "errors.tolerance=none")).isEmpty();
   }
 
@@ -52,6 +52,7 @@ class ConfigTest {
         "skald.urls=",
         "skald.urls=http://node.invalid",
         "skald.token=",
+        "errors.tolerance=all",
         "skald.ca.file=/no/such/file",
         "skald.allow.replay.until=true",
         "consumer.override.isolation.level=read_uncommitted"

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +41,14 @@ class PipelineTest extends EmbeddedNode {
   private final CompletableFuture<Void> deadLetter = new CompletableFuture<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
   private ErrantRecordReporter reporter = (record, reason) -> deadLetter;
+
+  /** A write to Kafka that is under way when it is first looked at, and then succeeds. */
+  private static final class Write extends CompletableFuture<Void> {
+    @Override
+    public boolean isDone() {
+      return !complete(null);
+    }
+  }
 
   @AfterEach
   void closeAll() {
@@ -75,7 +85,7 @@ class PipelineTest extends EmbeddedNode {
 
   @Test
   void tasksThatRaceOverTheSameRecordsApplyEachOnceInOrder() {
-    deadLetter.complete(null);
+    reporter = (record, reason) -> new Write();
     List<Pipeline> rivals = List.of(pipeline(), pipeline(), pipeline());
     for (int offset = 0, n = 0; offset < 3000; offset++) {
       SinkRecord record =
@@ -88,7 +98,7 @@ class PipelineTest extends EmbeddedNode {
 
   @Test
   void anInvalidRecordIsADeadLetterThatNoReplayApplies() {
-    deadLetter.complete(null);
+    reporter = (record, reason) -> new Write();
     // In the last replay the record is valid, as it might be after a deploy.
     for (String first : List.of("{\"m\":0}", "{\"m\":0}", Tape.append(9))) {
       Pipeline pipeline = pipeline();
@@ -101,7 +111,7 @@ class PipelineTest extends EmbeddedNode {
 
   @Test
   void anInvalidRecordWaitsForTheEndOfAnUpgrade() {
-    deadLetter.complete(null);
+    reporter = (record, reason) -> new Write();
     Pipeline pipeline = pipeline();
     beginUpgrade();
     try {
@@ -169,7 +179,7 @@ class PipelineTest extends EmbeddedNode {
   @ParameterizedTest
   @ValueSource(strings = {"skald.token=wrong", "skald.handler=missing"})
   void aWrongSettingFailsTheTaskAndMakesNoDeadLetter(String setting) throws Exception {
-    deadLetter.complete(null);
+    reporter = (record, reason) -> new Write();
     Pipeline pipeline = pipeline(setting);
     pipeline.add(record(0, now, "wrong", Tape.append(0)));
     assertThat(failure(pipeline)).containsPattern("40[14]: ");
@@ -196,6 +206,85 @@ class PipelineTest extends EmbeddedNode {
     pipeline.add(record(1, now, bad, Tape.append(0)));
     assertThat(failure(pipeline)).contains("offset 0", "errors.deadletterqueue.topic.name");
     assertThat(tape(bad).length()).isZero();
+  }
+
+  @Test
+  void aDeadLetterThatConnectCallsWrittenAtOnceIsNotBelieved() throws Exception {
+    reporter = (record, reason) -> CompletableFuture.completedFuture(null);
+    Pipeline pipeline = pipeline();
+    pipeline.add(record(0, now, "unproven", Tape.append(-1)));
+    assertThat(safeOffset(pipeline, 1, Duration.ofSeconds(1))).isZero();
+    assertThat(failure(pipeline)).contains("offset 0", "dead-letter", "no negative numbers");
+  }
+
+  @Test
+  void onlyTheTasksThreadUsesConnectsReporter() {
+    Set<Thread> callers = ConcurrentHashMap.newKeySet();
+    reporter =
+        (record, reason) -> {
+          callers.add(Thread.currentThread());
+          return new Write();
+        };
+    Pipeline pipeline = pipeline();
+    for (int offset = 0; offset < 20; offset++) {
+      pipeline.add(record(offset, now, "refused" + offset, Tape.append(-1)));
+    }
+    assertThat(safeOffset(pipeline, 20, LONG)).isEqualTo(20);
+    assertThat(callers).containsExactly(Thread.currentThread());
+  }
+
+  @Test
+  void theLowestUnsettledOffsetIsCommittedInWhateverOrderRecordsCome() {
+    Pipeline pipeline = pipeline();
+    pipeline.add(record(7, now, "shuffled", "{"));
+    pipeline.add(record(3, now, "shuffled", "{"));
+    assertThat(safeOffset(pipeline, 8, Duration.ZERO)).isEqualTo(3);
+  }
+
+  @Test
+  void aBatchThatAProxyFindsTooLargeGoesInSmallerOnes() throws Exception {
+    try (Relay relay = new Relay(settings())) {
+      relay.maxBytes = 1000;
+      Pipeline pipeline = pipeline("skald.urls=" + relay.url());
+      for (int offset = 0; offset < 100; offset++) {
+        pipeline.add(record(offset, now, "halved", Tape.append(offset)));
+      }
+      assertThat(safeOffset(pipeline, 100, LONG)).isEqualTo(100);
+      assertThat(tape("halved")).isEqualTo(new Tape(100, 0));
+    }
+  }
+
+  @Test
+  void aRecordThatFailsDuringAnUpgradeWaitsForTheBuildThatStays() throws Exception {
+    Pipeline pipeline = pipeline("skald.handler=jam");
+    beginUpgrade();
+    try {
+      pipeline.add(record(0, now, "midway", "{}"));
+      assertThat(safeOffset(pipeline, 1, Duration.ofSeconds(2))).isZero();
+      assertThat(pipeline.awaitRoom(Duration.ZERO)).isTrue();
+    } finally {
+      endUpgrade();
+    }
+    assertThat(failure(pipeline)).contains("offset 0", "500");
+  }
+
+  @Test
+  void noRecordGoesToAnotherHistory(@TempDir Path dir) throws Exception {
+    try (Skald before = Skald.embedded(Tape.app(), dir, Ports.freeRow());
+        Relay relay =
+            new Relay(
+                settings(
+                    "skald.urls=" + before.uri(),
+                    "skald.token=" + Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
+      Pipeline pipeline = pipeline("skald.urls=" + relay.url());
+      pipeline.add(record(0, now, "restored", Tape.append(0)));
+      assertThat(safeOffset(pipeline, 1, LONG)).isOne();
+
+      relay.cluster = settings();
+      pipeline.add(record(1, now, "restored", Tape.append(1)));
+      assertThat(failure(pipeline)).contains("history");
+      assertThat(tape("restored").length()).isZero();
+    }
   }
 
   @Test

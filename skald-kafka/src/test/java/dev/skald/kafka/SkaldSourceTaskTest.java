@@ -11,6 +11,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class SkaldSourceTaskTest extends EmbeddedNode {
   private final List<SkaldSourceTask> tasks = new ArrayList<>();
   private Map<String, ?> saved;
+  private boolean transactions;
 
   private final class Context implements SourceTaskContext, OffsetStorageReader {
     @Override
@@ -64,27 +68,58 @@ class SkaldSourceTaskTest extends EmbeddedNode {
   }
 
   private SkaldSourceTask task(String type) {
+    return task(type, "transforms=");
+  }
+
+  private SkaldSourceTask task(String type, String transforms) {
     SkaldSourceTask task = new SkaldSourceTask();
     task.initialize(new Context());
-    task.start(settings("topic=out", "skald.heartbeat.interval.ms=1", "skald.object=", type));
+    task.start(
+        settings("topic=out", "skald.heartbeat.interval.ms=1", "skald.object=", type, transforms));
     tasks.add(task);
     return task;
   }
 
-  private static List<SourceRecord> poll(SkaldSourceTask task, String topic, int count)
-      throws Exception {
+  private static List<SourceRecord> unconfirmed(SkaldSourceTask task) throws InterruptedException {
+    return Objects.requireNonNullElse(task.poll(), List.of());
+  }
+
+  /** Confirms the records on a producer's thread, or on the task's own as a transaction does. */
+  private List<SourceRecord> written(SkaldSourceTask task, List<SourceRecord> records) {
+    RecordMetadata where = new RecordMetadata(new TopicPartition("out", 0), 0, 0, 0, 0, 0);
+    CompletableFuture.runAsync(
+            () -> records.forEach(record -> task.commitRecord(record, where)),
+            transactions ? Runnable::run : Thread::startVirtualThread)
+        .join();
+    return records;
+  }
+
+  /** The next poll that has changes, which is left unconfirmed. */
+  private List<SourceRecord> nextChanges(SkaldSourceTask task) throws Exception {
+    List<SourceRecord> records = new ArrayList<>();
+    eventually(
+        "changes",
+        () -> {
+          written(task, records).clear();
+          records.addAll(unconfirmed(task));
+          return records.stream().anyMatch(record -> record.topic().equals("out"));
+        });
+    return records;
+  }
+
+  private List<SourceRecord> poll(SkaldSourceTask task, String topic, int count) throws Exception {
     List<SourceRecord> records = new ArrayList<>();
     eventually(
         count + " records",
         () -> {
-          records.addAll(Objects.requireNonNullElse(task.poll(), List.of()));
+          records.addAll(written(task, unconfirmed(task)));
           records.removeIf(record -> !record.topic().equals(topic));
           return records.size() >= count;
         });
     return records;
   }
 
-  private static Map<String, ?> heartbeat(SkaldSourceTask task) throws Exception {
+  private Map<String, ?> heartbeat(SkaldSourceTask task) throws Exception {
     return poll(task, "skald-heartbeats", 1).getLast().sourceOffset();
   }
 
@@ -116,6 +151,41 @@ class SkaldSourceTaskTest extends EmbeddedNode {
       assertThat(number(poll(task(), "out", 1).getFirst())).isLessThanOrEqualTo(number(last) + 1);
     }
     assertThat(number(poll(task(), "out", 1).getFirst())).isEqualTo(5);
+  }
+
+  @Test
+  void aChangeWaitsUntilItsObjectsLastIsWritten() throws Exception {
+    saved = heartbeat(task());
+    append("waiting", 0);
+    append("waiting", 1);
+    SkaldSourceTask task = task();
+    List<SourceRecord> first = nextChanges(task);
+    assertThat(first).map(SkaldSourceTaskTest::number).containsExactly(1L);
+    assertThat(unconfirmed(task)).isEmpty();
+    written(task, first);
+    assertThat(nextChanges(task)).map(SkaldSourceTaskTest::number).containsExactly(2L);
+  }
+
+  @Test
+  void aTransactionHasAWholePageAndItsPlaceWhateverATransformDrops() throws Exception {
+    transactions = true;
+    saved = heartbeat(task());
+    append("filtered", 0);
+    append("filtered", 1);
+    List<SourceRecord> records = nextChanges(task("skald.object=tape", "transforms=filter"));
+    assertThat(records).map(SourceRecord::topic).containsExactly("out", "out", "skald-heartbeats");
+
+    saved = records.getLast().sourceOffset();
+    append("filtered", 2);
+    assertThat(nextChanges(task())).map(SkaldSourceTaskTest::number).containsExactly(3L);
+  }
+
+  @Test
+  void aTransformThatDropsHeartbeatsFailsTheTask() throws Exception {
+    saved = heartbeat(task());
+    SkaldSourceTask task = task();
+    unconfirmed(task).forEach(record -> task.commitRecord(record, null));
+    assertThatThrownBy(task::poll).hasMessageContaining("drops the records for skald-heartbeats");
   }
 
   @Test

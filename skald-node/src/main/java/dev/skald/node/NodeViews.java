@@ -94,6 +94,11 @@ final class NodeViews implements Views {
   }
 
   @Override
+  public String history() {
+    return node.config.cluster() + "/" + clusterMap.history();
+  }
+
+  @Override
   public boolean steady() {
     return node.steady();
   }

@@ -108,6 +108,10 @@ public final class Gateway {
   /** Until then, requests may have lain unread through a pause that outlasted the retention. */
   private long staleUntil;
 
+  // The depth of this node's history when a request was last sent, and since when it has been that.
+  private int historyDepth;
+  private long historySince = Long.MIN_VALUE;
+
   private long nextSweep;
   private long pendingBytes;
 
@@ -246,7 +250,21 @@ public final class Gateway {
     }
   }
 
+  /** Such a request may be meant to follow writes that have been lost since. */
+  private boolean isOfEarlierHistory(RequestGroup group, long now) {
+    int depth = clusterMap.history().depth();
+    if (depth != historyDepth) {
+      historyDepth = depth;
+      historySince = now;
+    }
+    return group.submittedAt < historySince;
+  }
+
   private void send(RequestGroup group, long now) {
+    if (isOfEarlierHistory(group, now)) {
+      fail(group, ResultCode.UNKNOWN, "a node has been given up since the request came");
+      return;
+    }
     Destination destination = destinationOf(group, now);
     destination.openGroups++;
 

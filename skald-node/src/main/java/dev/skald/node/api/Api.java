@@ -78,7 +78,7 @@ public final class Api implements Router {
     routes.add(PUT, "v1/sagas/*/*", START, Kind.START, this::start);
     routes.add(POST, "v1/objects/*/*/*", CALL, Kind.CALL, this::call);
     routes.add(GET, "v1/stream", TOKEN, this::stream);
-    routes.add(POST, "v1/batch", BATCH, Kind.BATCH, this::batch);
+    routes.add(POST, "v1/batch", BATCH, Kind.BATCH, in -> batch(views, in));
     routes.add(
         GET,
         "v1/objects/*/*",
@@ -245,13 +245,17 @@ public final class Api implements Router {
     return ask(core, new Request.Journal(in.address(2), in.parameter("cursor"), in.pageSize()));
   }
 
-  private Action batch(Incoming in) throws Rejection {
+  private Action batch(Views views, Incoming in) throws Rejection {
     if (!in.key(IDEMPOTENCY_KEY).isEmpty()) { // Ignoring it would let a repeat take effect twice.
       throw new Rejection(
           400, "A batch takes no Idempotency-Key; give each call an idempotencyKey");
     }
     String trace = in.trace();
+    String history = in.parameter("history");
     return (body, done) -> {
+      if (!history.isEmpty() && !history.equals(views.history())) {
+        throw new Rejection(503, "The batch is for another history than this node's");
+      }
       Batch.Screened batch =
           Batch.screen(Batch.read(body, trace, in.caller.name(), core::refusesBatch), in.caller);
       if (batch.allowed().isEmpty()) {

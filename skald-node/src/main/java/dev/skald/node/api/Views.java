@@ -13,6 +13,9 @@ public interface Views {
 
   String whyUnhealthy();
 
+  /** The cluster's id and this node's history, with a slash between them. */
+  String history();
+
   boolean steady();
 
   boolean alive();

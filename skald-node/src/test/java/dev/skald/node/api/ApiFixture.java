@@ -93,7 +93,9 @@ abstract class ApiFixture {
                         ? true
                         : method.getReturnType() == Catalog.class
                             ? CATALOG
-                            : CompletableFuture.completedFuture(Answer.json(method.getName())));
+                            : method.getReturnType() == String.class
+                                ? method.getName()
+                                : CompletableFuture.completedFuture(Answer.json(method.getName())));
     Core fake =
         new Core() {
           @Override
