@@ -56,6 +56,10 @@ public class Driver {
               .stream()
               .map(answer -> outcome(() -> "" + answer.get()))
               .toList();
+      case "fillAndLook" ->
+          step.path("calls").valueStream().map(Driver::fillOrLook).toList().stream()
+              .map(answer -> outcome(answer::get))
+              .toList();
       case "state" ->
           skald.state(Notes.Notebook.class, key).numbers().stream().map(String::valueOf).toList();
       case "look" -> "" + skald.call(new Notes.Purse.Look(), key).cents();
@@ -130,6 +134,13 @@ public class Driver {
 
   static Notes.Notebook.Append append(JsonNode step) {
     return new Notes.Notebook.Append(Long.parseLong(step.path("number").asString()));
+  }
+
+  static Future<String> fillOrLook(JsonNode call) {
+    String key = call.path("key").asString();
+    return call.has("number")
+        ? skald.async().send(new Notes.Purse.Fill(append(call).number()), key).thenApply(done -> "filled")
+        : skald.async().call(new Notes.Purse.Look(), key).thenApply(purse -> "" + purse.cents());
   }
 
   static String phase(SagaStatus status) {

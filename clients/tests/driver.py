@@ -9,7 +9,7 @@ from typing import Any
 
 from notes import NotesKinds, filing, notebook, purse
 from opentelemetry import trace
-from skald_client import Client, Refusal, SkaldError, UnreadableAnswer
+from skald_client import Call, Client, Refusal, SkaldError, UnreadableAnswer
 
 ODDITIES = {
     "text": None,
@@ -47,6 +47,8 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
         case "appendAll":
             calls = [notebook.append(call["key"], {"number": int(call["number"])}) for call in step["calls"]]
             return [outcome(each) for each in skald.call_all(calls)]
+        case "fillAndLook":
+            return [cents(each) for each in skald.call_all(map(fill_or_look, step["calls"]))]
         case "state":
             return [str(each) for each in skald.state(notebook, key)["numbers"]]
         case "look":
@@ -85,6 +87,14 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
         case "journal":
             return len(skald.journal(notebook, key).entries)
     raise AssertionError(step)
+
+
+def fill_or_look(call: dict[str, str]) -> Call[Any]:
+    return purse.fill(call["key"], {"cents": int(call["number"])}) if "number" in call else purse.look(call["key"], {})
+
+
+def cents(answer: object) -> object:
+    return str(answer["cents"]) if isinstance(answer, dict) else outcome(answer or "filled")
 
 
 def kinds(size: int) -> NotesKinds:

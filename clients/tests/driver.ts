@@ -69,6 +69,15 @@ async function perform(step: Step): Promise<unknown> {
       const settled = await skald.callAll(calls);
       return settled.map((each) => (each.status === "fulfilled" ? String(each.value) : outcome(each.reason)));
     }
+    case "fillAndLook": {
+      const calls = step.calls.map((call) =>
+        call.number ? prepare(purse.fill, call.key, { cents: BigInt(call.number) }) : prepare(purse.look, call.key, {}),
+      );
+      const settled = await skald.callAll<void | { cents: bigint }>(calls);
+      return settled.map((each) =>
+        each.status === "fulfilled" ? String(each.value?.cents ?? "filled") : outcome(each.reason),
+      );
+    }
     case "state":
       return (await skald.state(notebook, key)).numbers.map(String);
     case "look":

@@ -33,6 +33,11 @@ class Driver:
     def append_all(self, calls):
         return self.do("appendAll", calls=[{"key": key, "number": str(number)} for key, number in calls])
 
+    def fill_and_look(self, calls):
+        """Fills each purse with its number, or looks into it if that is None."""
+        steps = [{"key": key} | ({} if number is None else {"number": str(number)}) for key, number in calls]
+        return self.do("fillAndLook", calls=steps)
+
 
 def command(language):
     if language == "java":

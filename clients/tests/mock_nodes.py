@@ -13,6 +13,7 @@ TITLES = {
     404: "Not found",
     409: "Conflict",
     410: "Gone",
+    412: "Out of order",
     422: "Refused",
     429: "Too busy; nothing was done",
     500: "Failed; nothing was done",

@@ -186,6 +186,22 @@ def test_nothing_overtakes_a_call_that_stays_in_doubt(client, nodes):
     assert len(nodes.attempts) == 1 + 1000
 
 
+@pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)  # Java has no list to send again.
+@pytest.mark.parametrize(("failure", "behind"), [(500, 429), (403, 412)])
+def test_a_failed_call_holds_back_only_its_own_object(client, nodes, failure, behind):
+    nodes.will(problem(failure), problem(behind), problem(429), DONE)
+    first, second, other = client.append_all([("a", 0), ("a", 1), ("b", 2)])
+    assert [verdict(first), verdict(second), other] == [(failure, "no effect"), (429, "no effect"), "1"]
+    assert [each.body["number"] for each in nodes.attempts] == [0, 1, 2, 2]
+
+
+@pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)
+def test_no_write_passes_a_failed_query(client, nodes):
+    nodes.will(problem(500), DONE)
+    assert [each["status"] for each in client.fill_and_look([("a", None), ("a", 1)])] == [500, 429]
+    assert len(nodes.attempts) == 1
+
+
 @pytest.mark.parametrize(("method", "reply"), [("append", DONE), ("run", COMPLETED), ("appendAll", DONE)])
 def test_every_attempt_carries_the_trace(client, nodes, method, reply):
     nodes.will(problem(503), reply)

@@ -6,7 +6,7 @@ import { isRecord } from "./json.js";
 import type { Transport } from "./transport.js";
 
 const MAX_CALLS = 1000;
-const MAX_CHARACTERS = 512 << 10;
+const MAX_BYTES = 512 << 10;
 
 interface Entry {
   readonly call: Call<unknown>;
@@ -19,49 +19,103 @@ const HELD_BACK = madeUp(429, "An earlier call did not finish, and this one must
 /** Gives each call's last answer. A batch that runs out of time, or leaves a write in doubt, is the last to be sent. */
 export async function sendAll(transport: Transport, calls: readonly Call<unknown>[]): Promise<Entry[]> {
   const entries = calls.map((call) => ({ call, last: HELD_BACK }));
-  for (const batch of batches(entries)) {
-    await settle(transport, batch);
-    if (batch.some(unfinished)) break;
+  // The objects with a call that has failed. The caller may send it again, so no later one may pass it.
+  const halted = new Set<string>();
+  for (const batch of rounds(entries).flatMap((round) => [...batches(round)])) {
+    if (!(await settle(transport, batch, halted))) break;
   }
   return entries;
 }
 
-function unfinished({ call, last }: Entry): boolean {
-  const final = succeeded(last) || says(last, 409) || says(last, 422);
-  return worthRetrying(last) || (call.handler.$writes && last.unknown && !final);
+/** A query that is repeated runs anew, so a write goes in a later round than the queries before it to its object. */
+function rounds(entries: Entry[]): Entry[][] {
+  const all: Entry[][] = [];
+  const latest = new Map<string, { round: number; writes: boolean }>();
+  for (const entry of entries) {
+    const before = latest.get(entry.call.path) ?? { round: 0, writes: true };
+    const writes = entry.call.handler.$writes;
+    const round = before.round + (writes && !before.writes ? 1 : 0);
+    latest.set(entry.call.path, { round, writes });
+    (all[round] ??= []).push(entry);
+  }
+  return all;
 }
 
 function* batches(entries: Entry[]): Generator<Entry[]> {
   let batch: Entry[] = [];
-  let size = 0;
+  let total = 0;
   for (const entry of entries) {
-    if (batch.length === MAX_CALLS || (size > 0 && size + entry.call.body.length > MAX_CHARACTERS)) {
+    // Its key may be there twice, since the next call names it.
+    const size = Buffer.byteLength(toJson(entry.call, entry.call.idempotencyKey));
+    if (batch.length === MAX_CALLS || (total > 0 && total + size > MAX_BYTES)) {
       yield batch;
-      [batch, size] = [[], 0];
+      [batch, total] = [[], 0];
     }
     batch.push(entry);
-    size += entry.call.body.length;
+    total += size;
   }
   if (batch.length > 0) yield batch;
 }
 
-async function settle(transport: Transport, batch: Entry[]): Promise<void> {
-  let open = batch;
+/** Says whether more batches may follow. */
+async function settle(transport: Transport, batch: Entry[], halted: Set<string>): Promise<boolean> {
+  const isOpen = ({ call, last }: Entry) => !isFinal(last) && !halted.has(call.path);
+  let open = batch.filter(isOpen);
+  let mustHalve = false;
+  if (open.length === 0) return true;
   await transport.repeat(async (attempt) => {
-    const whole = await attempt({ method: "POST", path: "/v1/batch", body: `[${open.map(toJson).join()}]` });
+    const whole = await attempt({ method: "POST", path: "/v1/batch", body: encode(open) });
+    // One call may be at fault, or just their number. An error that this client made up says neither.
+    mustHalve = open.length > 1 && [400, 413].includes(whole.status) && (whole.fromSkald || whole.unknown);
     open.forEach((entry, index) => {
-      const own = shareOf(whole, index, open.length);
+      const share = shareOf(whole, index, open.length);
+      const own = says(share, 412) ? HELD_BACK : share;
       entry.last = entry.last.unknown ? { ...own, unknown: true } : own;
     });
-    open = open.filter(unfinished);
-    // A write that stays in doubt ends the retries, since it might arrive after them.
-    return (open.find((entry) => !worthRetrying(entry.last)) ?? open[0])?.last ?? whole;
+    if (mustHalve) return whole;
+    haltFailed(open, halted);
+    open = open.filter(isOpen);
+    return open[0]?.last ?? whole;
   });
+  if (!mustHalve) return open.length === 0 && !batch.some(isInDoubt);
+  const half = open.length >> 1;
+  return (await settle(transport, open.slice(0, half), halted)) && settle(transport, open.slice(half), halted);
 }
 
-function toJson({ call: { handler, key, idempotencyKey, trace, body } }: Entry): string {
+/** Judges each object by its first call that is not final, since the others are repeated with that one. */
+function haltFailed(batch: Entry[], halted: Set<string>): void {
+  const first = new Map<string, Answer>();
+  for (const { call, last } of batch) {
+    if (!isFinal(last) && !first.has(call.path)) first.set(call.path, last);
+  }
+  for (const [path, last] of first) {
+    if (!worthRetrying(last)) halted.add(path);
+  }
+}
+
+/** Whether no repeat of the call can take effect. */
+function isFinal(answer: Answer): boolean {
+  return succeeded(answer) || [409, 410, 422].some((verdict) => says(answer, verdict));
+}
+
+function isInDoubt({ call, last }: Entry): boolean {
+  return call.handler.$writes && last.unknown && !isFinal(last);
+}
+
+/** A node goes on after a 403, so each call names the write that it must follow. */
+function encode(batch: Entry[]): string {
+  const latest = new Map<string, string>();
+  const calls = batch.map(({ call }) => {
+    const after = latest.get(call.path);
+    if (call.idempotencyKey) latest.set(call.path, call.idempotencyKey);
+    return toJson(call, after);
+  });
+  return `[${calls.join()}]`;
+}
+
+function toJson({ handler, key, idempotencyKey, trace, body }: Call<unknown>, after?: string): string {
   const head = { type: handler.$owner, key, handler: handler.$handler, idempotencyKey: idempotencyKey || undefined };
-  return `${JSON.stringify(Object.assign(head, trace)).slice(0, -1)},"body":${body}}`;
+  return `${JSON.stringify({ ...head, after, ...trace }).slice(0, -1)},"body":${body}}`;
 }
 
 function shareOf(whole: Answer, index: number, count: number): Answer {

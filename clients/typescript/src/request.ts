@@ -14,6 +14,12 @@ export function pathOf(kind: "objects" | "sagas" | "indexes", type: string, key:
   return `/v1/${kind}/${type}/${/^\.\.?$/.test(key) ? key.replaceAll(".", "%2E") : encodeURIComponent(key)}`;
 }
 
+/** Lets the node refuse a path that a proxy has decoded, which could make it another key's. */
+export function pathHeader(target: string): Record<string, string> {
+  const path = target.split("?", 1)[0]!;
+  return path.includes("%") ? { "skald-path": path } : {};
+}
+
 export function bodyOf(value: unknown): string {
   const json = stringify(value);
   if (Buffer.byteLength(json) > MAX_BODY_BYTES)

@@ -2,6 +2,7 @@ import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Answer, madeUp, worthRetrying } from "./answer.js";
 import { type HttpRequest, Node } from "./node.js";
+import { pathHeader } from "./request.js";
 import { SilenceWatch, TICK_MS } from "./silence.js";
 
 export interface ClientOptions {
@@ -100,7 +101,12 @@ export class Transport {
       // Thrown as it is, this would hide the doubt about earlier attempts.
       return madeUp(400, `The request could not be made: ${String(error)}`, false);
     }
-    const headers = { ...request.headers, authorization, "content-type": "application/json" };
+    const headers = {
+      ...request.headers,
+      ...pathHeader(request.path),
+      authorization,
+      "content-type": "application/json",
+    };
     const abort = new AbortController();
     const answer = node.attempt({ ...request, headers }, this.#attemptTimeoutMs + holdMs, abort);
     return this.#nodes.length === 1 ? answer : this.#unlessSilent(node, answer, abort);

@@ -1,6 +1,7 @@
 """Sends many calls through /v1/batch, and keeps each object's in order."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -25,9 +26,13 @@ class Entry(msgspec.Struct):
     last: Answer = HELD_BACK
 
     @property
-    def unfinished(self) -> bool:
-        last = self.last
-        return last.worth_retrying or (last.unknown and self.call.handler.writes and not last.settles)
+    def final(self) -> bool:
+        """Whether no repeat of the call can take effect."""
+        return self.last.settles or self.last.says(410)
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.call.handler.writes and self.last.unknown and not self.final
 
 
 class Share(msgspec.Struct, rename="camel"):
@@ -39,48 +44,91 @@ class Share(msgspec.Struct, rename="camel"):
 def send_all(transport: Transport, calls: Sequence[Call[Any]]) -> list[Answer]:
     """Gives each call's last answer. A batch that runs out of time, or leaves a write in doubt, is the last sent."""
     entries = [Entry(call) for call in calls]
-    for batch in _batches(entries):
-        if not _settle(transport, batch):
+    # The objects with a call that has failed. The caller may send it again, so no later one may pass it.
+    halted: set[str] = set()
+    for batch in chain.from_iterable(map(_batches, _rounds(entries))):
+        if not _settle(transport, batch, halted):
             break
     return [entry.last for entry in entries]
 
 
+def _rounds(entries: list[Entry]) -> Iterable[list[Entry]]:
+    """A repeated query runs anew, so a write goes in a later round than the queries before it to its object."""
+    rounds: dict[int, list[Entry]] = {}
+    latest: dict[str, tuple[int, bool]] = {}
+    for entry in entries:
+        number, wrote = latest.get(entry.call.path, (0, True))
+        if entry.call.handler.writes and not wrote:
+            number += 1
+        latest[entry.call.path] = number, entry.call.handler.writes
+        rounds.setdefault(number, []).append(entry)
+    return rounds.values()
+
+
 def _batches(entries: list[Entry]) -> Iterator[list[Entry]]:
     batch: list[Entry] = []
-    size = 0
+    total = 0
     for entry in entries:
-        if len(batch) == MAX_CALLS or (batch and size + len(entry.call.body) > MAX_BYTES):
+        # Its key may be there twice, since the next call names it.
+        size = len(msgspec.json.encode(_fields(entry.call, entry.call.idempotency_key)))
+        if len(batch) == MAX_CALLS or (batch and total + size > MAX_BYTES):
             yield batch
-            batch, size = [], 0
+            batch, total = [], 0
         batch.append(entry)
-        size += len(entry.call.body)
+        total += size
     if batch:
         yield batch
 
 
-def _settle(transport: Transport, pending: list[Entry]) -> bool:
-    """Says whether every call finished."""
+def _settle(transport: Transport, batch: list[Entry], halted: set[str]) -> bool:
+    """Says whether more batches may follow."""
+    must_halve = False
+
+    def pending() -> list[Entry]:
+        return [entry for entry in batch if not entry.final and entry.call.path not in halted]
 
     def ask(node: Node) -> Answer:
-        nonlocal pending
-        body = msgspec.json.encode([_fields(entry.call) for entry in pending])
-        whole = transport.attempt(node, Request("POST", "/v1/batch", body))
-        for entry, own in zip(pending, _shares(whole, len(pending)), strict=True):
-            entry.last = own.after(entry.last.unknown)
-        pending = [entry for entry in pending if entry.unfinished]
-        # A write that stays in doubt ends the retries, since it might arrive after them.
-        deciding = [entry for entry in pending if not entry.last.worth_retrying] or pending
-        return deciding[0].last if deciding else whole
+        nonlocal must_halve
+        sent = pending()
+        whole = transport.attempt(node, Request("POST", "/v1/batch", _encode(sent)))
+        # One call may be at fault, or just their number. An error that this client made up says neither.
+        must_halve = len(sent) > 1 and whole.status in (400, 413) and (whole.from_skald or whole.unknown)
+        for entry, own in zip(sent, _shares(whole, len(sent)), strict=True):
+            entry.last = (HELD_BACK if own.says(412) else own).after(entry.last.unknown)
+        if must_halve:
+            return whole
+        # Each object is judged by its first call that is not final, since the others are repeated with that one.
+        first = {entry.call.path: entry.last for entry in reversed(pending())}
+        halted.update(path for path, last in first.items() if not last.worth_retrying)
+        return next((entry.last for entry in pending()), whole)
 
-    transport.repeat(ask)
-    return not pending
+    if pending():
+        transport.repeat(ask)
+    left = pending()
+    if not must_halve:
+        return not left and not any(entry.in_doubt for entry in batch)
+    half = len(left) // 2
+    return _settle(transport, left[:half], halted) and _settle(transport, left[half:], halted)
 
 
-def _fields(call: Call[Any]) -> dict[str, object]:
+def _encode(batch: list[Entry]) -> bytes:
+    """A node goes on after a 403, so each call names the write that it must follow."""
+    latest: dict[str, str] = {}
+    calls = []
+    for call in (entry.call for entry in batch):
+        calls.append(_fields(call, latest.get(call.path, "")))
+        if call.idempotency_key:
+            latest[call.path] = call.idempotency_key
+    return msgspec.json.encode(calls)
+
+
+def _fields(call: Call[Any], after: str) -> dict[str, object]:
     fields: dict[str, object] = {"type": call.handler.owner, "key": call.key, "handler": call.handler.name}
     fields.update(call.trace, body=msgspec.Raw(call.body))
     if call.idempotency_key:
         fields["idempotencyKey"] = call.idempotency_key
+    if after:
+        fields["after"] = after
     return fields
 
 

@@ -51,7 +51,7 @@ class Node:
                 request.method,
                 self._prefix + request.path,
                 request.body,
-                request.headers | headers | ({"Prefer": f"wait={request.hold}"} if request.hold else {}),
+                request.all_headers() | headers,
                 retries=False,
                 redirect=False,
                 assert_same_host=False,

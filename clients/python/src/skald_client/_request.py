@@ -20,6 +20,15 @@ class Request(msgspec.Struct, frozen=True):
     headers: dict[str, str] = msgspec.field(default_factory=dict)
     hold: int = 0
 
+    def all_headers(self) -> dict[str, str]:
+        headers = dict(self.headers)
+        if self.hold:
+            headers["Prefer"] = f"wait={self.hold}"
+        path = self.path.partition("?")[0]
+        if "%" in path:
+            headers["Skald-Path"] = path  # A proxy that decodes it could make it another key's.
+        return headers
+
 
 def path_of(kind: str, type_name: str, key: str) -> str:
     if not 0 < len(key.encode()) <= MAX_KEY_BYTES:

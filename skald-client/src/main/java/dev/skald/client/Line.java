@@ -13,6 +13,8 @@ import java.util.List;
  * <p>Batches can overtake each other, so each call names its unanswered predecessor, and the server
  * turns it away if it comes first. After any failure the line waits for all its answers, and starts
  * again from its oldest call.
+ *
+ * <p>A query that is repeated runs anew, so no write is sent until those before it are settled.
  */
 final class Line {
   final Address address;
@@ -72,13 +74,17 @@ final class Line {
   void fill(Batch batch) {
     boolean pipelining = inFlight > 0;
     lastKey = pipelining ? lastKey : "";
+    boolean behindQuery = false;
     while (!waiting.isEmpty() && batch.fits(waiting.getFirst())) {
-      if (pipelining && !waiting.getFirst().provesOrder) {
+      Call call = waiting.getFirst();
+      boolean query = call.idempotencyKey.isEmpty();
+      if ((pipelining && !call.provesOrder) || (behindQuery && !query)) {
         return;
       }
-      Call call = waiting.removeFirst();
+      behindQuery = query;
+      waiting.removeFirst();
       call.after = lastKey;
-      lastKey = call.idempotencyKey.isEmpty() ? lastKey : call.idempotencyKey;
+      lastKey = query ? lastKey : call.idempotencyKey;
       chained = call.provesOrder;
       sent.add(call);
       inFlight++;

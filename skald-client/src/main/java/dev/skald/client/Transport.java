@@ -203,6 +203,10 @@ public final class Transport implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(base + call.path()))
             .method(call.method(), body)
             .header("Authorization", "Bearer " + ClientOptions.checkToken(options.token().get()));
+    String path = call.path().split("\\?", 2)[0];
+    if (path.contains("%")) {
+      request.header("Skald-Path", path); // A proxy that decodes it could make it another key's.
+    }
     if (body.contentLength() > 0) {
       request.header("Content-Type", "application/json");
     }

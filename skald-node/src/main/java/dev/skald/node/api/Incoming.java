@@ -23,13 +23,14 @@ final class Incoming {
   static final int MAX_WAIT_SECONDS = 60;
 
   private static final AsciiString PREFER = AsciiString.cached("prefer");
+  private static final AsciiString SENT_PATH = AsciiString.cached("skald-path");
   private static final AsciiString TRACEPARENT = AsciiString.cached(TraceContext.PARENT);
   private static final AsciiString TRACESTATE = AsciiString.cached(TraceContext.STATE);
 
   final RequestHead head;
   final BooleanSupplier hurried;
   final String path;
-  final List<String> segments = new ArrayList<>(6);
+  final List<String> segments;
 
   /** Set once its token has been checked. */
   Caller caller = Caller.NOBODY;
@@ -51,12 +52,23 @@ final class Incoming {
     if (!path.startsWith("/")) {
       throw new Rejection(400, "The path must start with /");
     }
+    segments = segmentsOf(path);
+    String sent = headers.first(SENT_PATH);
+    if (sent != null && !segmentsOf(sent).equals(segments)) {
+      throw new Rejection(
+          400, "The path is not that in Skald-Path. A proxy must pass it on without decoding it");
+    }
+  }
+
+  private static List<String> segmentsOf(String path) throws Rejection {
+    List<String> segments = new ArrayList<>(6);
     for (int from = 1; from <= path.length(); ) {
       int slash = path.indexOf('/', from);
       int to = slash < 0 ? path.length() : slash;
       segments.add(decode(path.substring(from, to), true, "The path"));
       from = to + 1;
     }
+    return segments;
   }
 
   /** The path as it was sent, with no byte that could act on a log or a terminal. */

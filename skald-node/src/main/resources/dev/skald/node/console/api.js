@@ -43,7 +43,7 @@ export async function request(method, segments, query = {}, sent = undefined, he
     response = await fetch(`/v1/${path}${search.size ? `?${search}` : ""}`, {
       method,
       body: sent,
-      headers: { ...headers, Authorization: `Bearer ${session.token()}` },
+      headers: { ...headers, Authorization: `Bearer ${session.token()}`, "Skald-Path": `/v1/${path}` },
       cache: "no-store",
       signal: AbortSignal.timeout(10_000),
     });
