@@ -17,16 +17,10 @@
       <artifactId>skald-client</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Every worker has these four. -->
+    <!-- Every worker has these three. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>connect-api</artifactId>
-      <version>${kafka.version}</version>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>connect-json</artifactId>
       <version>${kafka.version}</version>
       <scope>provided</scope>
     </dependency>

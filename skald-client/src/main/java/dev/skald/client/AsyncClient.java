@@ -11,7 +11,9 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.json.AnswerTypes;
+import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 
@@ -162,6 +165,7 @@ public final class AsyncClient {
   }
 
   public <I> CompletableFuture<SagaStatus> run(Saga<I, ?> saga, String id, I input, Duration wait) {
+    SagaModel plan = catalog.saga(saga.name(), saga.version());
     SagaRun run =
         new SagaRun(
             transport,
@@ -169,7 +173,7 @@ public final class AsyncClient {
             budget,
             types,
             catalog.address(saga.name(), id),
-            body(input),
+            body(plan == null ? null : plan.input(), input),
             wait);
     return doubts.write(List.of("start", saga.name(), id), run::begin);
   }
@@ -192,7 +196,10 @@ public final class AsyncClient {
 
   public CompletableFuture<SagaStatus> signal(
       Saga<?, ?> saga, String id, String name, Object value) {
-    return intervene(toSaga("POST", saga, id, "signals", name).withBody(body(value)));
+    SagaModel plan = catalog.saga(saga.name(), saga.version());
+    int step = plan == null ? -1 : plan.signalStep(name);
+    byte[] body = body(plan == null || step < 0 ? null : plan.signalCodec(step), value);
+    return intervene(toSaga("POST", saga, id, "signals", name).withBody(body));
   }
 
   public CompletableFuture<SagaStatus> cancel(Saga<?, ?> saga, String id) {
@@ -256,7 +263,7 @@ public final class AsyncClient {
             new Call(
                 address,
                 handler.name(),
-                body(message),
+                body(handler.codec(), message),
                 idempotencyKey,
                 fresh,
                 transport.deadline()))
@@ -308,8 +315,9 @@ public final class AsyncClient {
     return keyPrefix + Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
   }
 
-  private static byte[] body(Object value) {
-    byte[] json = Json.writeRequest(value);
+  /** There is no codec for what this build does not declare. */
+  private static byte[] body(@Nullable Codec<Object> codec, Object value) {
+    byte[] json = codec == null ? Json.writeRequest(value) : codec.toNode(value);
     if (json.length > Json.MAX_BYTES) {
       throw new IllegalArgumentException(
           "A message may have " + Json.MAX_BYTES + " bytes of JSON, not " + json.length);

@@ -7,10 +7,8 @@ import dev.skald.model.json.Json;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
-import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -30,19 +28,9 @@ final class MessageReader {
           .build();
 
   private final List<String> handlers;
-  private final JsonConverter structured = new JsonConverter();
 
   MessageReader(List<String> handlers) {
     this.handlers = handlers;
-    structured.configure(
-        Map.of(
-            "schemas.enable",
-            false,
-            "decimal.format",
-            "numeric",
-            "replace.null.with.default",
-            false),
-        false);
   }
 
   /** Throws DataException, with the reason, if the record is bad. */
@@ -78,8 +66,7 @@ final class MessageReader {
           case null -> throw new DataException("The record has no value");
           case byte[] bytes -> bytes;
           case String text -> text.getBytes(UTF_8);
-          default ->
-              structured.fromConnectData(record.topic(), record.valueSchema(), record.value());
+          default -> ConnectJson.write(record.valueSchema(), record.value());
         };
     if (json.length > Json.MAX_BYTES) {
       throw new DataException("The record's value has over " + Json.MAX_BYTES + " bytes");
@@ -101,6 +88,8 @@ final class MessageReader {
         case null -> throw new DataException(what + " is missing");
         case String text -> text;
         case byte[] bytes -> UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        case Byte number -> number.toString();
+        case Short number -> number.toString();
         case Integer number -> number.toString();
         case Long number -> number.toString();
         default -> throw new DataException(what + " must be text or a whole number");

@@ -161,7 +161,10 @@ final class Schemas {
             new Class<?>[] {type}, type.getInterfaces(), type.getDeclaredMethods())
         .flatMap(Arrays::stream)
         .flatMap(element -> Arrays.stream(element.getDeclaredAnnotations()))
-        .filter(annotation -> !(annotation instanceof JsonProperty))
+        .filter(
+            annotation ->
+                !(annotation instanceof JsonProperty name)
+                    || name.access() == JsonProperty.Access.WRITE_ONLY)
         .anyMatch(a -> a.annotationType().isAnnotationPresent(JacksonAnnotation.class));
   }
 

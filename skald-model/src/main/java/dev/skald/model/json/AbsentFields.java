@@ -3,8 +3,10 @@ package dev.skald.model.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.model.json.Inclusion.Omitted;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
@@ -37,7 +39,7 @@ final class AbsentFields extends ValueDeserializerModifier {
 
   static JsonMapper.Builder addTo(JsonMapper.Builder mapper) {
     return mapper
-        .annotationIntrospector(new SeeingUnknown())
+        .annotationIntrospector(new SeeingEveryField())
         .addModule(new SimpleModule("absent").setDeserializerModifier(new AbsentFields()))
         .addHandler(new Renames());
   }
@@ -95,8 +97,16 @@ final class AbsentFields extends ValueDeserializerModifier {
     }
   }
 
-  private static final class SeeingUnknown extends JacksonAnnotationIntrospector {
+  private static final class SeeingEveryField extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
+
+    /** What a node only writes is there for its clients to read. */
+    @Override
+    public JsonProperty.@Nullable Access findPropertyAccess(
+        MapperConfig<?> config, Annotated annotated) {
+      JsonProperty.Access access = super.findPropertyAccess(config, annotated);
+      return access == JsonProperty.Access.READ_ONLY ? JsonProperty.Access.AUTO : access;
+    }
 
     @Override
     public JsonIgnoreProperties.Value findPropertyIgnoralByName(

@@ -46,7 +46,10 @@ public final class AnswerJson {
               .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
 
   private static final JsonMapper VALUES =
-      AbsentFields.addTo(JsonMappers.exact(PARSERS)).addModule(ExactValues.module()).build();
+      AbsentFields.addTo(JsonMappers.exact(PARSERS))
+          .addModule(ExactValues.module())
+          .addModule(CompositeKeys.module())
+          .build();
 
   private final String text;
   private final JsonParser parser;

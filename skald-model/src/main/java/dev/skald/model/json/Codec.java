@@ -91,6 +91,35 @@ public final class Codec<T> {
     return client.read(json);
   }
 
+  /**
+   * Writes a client's request.
+   *
+   * @throws IllegalArgumentException if a node would take it for another value
+   */
+  public byte[] toNode(@Nullable T value) {
+    byte[] json = Json.writeRequest(value);
+    if (value != null && Json.plainType(value.getClass()) == null && readsAsAnother(json, value)) {
+      throw new IllegalArgumentException(
+          "The JSON of this "
+              + value.getClass().getName()
+              + " reads as another value. A serializer or an annotation masks, rounds or omits part of it");
+    }
+    return json;
+  }
+
+  private boolean readsAsAnother(byte[] json, T value) {
+    T read;
+    try {
+      read = fromClient(json);
+    } catch (BadJsonException refused) {
+      return false; // The node will say why.
+    }
+    return stored != null
+        && type.getRawClass().isInstance(value)
+        && !value.equals(read)
+        && hash(value) != hash(read);
+  }
+
   /** Writes a value that only goes to a client. */
   public byte[] write(@Nullable T value) {
     return client.write(value);

@@ -2,6 +2,7 @@ package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.reflect.Array;
 import java.util.Collection;
 import java.util.HashMap;
@@ -53,11 +54,11 @@ final class Inclusion extends JacksonAnnotationIntrospector {
         }
       };
 
-  /** A node requires its clients to send an empty value. */
-  private final boolean omitsEmpty;
+  /** A request must have its empty values, and the fields that answers hide. */
+  private final boolean inAnswers;
 
-  private Inclusion(boolean omitsEmpty) {
-    this.omitsEmpty = omitsEmpty;
+  private Inclusion(boolean inAnswers) {
+    this.inAnswers = inAnswers;
   }
 
   static Inclusion inAnswers() {
@@ -127,13 +128,22 @@ final class Inclusion extends JacksonAnnotationIntrospector {
                       ? Include.NON_ABSENT
                       : Include.NON_NULL);
           case EMPTY ->
-              omitsEmpty
+              inAnswers
                   ? declared.withValueFilter(Empty.class)
                   : declared.withValueInclusion(Include.ALWAYS);
         };
       }
     }
     return declared; // It is derived, and never read.
+  }
+
+  @Override
+  public JsonProperty.@Nullable Access findPropertyAccess(
+      MapperConfig<?> config, Annotated annotated) {
+    JsonProperty.Access access = super.findPropertyAccess(config, annotated);
+    return !inAnswers && access == JsonProperty.Access.WRITE_ONLY
+        ? JsonProperty.Access.AUTO
+        : access;
   }
 
   private static boolean hasOwnSerializer(AnnotatedMember member) {

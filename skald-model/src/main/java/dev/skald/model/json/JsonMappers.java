@@ -44,6 +44,7 @@ final class JsonMappers {
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
           .addModule(new SimpleModule("items").setDeserializerModifier(new NullItems()))
           .addModule(new SimpleModule("records").setDeserializerModifier(new StrictRecords()))
+          .addModule(CompositeKeys.module())
           .addModule(QuotedNumbers.module())
           .addModule(StrictScalars.module())
           .build();
@@ -55,12 +56,16 @@ final class JsonMappers {
   static final JsonMapper TO_CLIENTS =
       writing()
           .annotationIntrospector(Inclusion.inAnswers())
+          .addModule(CompositeKeys.module())
           .addModule(new SimpleModule("arguments").setSerializerModifier(new OpenArguments()))
           .build();
 
   /** Writes what the Java client sends. */
   static final JsonMapper TO_NODES =
-      writing().annotationIntrospector(Inclusion.inRequests()).build();
+      writing()
+          .annotationIntrospector(Inclusion.inRequests())
+          .addModule(CompositeKeys.module())
+          .build();
 
   static final JsonMapper TO_SERVICES = ServiceJson.configure(writing()).build();
 

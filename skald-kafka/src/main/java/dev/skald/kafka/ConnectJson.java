@@ -1,0 +1,105 @@
+package dev.skald.kafka;
+
+import dev.skald.model.json.Json;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.data.Date;
+import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
+import org.apache.kafka.connect.errors.DataException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Writes Connect's values as Skald reads the matching Java types. Connect's own JSON would not do:
+ * it has times as numbers, and most maps as lists of pairs.
+ */
+final class ConnectJson {
+  private ConnectJson() {}
+
+  static byte[] write(@Nullable Schema schema, Object value) {
+    try {
+      return Json.mapper().writeValueAsBytes(plain(schema, value));
+    } catch (JacksonException e) {
+      throw new DataException("The record's value has no JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  private static @Nullable Object plain(@Nullable Schema schema, @Nullable Object value) {
+    return switch (value) {
+      case null -> null;
+      case String text -> text;
+      case Boolean flag -> flag;
+      case Number number -> number;
+      case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
+      case ByteBuffer buffer -> {
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.duplicate().get(bytes);
+        yield plain(schema, bytes);
+      }
+      case java.util.Date date -> time(schema == null ? null : schema.name(), date);
+      case List<?> items ->
+          items.stream()
+              .map(item -> plain(schema == null ? null : schema.valueSchema(), item))
+              .toList();
+      case Map<?, ?> map -> entries(schema, map);
+      case Struct struct -> fields(struct);
+      default -> throw new DataException("Connect has no type for " + value.getClass());
+    };
+  }
+
+  @SuppressWarnings("JavaUtilDate") // The subclasses in java.sql refuse toInstant.
+  private static String time(@Nullable String logicalType, java.util.Date date) {
+    Instant instant = Instant.ofEpochMilli(date.getTime());
+    return switch (logicalType) {
+      case Date.LOGICAL_NAME -> LocalDate.ofInstant(instant, ZoneOffset.UTC).toString();
+      case Time.LOGICAL_NAME -> LocalTime.ofInstant(instant, ZoneOffset.UTC).toString();
+      case null, default -> instant.toString();
+    };
+  }
+
+  private static Map<String, @Nullable Object> fields(Struct struct) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    for (Field field : struct.schema().fields()) {
+      // An optional field's null is a value. A required one's stands for its default.
+      Object value =
+          field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
+      fields.put(field.name(), plain(field.schema(), value));
+    }
+    return fields;
+  }
+
+  private static Map<String, @Nullable Object> entries(@Nullable Schema schema, Map<?, ?> map) {
+    Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+    map.forEach(
+        (key, value) ->
+            entries.put(
+                name(schema == null ? null : schema.keySchema(), key),
+                plain(schema == null ? null : schema.valueSchema(), value)));
+    if (entries.size() < map.size()) {
+      throw new DataException("Two keys of a map are spelt alike in JSON");
+    }
+    return entries;
+  }
+
+  private static String name(@Nullable Schema schema, @Nullable Object key) {
+    if (key == null) {
+      throw new DataException("A map's key is null");
+    } else if (key instanceof Struct struct
+        && struct.schema().fields().size() == 1
+        && struct.get(struct.schema().fields().getFirst()) instanceof String only) {
+      return only;
+    }
+    Object plain = plain(schema, key);
+    return plain instanceof String text ? text : Json.mapper().writeValueAsString(plain);
+  }
+}
