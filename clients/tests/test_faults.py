@@ -95,10 +95,15 @@ def test_retry_after_is_obeyed(client, nodes):
     assert nodes.attempts[1].at - nodes.attempts[0].at >= 1
 
 
-def test_a_request_that_reached_no_node_had_no_effect(client):
+def test_a_call_under_a_new_key_that_reached_no_node_had_no_effect(client):
     client.connect([nobody(), nobody()], timeout=0.2)
     assert client.append()["unknown"] is False
-    assert client.do("run", wait=0)["unknown"] is False
+
+
+@each_write
+def test_a_chosen_key_that_no_node_has_looked_up_may_have_been_used(client, method):
+    client.connect([nobody(), nobody()], timeout=0.2)
+    assert write(client, method)["unknown"] is True
 
 
 def test_a_request_that_was_always_too_early_had_no_effect(client, nodes):
@@ -112,7 +117,8 @@ def test_a_request_that_was_always_too_early_had_no_effect(client, nodes):
     ("replies", "expected"),
     [
         ([problem(500)], (500, "no effect")),
-        ([problem(429), problem(403)], (403, "no effect")),
+        ([problem(429), problem(404)], (404, "no effect")),
+        ([problem(429), problem(403)], (403, "unknown")),
         ([problem(503), problem(403)], (403, "unknown")),
         ([HANG_UP, problem(429), problem(500)], (500, "unknown")),
         ([problem(503), problem(409)], (409, "no effect")),
@@ -130,16 +136,16 @@ def test_only_skalds_word_on_every_attempt_means_no_effect(client, nodes, method
 
 @each_write
 def test_the_callers_repeat_stays_unknown_until_it_is_settled(client, nodes, method):
-    nodes.will(problem(503), problem(403), problem(403), problem(409))
-    expected = [(403, "unknown"), (403, "unknown"), (409, "no effect")]
+    nodes.will(problem(503), problem(500), problem(500), problem(409))
+    expected = [(500, "unknown"), (500, "unknown"), (409, "no effect")]
     assert [verdict(write(client, method)) for _ in expected] == expected
 
 
 def test_a_key_from_an_error_keeps_its_doubt_in_another_client(client, nodes):
-    nodes.will(problem(503), problem(403))
+    nodes.will(problem(503), problem(500))
     key = client.append()["key"]
     client.connect([nodes.add()])
-    assert verdict(client.append(idempotencyKey=key)) == (403, "unknown")
+    assert verdict(client.append(idempotencyKey=key)) == (500, "unknown")
     assert {each.key for each in nodes.attempts} == {key}
 
 

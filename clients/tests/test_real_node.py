@@ -1,6 +1,7 @@
 """Each client against a real node, which shows that the mock nodes speak as it does."""
 
 import os
+import threading
 
 import pytest
 from cluster import until
@@ -73,13 +74,23 @@ def test_a_saga_is_signalled_or_cancelled(client, key):
 
 def test_a_wrong_token_has_no_effect(client, node):
     client.connect(node.urls, "wrong")
-    assert client.append(idempotencyKey="k") == {"status": 401, "unknown": False, "key": "k"}
+    assert client.append().items() >= {"status": 401, "unknown": False}.items()
+    assert client.append(idempotencyKey="k") == {"status": 401, "unknown": True, "key": "k"}
 
 
 @pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)  # Java's types rule these out.
 def test_a_number_that_may_be_wrong_is_refused(client, key):
     assert client.do("inexact", key, number=str(LARGE))["status"] == 400
     assert client.do("notFinite", key) == "invalid"
+
+
+def test_python_calls_when_it_can_start_no_thread(node, monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't create new thread at interpreter shutdown")
+
+    monkeypatch.setattr(threading.Thread, "start", refuse)
+    with Client(node.urls * 2, node.token) as skald:
+        assert skald.call(notebook.append("at exit", {"number": 1})) == 1
 
 
 def test_forked_python_workers_get_their_own_answers(node):

@@ -19,6 +19,8 @@ export interface Call<R> {
   readonly body: string;
   /** Empty for a query. */
   readonly idempotencyKey: string;
+  /** Whether the caller gave that key. */
+  readonly chosen: boolean;
   /** Whether its key can only have come from the error of an earlier try, perhaps in another process. */
   readonly triedBefore: boolean;
   readonly trace: Record<string, string>;
@@ -40,6 +42,7 @@ export function prepare<I, R>(
     path: pathOf("objects", handler.$owner, key),
     body: bodyOf(message),
     idempotencyKey: handler.$writes ? (idempotencyKey ?? freshKey()) : "",
+    chosen: idempotencyKey !== undefined,
     triedBefore: MADE_BY_A_CLIENT.test(idempotencyKey ?? ""),
     trace: currentTrace(),
   };

@@ -201,7 +201,12 @@ export class Client {
     if (says(last, 422)) throw new Refusal(detailOf(last));
     if (!call.handler.$writes) throw failureOfRead(last);
     const unknown = last.unknown || call.triedBefore;
-    throw this.#doubts.failure(`${call.path} ${call.idempotencyKey}`, { ...last, unknown }, call.idempotencyKey);
+    throw this.#doubts.failure(
+      `${call.path} ${call.idempotencyKey}`,
+      { ...last, unknown },
+      call.idempotencyKey,
+      call.chosen,
+    );
   }
 
   async #get(path: string, field: string): Promise<Record<string, unknown>> {

@@ -21,6 +21,7 @@ class Call(msgspec.Struct, Generic[Out], frozen=True):
     Attributes:
         path: The object's path.
         idempotency_key: Empty for a query.
+        chosen: Whether the caller gave that key.
         tried_before: Whether that key can only have come from the error of an earlier try, perhaps in another process.
     """
 
@@ -29,6 +30,7 @@ class Call(msgspec.Struct, Generic[Out], frozen=True):
     path: str
     body: bytes
     idempotency_key: str
+    chosen: bool
     tried_before: bool
     trace: dict[str, str]
 
@@ -61,6 +63,7 @@ class Handler(Generic[In, Out]):
             path_of("objects", self.owner, key),
             body_of(message),
             (idempotency_key or _fresh_key()) if self.writes else "",
+            idempotency_key is not None,
             bool(idempotency_key and MADE_BY_A_CLIENT.fullmatch(idempotency_key)),
             current_trace(),
         )

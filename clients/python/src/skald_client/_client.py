@@ -158,7 +158,7 @@ class Client:
             raise Refusal(last.detail)
         if not call.handler.writes:
             raise last.failure()
-        raise self._doubts.failure(call.identity, last.after(call.tried_before), call.idempotency_key)
+        raise self._doubts.failure(call.identity, last.after(call.tried_before), call.idempotency_key, call.chosen)
 
     def _get(self, path: str, form: type[T]) -> T:
         last = self._transport.send(Request("GET", path))

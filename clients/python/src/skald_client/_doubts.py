@@ -1,4 +1,3 @@
-import threading
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -6,7 +5,10 @@ from contextlib import contextmanager
 from ._answer import Answer
 from ._errors import SkaldError
 
-BITS = 1 << 23
+PLACES = 1 << 22
+
+# A node gives these only once it has looked for an earlier try.
+AFTER_LOOKING = (400, 404, 413, 500)
 
 
 class Doubts:
@@ -14,18 +16,17 @@ class Doubts:
 
     When the caller repeats one and the repeat fails without effect, the first try may still have had one.
 
-    It keeps a bit for each hash, so its memory is bounded and it forgets nothing. Another write with the same hash is
+    It keeps a byte for each hash, so its memory is bounded and it forgets nothing. Another write with the same hash is
     at worst called unknown when it had no effect.
     """
 
     def __init__(self) -> None:
-        self._bits = bytearray(BITS // 8)
-        self._lock = threading.Lock()
+        self._doubted = bytearray(PLACES)  # Bits would need a lock, which a fork could leave held.
 
-    def failure(self, identity: str, last: Answer, idempotency_key: str = "") -> SkaldError:
-        """The error of a write. `identity` is equal for all its repeats."""
-        byte, bit = _place(identity)
-        doubted = last.unknown or bool(self._bits[byte] >> bit & 1)
+    def failure(self, identity: str, last: Answer, idempotency_key: str = "", chosen: bool = True) -> SkaldError:
+        """The error of a write. `identity` is equal for all its repeats. If it is `chosen`, others may use it too."""
+        unchecked = chosen and not any(map(last.says, AFTER_LOOKING))
+        doubted = last.unknown or unchecked or bool(self._doubted[_place(identity)])
         unknown = last.says(410) or (doubted and not last.settles)
         if unknown:
             self._add(identity)
@@ -42,10 +43,8 @@ class Doubts:
             raise
 
     def _add(self, identity: str) -> None:
-        byte, bit = _place(identity)
-        with self._lock:
-            self._bits[byte] |= 1 << bit
+        self._doubted[_place(identity)] = True
 
 
-def _place(identity: str) -> tuple[int, int]:
-    return divmod(zlib.crc32(identity.encode()) % BITS, 8)
+def _place(identity: str) -> int:
+    return zlib.crc32(identity.encode()) % PLACES

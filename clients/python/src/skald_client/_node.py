@@ -4,6 +4,7 @@ import re
 import ssl
 import threading
 import time
+from contextlib import suppress
 
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, NewConnectionError
@@ -37,7 +38,8 @@ class Node:
         """Checks its health in the background, unless a check began in the last `interval` seconds."""
         if time.monotonic() >= self._probed_at + interval:
             self._probed_at = time.monotonic()
-            threading.Thread(target=self._probe, name="skald-probe", daemon=True).start()
+            with suppress(RuntimeError):  # The interpreter is ending, or has no more threads.
+                threading.Thread(target=self._probe, name="skald-probe", daemon=True).start()
 
     def abandon(self) -> Answer:
         """Avoids it until it passes a probe, and gives the answer for a request that is left open there."""

@@ -43,5 +43,9 @@ def _in_background(attempt: Callable[[], Answer]) -> Future[Answer]:
         except Exception as error:  # noqa: BLE001 - The caller's thread raises it.
             answer.set_exception(error)
 
-    threading.Thread(target=contextvars.copy_context().run, args=[run], name="skald-attempt", daemon=True).start()
+    thread = threading.Thread(target=contextvars.copy_context().run, args=[run], name="skald-attempt", daemon=True)
+    try:
+        thread.start()
+    except RuntimeError:  # The interpreter is ending, or has no more threads. Only the time-out then ends a silence.
+        run()
     return answer

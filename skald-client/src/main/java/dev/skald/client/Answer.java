@@ -88,7 +88,8 @@ record Answer(
         detail(),
         shownStatus(),
         says(410) || (!settles && (unknown || earlierUnknown)),
-        idempotencyKey);
+        idempotencyKey,
+        source == Source.SKALD);
   }
 
   /** This answer as the error of a read, which has no effect whatever became of it. */

@@ -1,6 +1,7 @@
 package dev.skald.client;
 
 import java.util.BitSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -14,6 +15,11 @@ import java.util.function.Supplier;
  */
 final class Doubts {
   private static final int BITS = 1 << 23;
+
+  /**
+   * A node gives these only once it has looked for an earlier try, which may be another process's.
+   */
+  private static final Set<Integer> AFTER_LOOKING = Set.of(400, 404, 413, 422, 500);
 
   private final BitSet hashes = new BitSet();
 
@@ -48,8 +54,11 @@ final class Doubts {
       add(identity);
       return failure;
     }
+    boolean looked = failure.fromSkald && AFTER_LOOKING.contains(failure.status());
     // A conflict rests on what is stored, so it is true of every try.
-    return failure.status() != 409 && contains(identity) ? failure.afterUnknownTry() : failure;
+    return failure.status() != 409 && (!looked || contains(identity))
+        ? failure.afterUnknownTry()
+        : failure;
   }
 
   synchronized void add(Object identity) {

@@ -10,8 +10,21 @@ public final class SkaldException extends RuntimeException {
   private final boolean outcomeUnknown;
   private final String idempotencyKey;
 
+  /** Whether the status is a node's, and not a proxy's or this client's. */
+  final boolean fromSkald;
+
   SkaldException(String message, int status, boolean outcomeUnknown, String idempotencyKey) {
+    this(message, status, outcomeUnknown, idempotencyKey, false);
+  }
+
+  SkaldException(
+      String message,
+      int status,
+      boolean outcomeUnknown,
+      String idempotencyKey,
+      boolean fromSkald) {
     super(message + (outcomeUnknown && status != GONE ? advice(idempotencyKey) : ""));
+    this.fromSkald = fromSkald;
     this.status = status;
     this.outcomeUnknown = outcomeUnknown;
     this.idempotencyKey = idempotencyKey;
@@ -24,8 +37,8 @@ public final class SkaldException extends RuntimeException {
 
   /**
    * Whether the request may have taken effect, or may yet. If not, it certainly had none, and nor
-   * did any try of it whose outcome this client had left unknown. The client can't know of another
-   * process's tries under a key or a saga id of your own.
+   * did any try of it whose outcome this client had left unknown. Under a key or a saga id of your
+   * own, it is also true unless a node has looked for other processes' tries.
    */
   public boolean outcomeUnknown() {
     return outcomeUnknown;
@@ -47,7 +60,7 @@ public final class SkaldException extends RuntimeException {
   /** This failure of a repeat, which says nothing of the try before it. */
   SkaldException afterUnknownTry() {
     return new SkaldException(
-        getMessage() + "; an earlier try got no answer", status, true, idempotencyKey);
+        getMessage() + "; an earlier try may have taken effect", status, true, idempotencyKey);
   }
 
   private static String advice(String key) {

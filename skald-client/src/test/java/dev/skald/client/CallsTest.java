@@ -291,8 +291,11 @@ class CallsTest {
       var failure =
           catchThrowableOfType(SkaldException.class, () -> client.call(new Append(1), "a", "mine"));
       assertThat(failure.status()).isEqualTo(status);
-      assertThat(failure.outcomeUnknown()).isEqualTo(status == 503);
+      assertThat(failure.outcomeUnknown()).isEqualTo(status != 500);
       assertThat(failure.idempotencyKey()).isEqualTo("mine");
+      var underNewKey =
+          catchThrowableOfType(SkaldException.class, () -> client.call(new Append(1), "b"));
+      assertThat(underNewKey.outcomeUnknown()).isEqualTo(status == 503);
     }
   }
 

@@ -156,11 +156,11 @@ class TruthfulAnswersTest {
             () -> client.signal(Notebook.FILING, "a", "approval", new Append(1)),
             () -> client.cancel(Notebook.FILING, "a"));
     for (ThrowingCallable write : writes) {
-      cluster.handler = request -> Reply.problem(401);
+      cluster.handler = request -> Reply.problem(500);
       assertThat(failureOf(write).outcomeUnknown()).isFalse();
       cluster.handler = request -> new Reply(403, "<html>");
       assertThat(failureOf(write).outcomeUnknown()).isTrue();
-      cluster.handler = request -> Reply.problem(401);
+      cluster.handler = request -> Reply.problem(500);
       assertThat(failureOf(write).outcomeUnknown()).isTrue();
       cluster.handler = request -> Reply.problem(409);
       assertThat(failureOf(write).outcomeUnknown()).isFalse();
