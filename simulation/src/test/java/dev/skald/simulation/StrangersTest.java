@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -18,13 +19,14 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that calls on one which has never heard of it may be of another history. */
 class StrangersTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void nodesThatWereAddedAfterACopyDoNotOverwriteItOnceItIsPutBack(int added) {
+  @CsvSource({"1,false", "3,false", "1,true", "3,true"})
+  void nodesThatWereAddedAfterACopyDoNotOverwriteItOnceItIsPutBack(
+      int added, boolean withItsConfiguration) {
     play(
         (stage, operator) -> {
           List<Node> founders = List.copyOf(stage.cluster.nodes());
@@ -34,7 +36,9 @@ class StrangersTest {
           grow(stage, operator, added);
           stage.cluster.nodes().forEach(Node::crash);
           founders.forEach(node -> node.disk().restore(copy.get(node.index())));
-          stage.cluster.setKnownNodes(3);
+          if (withItsConfiguration) {
+            stage.cluster.setKnownNodes(3);
+          }
           founders.forEach(Node::start);
           stage.await(() -> founders.stream().allMatch(Node::saysWhole));
           var shards = founders.getFirst().host().clusterMap().topology();
@@ -53,6 +57,31 @@ class StrangersTest {
             assertThat(founder.saysHealthy()).isTrue();
           }
           stage.cluster.nodes().stream().skip(3).forEach(Node::crash);
+        });
+  }
+
+  @Test
+  void aDirectoryThatIsPutBackBesideALaterNodeRefusesToPlan() {
+    play(
+        (stage, operator) -> {
+          int leader = stage.leader(0).index();
+          ShardSpec last = stage.cluster.topology().shards().getLast();
+          List<SimStorage.Image> disks =
+              stage.cluster.nodes().stream().map(node -> node.disk().copy()).toList();
+
+          stage
+              .leader(0)
+              .host()
+              .clusterMap()
+              .learn(last.movedTo(List.of(3, leader, (leader + 1) % 3)));
+          stage.time.runFor(30_000);
+
+          Response listed =
+              stage.cluster.ask(stage.leader(0), Request.cluster("list", "", new byte[0]));
+          assertThat(listed.body()).asString().contains("lost its record of a node");
+          stage.cluster.nodes().forEach(Node::crash);
+          stage.cluster.nodes().forEach(node -> node.disk().restore(disks.get(node.index())));
+          stage.cluster.nodes().forEach(Node::start);
         });
   }
 

@@ -315,11 +315,11 @@ public final class Directory {
     }
   }
 
+  /** It may not after lost commits, after disks were put back, or if it has been deposed. */
   private boolean listsEveryHolder() {
     int listed = metadata.nodes().size();
-    return context.lineage.era() == 0
-        || context.env.topology().shards().stream()
-            .allMatch(shard -> Collections.max(shard.nodes()) < listed);
+    return context.env.topology().shards().stream()
+        .allMatch(shard -> Collections.max(shard.nodes()) < listed);
   }
 
   private ClusterState state() {

@@ -97,12 +97,16 @@ public final class Host {
           new FrameRouter(loops.get(i), i, loops.size(), node, detector, new RoutersOwner(i)));
       routedLoops.add(new RoutedLoop(loops.get(i), routers.get(i)));
     }
-    heartbeater = new Heartbeater(env, routedLoops.getFirst(), new HeartbeatersOwner());
+    heartbeater =
+        new Heartbeater(
+            env, routedLoops.getFirst(), new HeartbeatersOwner(() -> map.vouchedFor(knownNodes)));
     health = new NodeHealth(node, clusterMap, loops, map.found(), heartbeater::vouched);
     // An empty disk has nothing to lose, and its configuration may name no node that is left.
     Strangers strangers =
         new Strangers(
-            clusterMap, map.found() ? knownNodes : Integer.MAX_VALUE, heartbeater::answered);
+            clusterMap,
+            map.found() ? map.credibleNodes(knownNodes) : Integer.MAX_VALUE,
+            heartbeater::answered);
     for (int i = 0; i < loops.size(); i++) {
       int loop = i;
       RoutedLoop routed = routedLoops.get(i);
@@ -305,6 +309,12 @@ public final class Host {
   }
 
   private final class HeartbeatersOwner implements Heartbeater.Owner {
+    private final Runnable onInformed;
+
+    HeartbeatersOwner(Runnable onInformed) {
+      this.onInformed = onInformed;
+    }
+
     @Override
     public Map<Integer, Leadership> leaderships() {
       Map<Integer, Leadership> all = new TreeMap<>();
@@ -319,6 +329,7 @@ public final class Host {
 
     @Override
     public void informed() {
+      onInformed.run();
       onEachLoop(worker -> worker.shards().trustMap());
     }
   }

@@ -23,6 +23,12 @@ final class SavedMap {
   private static final Logger LOG = LoggerFactory.getLogger(SavedMap.class);
   private static final int FORMAT = 1;
 
+  /** The same, after {@link #refutedNodes}. */
+  private static final int WITH_REFUTED_NODES = 2;
+
+  /** The cluster's format from which that may be written. */
+  private static final int REFUTING_FORMAT = 5;
+
   private final ClusterMap clusterMap;
   private final Storage storage;
   private final Loop loop;
@@ -31,6 +37,11 @@ final class SavedMap {
   private final boolean found;
   private volatile Topology saved;
   private boolean saving;
+
+  /**
+   * A configured number of nodes that the directory has shown this data never to have had, or 0.
+   */
+  private int refutedNodes;
 
   /** Adds what the disk knows to {@code clusterMap}. {@code onSaved} runs on {@code loop}. */
   SavedMap(ClusterMap clusterMap, Storage storage, Loop loop, Runnable onSaved) {
@@ -60,6 +71,28 @@ final class SavedMap {
     return found;
   }
 
+  /** How many nodes to take for members, by the configuration, until the directory answers. */
+  int credibleNodes(int knownNodes) {
+    return knownNodes == refutedNodes ? 0 : knownNodes;
+  }
+
+  /**
+   * The directory has brought the map up to date. Any further nodes that the configuration knows of
+   * were added to other data, so they get no hearing after a restart either.
+   */
+  void vouchedFor(int knownNodes) {
+    if (clusterMap.nodeCount() < knownNodes && refutedNodes != knownNodes) {
+      LOG.error(
+          "knownNodes is {}, but the directory lists {} nodes. If data folders were put back, stop"
+              + " the other nodes, and keep their folders.",
+          knownNodes,
+          clusterMap.nodeCount());
+      refutedNodes = knownNodes;
+      changed.set(true);
+      save();
+    }
+  }
+
   /** Any thread may ask. */
   Topology saved() {
     return saved;
@@ -83,11 +116,12 @@ final class SavedMap {
     int length = map.length - Long.BYTES;
     if (length < 1 || Bytes.getLong(map, length) != Bytes.hash(map, 0, length)) {
       LOG.error("DAMAGE: this node's map fails its checksum, and will be learned again");
-    } else if (map[0] != FORMAT) {
+    } else if (map[0] != FORMAT && map[0] != WITH_REFUTED_NODES) {
       throw new IllegalStateException(
           "This node's map has format " + map[0] + ". Run the release that wrote it.");
     } else {
       Input in = new Input(map, 1, length);
+      refutedNodes = map[0] == WITH_REFUTED_NODES ? in.varint() : 0;
       clusterMap.learn(MapUpdate.read(in));
       Agreement agreement = in.remaining() > 0 ? Agreement.read(in) : Agreement.INITIAL;
       clusterMap.requireSupported(agreement);
@@ -99,7 +133,17 @@ final class SavedMap {
   }
 
   static byte[] encode(MapUpdate map, Agreement agreement) {
-    Output out = agreement.writeTo(map.writeTo(new Output(1024).u8(FORMAT)));
+    return encode(map, agreement, 0);
+  }
+
+  private static byte[] encode(MapUpdate map, Agreement agreement, int refutedNodes) {
+    Output out = new Output(1024);
+    if (refutedNodes > 0 && agreement.format() >= REFUTING_FORMAT) {
+      out.u8(WITH_REFUTED_NODES).varint(refutedNodes);
+    } else {
+      out.u8(FORMAT);
+    }
+    agreement.writeTo(map.writeTo(out));
     return out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes();
   }
 
@@ -111,7 +155,10 @@ final class SavedMap {
     List<ShardSpec> unsaved = clusterMap.takeUnsaved();
     Topology topology = clusterMap.topology().with(unsaved);
     storage.saveMap(
-        encode(new MapUpdate(clusterMap.nodes(), topology.shards()), clusterMap.agreement()),
+        encode(
+            new MapUpdate(clusterMap.nodes(), topology.shards()),
+            clusterMap.agreement(),
+            refutedNodes),
         loop,
         () -> {
           saving = false;
