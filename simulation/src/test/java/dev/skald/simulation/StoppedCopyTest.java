@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
 import dev.skald.core.port.Settings;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Relay;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Cluster;
@@ -92,6 +94,36 @@ class StoppedCopyTest {
           stage.cluster.node(1).disk().wipe();
           assertThatThrownBy(() -> copyOf(stage))
               .hasMessageContaining("n1: its data is from before assume-lost");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void disksOfTwoStopsAreRefusedIfAMessageWasSentBetweenThem(int olderShard) {
+    Stage.play(
+        new Layout(6, 1, 2, SETTINGS),
+        1,
+        stage -> {
+          assertThat(new Reshaper(stage.cluster).settle(120_000)).isTrue();
+          List<Node> older =
+              stage.cluster.topology().shardOf(stage.id(olderShard)).nodes().stream()
+                  .map(stage.cluster::node)
+                  .toList();
+          List<SimStorage.Image> earlier = older.stream().map(node -> node.disk().copy()).toList();
+          stage.call(
+              "relay",
+              stage.keyOn(0, "relay"),
+              new Relay.Emit(stage.keyOn(1, "relay"), 1, Flaw.NONE, 0));
+          stage.time.runFor(5000);
+          append(stage, 1);
+          stage.cluster.nodes().forEach(Node::crash);
+          List<SimStorage.Image> later = older.stream().map(node -> node.disk().copy()).toList();
+
+          older.forEach(node -> node.disk().restore(earlier.get(older.indexOf(node))));
+          assertThatThrownBy(() -> copyOf(stage)).hasMessageContaining("not from one stop");
+
+          older.forEach(node -> node.disk().restore(later.get(older.indexOf(node))));
+          assertRestores(stage, copyOf(stage), 1);
         });
   }
 

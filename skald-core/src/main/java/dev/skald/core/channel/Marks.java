@@ -43,6 +43,16 @@ public final class Marks extends Resident {
     return all.computeIfAbsent(LANES * source + lane.ordinal(), Mark::new);
   }
 
+  /** The shards from which it has handled a parcel in that lane. */
+  List<Integer> sourcesIn(Lane lane) {
+    return all.values().stream()
+        .filter(mark -> mark.handled > 0)
+        .map(mark -> Integer.toUnsignedLong(mark.channel))
+        .filter(channel -> channel % LANES == lane.ordinal())
+        .map(channel -> (int) (channel / LANES))
+        .toList();
+  }
+
   public void move(Mark mark, int era, long handled, int handledBytes) {
     mark.era = era;
     mark.handled = handled;

@@ -1,9 +1,11 @@
 package dev.skald.core.host;
 
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.channel.ChannelAudit;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
@@ -71,6 +73,7 @@ public final class StoppedCopy {
 
   private final Topology founding;
   private final Waiter waiter;
+  private final ChannelAudit audit = new ChannelAudit();
 
   /** What is wrong with each node's disk, for an operator. */
   private final Map<Integer, String> faults = new TreeMap<>();
@@ -98,6 +101,12 @@ public final class StoppedCopy {
     List<Saved> saved = new ArrayList<>();
     for (int id = 0; id < Topology.HASHES; id = saved.getLast().end()) {
       saved.add(save(id, disks));
+    }
+    Optional<String> disagreement = audit.disagreement();
+    if (disagreement.isPresent()) {
+      throw new IOException(
+          "The copy's folders are not from one stop, since %s. Messages would be lost or repeated"
+              .formatted(disagreement.get()));
     }
     // No shard lacks anything from before the latest time that any of them has seen.
     long time = saved.stream().mapToLong(Saved::time).max().orElseThrow();
@@ -246,6 +255,9 @@ public final class StoppedCopy {
             checkpoint(state);
           }
         });
+    if (!Migration.isDue(state)) {
+      audit.add(id, new Rows(state));
+    }
     return export(disk, Placement.get(new Rows(state), asItBegan(id)), store, state);
   }
 
