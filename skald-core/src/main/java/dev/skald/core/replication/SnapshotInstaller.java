@@ -43,6 +43,7 @@ final class SnapshotInstaller {
     neededIndex = offer.position().index();
     if (incoming != null) {
       if (offer.term() == incoming.offer.term() && offer.id() <= incoming.offer.id()) {
+        incoming.offeredAgain();
         return;
       }
       incoming.abandon();

@@ -51,6 +51,7 @@ final class SnapshotReceiver {
   private long received;
   private long progressAt;
   private long retriedAt;
+  private long offeredAt;
   private boolean pulling = true;
 
   /** {@code complete} runs when all is written, and must {@link #install} or {@link #abandon}. */
@@ -65,6 +66,12 @@ final class SnapshotReceiver {
     target = context.store.beginImport(offer.parts());
     progressAt = context.now();
     retriedAt = progressAt;
+    offeredAt = progressAt;
+  }
+
+  /** The sender has not given up, though it may be waiting for its disk. */
+  void offeredAgain() {
+    offeredAt = context.now();
   }
 
   boolean pulling() {
@@ -100,7 +107,7 @@ final class SnapshotReceiver {
 
   void tick() {
     long now = context.now();
-    if (writes == 0 && now - progressAt >= 2 * SnapshotSender.IDLE_MILLIS) {
+    if (writes == 0 && now - Math.max(progressAt, offeredAt) >= 2 * SnapshotSender.IDLE_MILLIS) {
       abandon();
     } else if (now - Math.max(progressAt, retriedAt) >= RETRY_MILLIS) {
       retriedAt = now;

@@ -16,6 +16,9 @@ final class SnapshotSender {
   /** An export that nobody pulls for this long is given up. */
   static final long IDLE_MILLIS = 5000;
 
+  /** It waits this long for its own store, which verifies a whole table before giving any of it. */
+  private static final long READ_MILLIS = 600_000;
+
   /** Pulls beyond this many reads at once are dropped, and asked for again. */
   private static final int MAX_READS = 8;
 
@@ -65,7 +68,7 @@ final class SnapshotSender {
   /** Repeats an offer that may have been lost. Returns false once it has given up. */
   boolean tick() {
     long idle = context.now() - activeAt;
-    if (export != null && idle >= IDLE_MILLIS) {
+    if (export != null && idle >= (reads > 0 ? READ_MILLIS : IDLE_MILLIS)) {
       close();
     } else if (export != null && idle >= Timing.TICK) {
       offer(export);
@@ -95,6 +98,7 @@ final class SnapshotSender {
         chunkLength(parts.get(pull.part()), pull.offset()),
         bytes -> {
           reads--;
+          activeAt = context.now();
           if (bytes == null) {
             close();
           } else if (!closed) {

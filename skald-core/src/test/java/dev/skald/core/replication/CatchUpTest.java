@@ -38,6 +38,21 @@ class CatchUpTest {
     assertThat(group.run(2).log.lastIndex()).isGreaterThan(10_000);
   }
 
+  @Test
+  void aSnapshotIsSentThoughItsFirstReadTakesLong() {
+    group.checkpointEvery = 5;
+    group.retainedEntries = 0;
+    group.pinnedEntries = 0;
+    group.machine(0).verifyMicros = 30_000_000;
+    group.isolate(2);
+    group.commit(600, 8);
+    group.heal();
+
+    group.await(35_000, group::level);
+
+    assertThat(group.restores).isOne();
+  }
+
   private void commitFor(int millis) {
     for (int i = 0; i < millis / 50; i++) {
       group.commit(1, 8);

@@ -15,6 +15,10 @@ final class Machine {
   MemoryLog.Contents logged = MemoryLog.Contents.formatted();
   MemoryStore.Contents stored = MemoryStore.Contents.EMPTY;
   int diskMicros = 300;
+
+  /** How long an export takes to give its first chunk, as it first verifies the table. */
+  long verifyMicros;
+
   boolean diskFull;
   boolean diskStuck;
   long unreadable = -1;

@@ -63,6 +63,7 @@ final class MemoryStore extends PartialStore {
   }
 
   private final class Files implements Export {
+    private final long verifiedAt = run.group.micros() + run.machine.verifyMicros;
     private final Contents contents;
     private final List<byte[]> files;
 
@@ -87,7 +88,12 @@ final class MemoryStore extends PartialStore {
     @Override
     public void read(int part, long offset, int length, Consumer<byte[]> done) {
       byte[] bytes = Arrays.copyOfRange(files.get(part), (int) offset, (int) offset + length);
-      run.afterDisk(() -> done.accept(run.group.mishap() ? null : bytes));
+      Runnable read = () -> run.afterDisk(() -> done.accept(run.group.mishap() ? null : bytes));
+      if (run.group.micros() < verifiedAt) {
+        run.group.at(verifiedAt, read);
+      } else {
+        read.run();
+      }
     }
 
     @Override
