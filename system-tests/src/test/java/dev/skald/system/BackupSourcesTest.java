@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.model.wire.Format;
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,6 +107,26 @@ class BackupSourcesTest {
       assertThat(Cli.run(job).err()).as("with as many cuts").contains("founded again");
       assertThat(Folders.names(backups.resolve("backups"))).isEqualTo(saved);
     }
+  }
+
+  @Test
+  void aRestoreThatFailsLeavesWhatAnotherHasMadeMeanwhile() throws Exception {
+    Path backups = temp.resolve("backups");
+    Path list = Files.createDirectories(backups.resolve("backups")).resolve("slow.json");
+    assertThat(new ProcessBuilder("mkfifo", list.toString()).start().waitFor()).isZero();
+    Path dir = Files.createDirectory(temp.resolve("restored"));
+    CompletableFuture<Cli> slow =
+        CompletableFuture.supplyAsync(
+            () -> Cli.run("restore", "--from", backups, "--dir", dir),
+            task -> Thread.ofPlatform().start(task));
+
+    try (OutputStream pipe = Files.newOutputStream(list)) { // It opens once the restore reads.
+      Files.writeString(dir.resolve("cluster.json"), "another's");
+      pipe.write('?');
+    }
+
+    assertThat(slow.join().err()).contains("damaged");
+    assertThat(dir.resolve("cluster.json")).exists();
   }
 
   private RealCluster bank() throws Exception {

@@ -47,6 +47,9 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RestoreCommand extends FolderCommand {
+  /** Is in {@code dir} while a restore works there. */
+  private static final String CLAIM = "restore.lock";
+
   private final Example example;
 
   /** Exactly one is given. */
@@ -104,6 +107,8 @@ public final class RestoreCommand extends FolderCommand {
 
   private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
 
+  private boolean ownsDir;
+
   public RestoreCommand(Example example) {
     this.example = example;
   }
@@ -121,12 +126,13 @@ public final class RestoreCommand extends FolderCommand {
     try {
       Restored restored =
           source.copy != null ? fromCopy(source.copy) : fromBackup(requireNonNull(source.backups));
+      Files.delete(dir.resolve(CLAIM));
       whole = true;
       report(restored.what(), restored.cluster());
     } catch (StorageException | DamagedException e) {
       throw new IOException(e.getMessage(), e);
     } finally {
-      if (!whole) {
+      if (ownsDir && !whole) {
         removeContents(); // Half a cluster must not be started by mistake.
       }
     }
@@ -197,7 +203,7 @@ public final class RestoreCommand extends FolderCommand {
   }
 
   private Restored fromCopy(Path copy) throws IOException, InterruptedException {
-    Path work = Folders.create(dir).resolve("backup-of-copy");
+    Path work = claimDir().resolve("backup-of-copy");
     ClusterFile cluster;
     try (BackupFolder folder = BackupFolder.forWriting(work)) {
       cluster = restoreHere(Copies.backUp(copy, folder, work.resolve("nodes")), folder);
@@ -254,8 +260,27 @@ public final class RestoreCommand extends FolderCommand {
 
   private void requireEmpty() throws IOException {
     if (!contents().isEmpty()) {
-      throw new ConfigException(dir + " is not empty; restore into a new folder");
+      throw notEmpty();
     }
+  }
+
+  /** Makes {@code dir} this run's own, unless another has taken it since it was found empty. */
+  private Path claimDir() throws IOException {
+    if (!ownsDir) {
+      Path claim = Folders.create(dir).resolve(CLAIM);
+      if (!claim.toFile().createNewFile()) {
+        throw notEmpty();
+      } else if (contents().size() > 1) {
+        Files.delete(claim);
+        throw notEmpty();
+      }
+      ownsDir = true;
+    }
+    return dir;
+  }
+
+  private ConfigException notEmpty() {
+    return new ConfigException(dir + " is not empty; restore into a new folder");
   }
 
   private void removeContents() throws IOException {
@@ -276,7 +301,7 @@ public final class RestoreCommand extends FolderCommand {
   /** Writes all of the new cluster but its data and {@code cluster.json}. */
   private ClusterFile prepare(BackupStore.Contents backup, BackupStore store) throws IOException {
     BackupStore.Origin origin = backup.origin();
-    Path code = Folders.create(dir).toRealPath().resolve("code-from-backup");
+    Path code = claimDir().toRealPath().resolve("code-from-backup");
     if (!sameHosts && options.changesAppOf(origin)) {
       changes.add(Restores.Change.HOSTS);
     }
