@@ -1,5 +1,7 @@
 package dev.skald.node.storage.folder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +37,7 @@ public final class FoundingFile {
 
   private FoundingFile(Path file) throws IOException {
     this.file = file;
-    state = State.parse(Folders.exists(file) ? Files.readString(file) : "");
+    state = State.parse(Folders.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "");
   }
 
   /** Call it before the folder is opened. */

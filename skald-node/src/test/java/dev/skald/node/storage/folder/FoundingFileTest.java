@@ -37,6 +37,14 @@ class FoundingFileTest {
   }
 
   @Test
+  void aByteThatIsNotTextDoesNotStopAStart() throws IOException {
+    start("a").joined();
+    Files.write(temp.resolve("a/founding"), new byte[] {'\n', (byte) 0xE1, '\n'});
+
+    assertThat(start("a").unfounded()).isFalse();
+  }
+
+  @Test
   void aLateTicketDeletesNothingThatTheFolderHasTakenFromItsPeers() throws IOException {
     String ticket = start("a").state().id();
     Path data = Files.createFile(temp.resolve("a/stores/copied"));
