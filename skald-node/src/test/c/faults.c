@@ -3,6 +3,7 @@
 //   /skald-fault/arm/SKIP/COUNT/ERRNO/KIND  lets SKIP operations of that kind (or "any") pass, and fails the next COUNT
 //   /skald-fault/again/GAP                  also fails one more, after GAP others have passed
 //   /skald-fault/seen/N                     succeeds if at least N have been made since then
+// An ERRNO of 0 ends the process instead, with status 9.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -26,6 +27,7 @@ static int fails(const char *kind, const char *path) {
   long number = seen++;
   if (number != again && (number < skip || number >= skip + count)) return 0;
   fprintf(stderr, "failing %s of %s\n", kind, path);
+  if (!error) _exit(9);
   errno = error;
   return 1;
 }

@@ -54,18 +54,26 @@ final class FileFaults {
   }
 
   /**
-   * Takes a folder, and then "full", "new", "pairs" with a range of syncs, or "sweep" with a seed
-   * and the step between failed calls.
+   * Takes a folder, and then "fill", "die" with a number of calls, "full", "new", "pairs" with a
+   * range of syncs, or "sweep" with a seed and the step between failed calls.
    */
   public static void main(String[] args) throws IOException {
     Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> fail(failure));
     Path data = Path.of(args[0], "data");
+    if (args[1].equals("die")) {
+      new FileFaults(data).goOnUntilKilled(Integer.parseInt(args[2]));
+      return;
+    }
     NodeStorage.format(data, "c", 0, List.of());
     FileFaults first = new FileFaults(data);
-    first.overlapping = args[1].equals("pairs");
+    first.overlapping = List.of("pairs", "fill").contains(args[1]);
     first.start();
     for (int round = 0; round < FIRST_ROUNDS; round++) {
       first.commit();
+    }
+    if (args[1].equals("fill")) {
+      first.storage.close();
+      return;
     }
     if (args[1].equals("full")) {
       first.runOutOfRoomTwice();
@@ -149,6 +157,24 @@ final class FileFaults {
         run.storage.close();
       }
     }
+  }
+
+  /** Recovers, erases, merges and expires, and finds the rows that the folder was filled with. */
+  private void goOnUntilKilled(int calls) {
+    arm(calls, 1, 0, "any");
+    start();
+    store.upkeep.erase();
+    store.expire(2 * EXPIRY);
+    index = store.position().index();
+    assertThat(index).isBetween((long) FIRST_ROUNDS, log.lastIndex());
+    for (long round = 1; round <= index; round++) {
+      model.put(journalKey(1, round), value(Store.NEVER, 100));
+      model.put(key(2, round), value(100 * EXPIRY, 20)).put(key(4, round), value(round, 100));
+    }
+    commit();
+    check(store);
+    checkLog();
+    storage.close();
   }
 
   private static void arm(int skip, int count, int error, String kind) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
  * -Dfaults.seed=N} for other errors and bursts.
  */
 class FileFaultsTest {
+  /** The status with which faults.c ends a process. */
+  private static final int KILLED = 9;
+
   @TempDir static Path tools;
   @TempDir Path temp;
 
@@ -66,7 +70,24 @@ class FileFaultsTest {
     run(10, "pairs", 0, Integer.getInteger("faults.pairs", 4));
   }
 
-  private void run(int minutes, Object... args) throws Exception {
+  /** Give {@code -Dfaults.killEvery=1} to die at each operation in turn. */
+  @Test
+  void norDoTwoDeathsInARow() throws Exception {
+    int every = Integer.getInteger("faults.killEvery", 400);
+    for (int calls = every / 2; ; calls += every) {
+      Folders.delete(temp.resolve("data"));
+      run(2, "fill");
+      boolean killed = run(2, "die", calls) == KILLED;
+      run(2, "die", calls);
+      assertThat(run(2, "die", Integer.MAX_VALUE)).isZero();
+      if (!killed) {
+        assertThat(calls).as("the calls that were reached").isGreaterThan(200);
+        return;
+      }
+    }
+  }
+
+  private int run(int minutes, Object... args) throws Exception {
     Path root = temp.toRealPath();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -84,9 +105,12 @@ class FileFaultsTest {
             root.resolve(args[0].equals("pairs") ? "data/stores" : "data").toString());
     Process process = builder.start();
     try {
-      boolean well = process.waitFor(minutes, TimeUnit.MINUTES) && process.exitValue() == 0;
+      boolean well =
+          process.waitFor(minutes, TimeUnit.MINUTES)
+              && List.of(0, KILLED).contains(process.exitValue());
       String output = Files.readString(log);
       assertThat(well).as(output.substring(Math.max(0, output.lastIndexOf("Trial ")))).isTrue();
+      return process.exitValue();
     } finally {
       process.destroyForcibly().waitFor();
     }
