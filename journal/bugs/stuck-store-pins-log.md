@@ -16,6 +16,6 @@ A larger frame would only have moved that limit. A new kind of record, the copy,
 Entries are then no longer in the order of their segments. Each opening lists every run of them in the segment before, and recovery drops whatever precedes a gap. We missed that one reader also assumed
 rising offsets within a segment, which `LogRecoveryTest` found at once.
 
-**What remains.** After a restart, the eraser may no longer know of a relocation, so it may report those entries' data as erased up to two passes early. They still go once the store has them.
+**What remained.** After a restart, the eraser [no longer knew of a relocation](restart-forgets-relocation.md).
 
 **Tests.** `SharedLogTest.aStoreThatCantBeWrittenKeepsItsEntriesWithoutTheRestOfTheLog` and `evenIfItLacksVeryMany`, and `LogRecoveryTest.norDoesThatOfAStuckStoresEntries`.

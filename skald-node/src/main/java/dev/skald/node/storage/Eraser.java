@@ -2,13 +2,13 @@ package dev.skald.node.storage;
 
 import dev.skald.core.log.WriteAheadLog;
 import dev.skald.node.storage.folder.DataFolder;
-import dev.skald.node.storage.folder.Folders;
 import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +27,9 @@ final class Eraser {
   private static final long LONGEST_FIRST_WAIT_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
 
+  /** Says that data of any age may be left. Unlike 0, which means not yet known, it alerts. */
+  private static final long NOTHING_ERASED = 1000;
+
   /**
    * When a pass began, in epoch milliseconds, and the last of the log's segments that it closed.
    */
@@ -37,11 +40,21 @@ final class Eraser {
   private final Collection<RocksStore> stores;
   private final RocksSettings settings;
   private final StorageThreads threads;
+  private final StrayCopies strays;
   private final long period;
   private Pass last;
 
   /** Whether the last pass found a store with rows that a split has given to another. */
   private boolean sweeping;
+
+  /**
+   * Whether an earlier process made the last pass. It may then have relocated entries out of the
+   * segments that it had closed, which the log does not remember.
+   */
+  private boolean inherited = true;
+
+  /** How far the log and the open stores have been erased. */
+  private long reached;
 
   private volatile long erasedBefore;
 
@@ -58,6 +71,7 @@ final class Eraser {
     this.settings = settings;
     this.threads = threads;
     period = settings.limits.erasePeriodMillis();
+    strays = new StrayCopies(folder);
     last = load();
   }
 
@@ -65,6 +79,7 @@ final class Eraser {
   void start(boolean isNew) {
     if (isNew && last.time() == 0) {
       last = new Pass(System.currentTimeMillis(), 0);
+      inherited = false;
       save();
     }
     threads.pool("erase", 1).execute(this::run);
@@ -104,16 +119,19 @@ final class Eraser {
       return;
     }
     save();
-    if (complete && !sweeping) {
-      erasedBefore =
+    long strayFrom = oldestStray(began);
+    if (complete && !sweeping && !inherited) {
+      reached =
           stores.stream()
               .mapToLong(store -> store.upkeep.oldestKeptUntil())
               .reduce(before.time(), Math::min);
     }
+    inherited = false;
+    erasedBefore =
+        strayFrom == 0 ? Math.min(reached, NOTHING_ERASED) : Math.min(reached, strayFrom);
     if (!complete || (sweeping && wasSweeping) || System.currentTimeMillis() - began > period) {
       LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");
     }
-    warnOfDamagedFiles();
   }
 
   private boolean eraseStores() {
@@ -139,17 +157,32 @@ final class Eraser {
     return true;
   }
 
-  /** They are never deleted unasked, since they may be all that is left of some data. */
-  private void warnOfDamagedFiles() {
-    for (Path parent : List.of(folder.log(), folder.stores())) {
-      try {
-        if (Folders.names(parent).stream().anyMatch(name -> name.endsWith(".damaged"))) {
-          LOG.warn("{}/*.damaged may hold deleted data, and must be deleted by hand.", parent);
-        }
-      } catch (IOException e) {
-        LOG.debug("{} can't be listed", parent, e);
-      }
+  /**
+   * The time from which {@link StrayCopies} may hold deleted data. None is deleted here, since it
+   * is either in use or may be all that is left of some data.
+   */
+  private long oldestStray(long now) {
+    Map<Path, Long> found;
+    try {
+      found = strays.find(stores.stream().map(RocksStore::path).toList(), reached);
+    } catch (IOException e) {
+      LOG.warn("Erasure is behind, since the data folder can't be listed: {}", e.toString());
+      return erasedBefore;
     }
+    List<Path> overdue =
+        found.entrySet().stream()
+            .filter(
+                copy ->
+                    reached > 0 && now - copy.getValue() > settings.limits.eraseWithin().toMillis())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!overdue.isEmpty()) {
+      LOG.warn(
+          "Erasure is behind, since {} may hold deleted data. What is in scratch goes when its backup"
+              + " or snapshot ends. Only you delete what is damaged or set aside.",
+          overdue);
+    }
+    return found.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** The record keeps restarts from putting passes off. Without one, the first is due at once. */

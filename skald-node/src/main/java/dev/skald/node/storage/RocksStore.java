@@ -140,7 +140,7 @@ final class RocksStore implements Store {
 
   @Override
   public Import beginImport(List<Part> parts) {
-    return new Arriving(new SnapshotImport(folder.newScratchPath(), parts));
+    return new Arriving(new SnapshotImport(folder.newSnapshotPath(), parts));
   }
 
   @Override
@@ -193,6 +193,10 @@ final class RocksStore implements Store {
   @Override
   public @Nullable String trouble() {
     return trouble;
+  }
+
+  Path path() {
+    return folder.path;
   }
 
   List<Path> tables() {
@@ -289,7 +293,7 @@ final class RocksStore implements Store {
   }
 
   private @Nullable Export tryExport() {
-    Path path = folder.newScratchPath();
+    Path path = folder.newSnapshotPath();
     try {
       SnapshotExport export = new SnapshotExport(live.forWriting(), path, exportSource);
       requireWhole(export);

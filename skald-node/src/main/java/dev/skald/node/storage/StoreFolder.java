@@ -18,6 +18,9 @@ final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
   private static final AtomicLong SCRATCH_NAMES = new AtomicLong();
 
+  /** Ends the name of a whole copy of a store, in the scratch folder. */
+  static final String SNAPSHOT = "-snapshot";
+
   final Path path;
   private final Path scratch;
   private final String name;
@@ -48,6 +51,11 @@ final class StoreFolder {
       LOG.debug("{} can't be made again", scratch, e); // Using the path will say why.
     }
     return scratch.resolve(name + "-" + SCRATCH_NAMES.incrementAndGet());
+  }
+
+  /** The same for a whole copy of a store, which may stay for long. */
+  Path newSnapshotPath() {
+    return Path.of(newScratchPath() + SNAPSHOT);
   }
 
   /** Commits to a complete, synced folder as the next contents. A crash can't undo this. */

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 /** What has been deleted, replaced or has expired must leave every file of the data folder. */
@@ -207,6 +209,39 @@ class ErasureTest {
   }
 
   @Test
+  void norWhatASnapshotStillLinksTo() {
+    save(new Rows().put(key(4, 1), secret(0)));
+    List<Store.Export> exports = new ArrayList<>();
+    store.export(exports::add);
+    loop.runUntil(() -> !exports.isEmpty());
+    save(new Rows().put(key(4, 1), null));
+    long deleted = System.currentTimeMillis();
+    assertThat(erasedAfterTwoPasses()).isLessThan(deleted);
+
+    exports.getFirst().close();
+    await(() -> erasedAfterTwoPasses() >= deleted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"set-aside-1", "stores/0.damaged", "stores/7", "log/1.log.damaged", "scratch/7-1"})
+  void norWhatIsLeftInTheFolderForAnyOtherReason(String name) throws IOException {
+    long deleted = System.currentTimeMillis();
+    Files.createDirectory(data.resolve(name));
+    assertThat(erasedAfterTwoPasses()).isPositive().isLessThan(deleted);
+
+    Files.delete(data.resolve(name));
+    assertThat(erasedAfterTwoPasses()).isGreaterThanOrEqualTo(deleted);
+  }
+
+  private long erasedAfterTwoPasses() {
+    log.trim(log.lastIndex(), 0);
+    storage.eraser.pass();
+    storage.eraser.pass();
+    return storage.erasedBefore();
+  }
+
+  @Test
   void norIsAKeyThatIsKeptPastItsExpiry() {
     store.keepFrom(0); // As a replica does until it knows its shard's retention.
     save(new Rows().put(key(2, 1), secret(LATER)));
@@ -256,6 +291,9 @@ class ErasureTest {
     assertThat(filesWithSecret()).isNotEmpty();
     storage.eraser.pass();
     assertThat(filesWithSecret()).isEmpty();
+    // The earlier process may have relocated entries into a segment that only this pass closed.
+    assertThat(storage.erasedBefore()).isZero();
+    storage.eraser.pass();
     assertThat(storage.erasedBefore()).isPositive();
     append(Rows.value(1, 100));
     restart();

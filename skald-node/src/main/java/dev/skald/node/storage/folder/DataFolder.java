@@ -109,6 +109,14 @@ public final class DataFolder implements AutoCloseable {
     return List.of(log(), stores(), map(), history(), erasure(), runningWork());
   }
 
+  /** The folders that {@link SetAside} has made. */
+  public List<Path> setAside() throws IOException {
+    return Folders.names(root).stream()
+        .filter(name -> name.startsWith(SetAside.PREFIX))
+        .map(root::resolve)
+        .toList();
+  }
+
   /** When the {@code Eraser} last made a pass. */
   public Path erasure() {
     return root.resolve("erasure");

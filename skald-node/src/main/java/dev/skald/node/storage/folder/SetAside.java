@@ -7,6 +7,8 @@ import org.slf4j.LoggerFactory;
 
 /** Empties the folder of a node that was assumed lost, and keeps what it had for an operator. */
 final class SetAside {
+  static final String PREFIX = "set-aside";
+
   private static final Logger LOG = LoggerFactory.getLogger(SetAside.class);
 
   private SetAside() {}
@@ -17,7 +19,7 @@ final class SetAside {
     if (!Folders.exists(next)) {
       return;
     }
-    Path draft = next.resolveSibling("set-aside.new");
+    Path draft = next.resolveSibling(PREFIX + ".new");
     Folders.createPrivate(draft);
     for (Path part : folder.replicaData()) {
       if (Folders.exists(part)) {
@@ -25,10 +27,10 @@ final class SetAside {
       }
     }
     int number = 1;
-    while (Folders.exists(draft.resolveSibling("set-aside-" + number))) {
+    while (Folders.exists(draft.resolveSibling(PREFIX + "-" + number))) {
       number++;
     }
-    Path kept = draft.resolveSibling("set-aside-" + number);
+    Path kept = draft.resolveSibling(PREFIX + "-" + number);
     Folders.move(draft, kept);
     Folders.move(next, folder.history());
     LOG.warn(
