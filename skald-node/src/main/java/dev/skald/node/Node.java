@@ -23,6 +23,7 @@ import dev.skald.node.outbound.HttpCaller;
 import dev.skald.node.peer.FrameSink;
 import dev.skald.node.peer.PeerQueries;
 import dev.skald.node.peer.Transport;
+import dev.skald.node.security.CertificateWatch;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
@@ -36,6 +37,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -115,10 +117,14 @@ final class Node {
     CompletableFuture<Metrics> meters =
         meanwhile(() -> new Metrics(() -> resultOf(catalog).measures()));
     cleanUp.push(() -> meters.join().close());
-    Tls.checkPeerCertificate(config); // Before an empty data folder is claimed for this identity.
+    if (!alone(config)) {
+      // Before an empty data folder is claimed for this identity.
+      Tls.checkPeerCertificate(config);
+    }
     Backups.checkSecrets(config);
     new RestoringMark(config).requireNotHalfDone();
-    CompletableFuture<Tls.Peers> peers = meanwhile(() -> Tls.peers(config));
+    CompletableFuture<Optional<Tls.Peers>> peers =
+        meanwhile(() -> alone(config) ? Optional.empty() : Optional.of(Tls.peers(config)));
     HostNames.await(http.listen());
     if (!alone(config)) {
       HostNames.await(config.peer().listen());
@@ -126,8 +132,9 @@ final class Node {
     founding = new Founding(this, config);
     NodeStorage storage = openStorage(config);
     cleanUp.push(storage::close);
-    Tls.Peers peerTls = resultOf(peers);
+    Tls.Peers peerTls = resultOf(peers).orElse(null);
     SslContext clientTls = http.tls() == null ? null : Tls.clients(http.tls());
+    CertificateWatch certificates = new CertificateWatch(config, !alone(config));
     metrics = resultOf(meters);
     Observer observer = metrics;
     if (config.traces() != null) {
@@ -201,8 +208,8 @@ final class Node {
     reactors.forEach(r -> loops.get(r.index()).start(host.worker(r.index())));
     starts.forEach(Future::syncUninterruptibly);
     uri = listen(transport);
-    cleanUp.push(keepHouse(peerTls.expires(), views.cluster)::shutdownNow);
-    addMeters(transport.counters(), peerTls.expires());
+    cleanUp.push(keepHouse(certificates, views.cluster)::shutdownNow);
+    addMeters(transport.counters(), certificates);
     metrics.gauge("skald.erased.before.seconds", () -> storage.erasedBefore() / 1000);
     metrics.gauge("skald.erase.within.seconds", config.eraseWithin()::toSeconds);
     if (training) {
@@ -326,7 +333,7 @@ final class Node {
   }
 
   /** Its thread is the one that keeps the process alive until the node is closed. */
-  private ScheduledExecutorService keepHouse(Instant certificateEnd, ClusterView view) {
+  private ScheduledExecutorService keepHouse(CertificateWatch certificates, ClusterView view) {
     ScheduledExecutorService chores =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("skald-chores").daemon(false).factory());
@@ -340,25 +347,20 @@ final class Node {
         trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
-        () -> {
-          if (Duration.between(Instant.now(), certificateEnd).toDays() < 90) {
-            LOG.warn("This node's certificate ends at {}; renew it and restart", certificateEnd);
-          }
-        },
-        0,
-        1,
-        TimeUnit.DAYS);
+        () -> certificates.warnings(Instant.now()).forEach(LOG::warn), 0, 1, TimeUnit.DAYS);
     return chores;
   }
 
-  private void addMeters(Transport.Counters peers, Instant certificateEnd) {
+  private void addMeters(Transport.Counters peers, CertificateWatch certificates) {
     metrics.gauge("skald.shards", () -> host.clusterMap().topology().shards().size());
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
     metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
     metrics.gauge("skald.steady", () -> steady() ? 1 : 0);
     metrics.gauge("skald.http.connections", server::connections);
     metrics.gauge("skald.http.open.requests", server::openRequests);
-    metrics.gauge("skald.certificate.expiry.seconds", certificateEnd::getEpochSecond);
+    certificates
+        .firstEnd()
+        .ifPresent(end -> metrics.gauge("skald.certificate.expiry.seconds", () -> end));
     metrics.counter("skald.abandoned.threads", this::abandonedThreads);
     metrics.counter("skald.loop.rounds", () -> reactors.stream().mapToLong(Reactor::rounds).sum());
     metrics.counter("skald.peer.sent.bytes", peers.bytesSent()::sum);

@@ -157,6 +157,7 @@ public class SkaldTest {
           .isInstanceOf(ConfigException.class)
           .hasMessageContaining("Can't listen for clients");
     }
+    Files.delete(dir.resolve("n1/node.crt")); // It has no peers, so this may as well have expired.
     try (Skald again = Skald.embedded(APP, dir, 0)) {
       Files.writeString(dir.resolve("n1/admin.tokens"), "a-new-token-0123456789");
       eventually(() -> assertThat(again.adminToken()).isEqualTo("a-new-token-0123456789"));

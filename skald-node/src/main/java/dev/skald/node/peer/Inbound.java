@@ -24,7 +24,7 @@ final class Inbound extends Connection {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       NodeName far =
           NodeName.ofPeer(context.pipeline().get(SslHandler.class).engine().getSession());
-      NodeName self = transport.tls.self();
+      NodeName self = transport.tls().self();
       if (!far.cluster().equals(self.cluster())
           || far.number() == self.number()
           || far.number() < 0) {

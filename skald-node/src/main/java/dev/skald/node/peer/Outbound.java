@@ -82,7 +82,7 @@ final class Outbound extends Connection implements HandshakeLimit.Waiter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     context.writeAndFlush(PeerAcceptor.preface(port.loop.index()));
-    SslHandler tls = transport.tls.dialing().newHandler(context.alloc());
+    SslHandler tls = transport.tls().dialing().newHandler(context.alloc());
     tls.setHandshakeTimeoutMillis(0);
     context.pipeline().addFirst(tls);
   }
@@ -94,7 +94,7 @@ final class Outbound extends Connection implements HandshakeLimit.Waiter {
       NodeName far =
           NodeName.ofPeer(context.pipeline().get(SslHandler.class).engine().getSession());
       port.dials.ended(this);
-      if (!far.cluster().equals(transport.tls.self().cluster()) || far.number() != node) {
+      if (!far.cluster().equals(transport.tls().self().cluster()) || far.number() != node) {
         fail("that address belongs to " + far);
       } else if (!closed) {
         authenticated(node);

@@ -83,7 +83,7 @@ final class PeerAcceptor {
       if (!channel.isActive()) {
         return false;
       }
-      SslHandler tls = transport.tls.accepting().newHandler(channel.alloc());
+      SslHandler tls = transport.tls().accepting().newHandler(channel.alloc());
       channel
           .pipeline()
           .remove(preface)

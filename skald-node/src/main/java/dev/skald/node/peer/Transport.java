@@ -1,5 +1,7 @@
 package dev.skald.node.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.Reactor;
@@ -14,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +37,7 @@ public final class Transport {
   final long run = new SecureRandom().nextLong() | 1;
 
   final NodeConfig config;
-  final Tls.Peers tls;
+  private final Tls.@Nullable Peers tls;
   final FrameSink sink;
   final List<LoopTransport> ports;
 
@@ -50,7 +53,7 @@ public final class Transport {
   public Transport(
       NodeConfig config,
       ClusterMap clusterMap,
-      Tls.Peers tls,
+      Tls.@Nullable Peers tls,
       List<Reactor> loops,
       FrameSink sink) {
     this.config = config;
@@ -111,5 +114,9 @@ public final class Transport {
     if (lastWarning.remove(node) != null) {
       LOG.info("Reached {}", member(node).name());
     }
+  }
+
+  Tls.Peers tls() {
+    return requireNonNull(tls, "a lone node has no peers");
   }
 }

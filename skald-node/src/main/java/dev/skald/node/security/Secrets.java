@@ -1,6 +1,5 @@
 package dev.skald.node.security;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.node.storage.folder.Folders;
@@ -12,10 +11,8 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.Set;
 
 /** Makes secrets, and keeps their files private. */
@@ -33,34 +30,18 @@ public final class Secrets {
    * keeps its owner, its group and their permissions, and a symbolic link stays one.
    */
   public static void write(Path file, String text) throws IOException {
-    write(Map.of(file, text));
-  }
-
-  /** For files that belong together: none is replaced until all are on disk, then all at once. */
-  public static void write(Map<Path, String> texts) throws IOException {
-    Map<Path, Path> targets = new HashMap<>();
+    boolean replacing = Files.exists(file);
+    Path target = replacing ? file.toRealPath() : file.toAbsolutePath();
+    Path fresh = Files.createTempFile(target.getParent(), "new", null);
     try {
-      for (Map.Entry<Path, String> text : texts.entrySet()) {
-        boolean replacing = Files.exists(text.getKey());
-        Path target = replacing ? text.getKey().toRealPath() : text.getKey().toAbsolutePath();
-        Path fresh = Files.createTempFile(target.getParent(), "new", null);
-        targets.put(fresh, target);
-        Files.writeString(fresh, text.getValue(), WRITE);
-        if (replacing) {
-          giveAccess(fresh, Files.readAttributes(target, PosixFileAttributes.class));
-        }
-        Folders.sync(fresh);
+      Files.writeString(fresh, text, WRITE);
+      if (replacing) {
+        giveAccess(fresh, Files.readAttributes(target, PosixFileAttributes.class));
       }
-      for (Map.Entry<Path, Path> move : targets.entrySet()) {
-        Files.move(move.getKey(), move.getValue(), ATOMIC_MOVE);
-      }
-      for (Path target : targets.values()) {
-        Folders.sync(target.resolveSibling("."));
-      }
+      Folders.sync(fresh);
+      Folders.move(fresh, target);
     } finally {
-      for (Path fresh : targets.keySet()) {
-        Files.deleteIfExists(fresh);
-      }
+      Files.deleteIfExists(fresh);
     }
   }
 

@@ -12,33 +12,24 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.InvalidKeyException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.time.Instant;
-import java.util.Base64;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /** TLS from a node's files. Netty uses BoringSSL where its library loads, and else the JDK's. */
 public final class Tls {
-  /** Mutual TLS within one cluster, and when this node's certificate runs out. */
-  public record Peers(NodeName self, SslContext dialing, SslContext accepting, Instant expires) {}
+  /** Mutual TLS within one cluster. */
+  public record Peers(NodeName self, SslContext dialing, SslContext accepting) {}
 
   /**
    * It exists only in memory. The default type would spend 0.2 s deriving keys from no password.
    */
   private static final String KEY_STORE = "JKS";
-
-  private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-");
 
   private Tls() {}
 
@@ -64,36 +55,33 @@ public final class Tls {
   public static Peers peers(NodeConfig config) {
     Identity identity = config.peer().identity();
     X509Certificate authority = certificate(config.peer().authority());
-    X509Certificate own = certificate(identity.certificate());
+    KeyedCertificate own = read(identity);
     try {
-      PrivateKey key = peerKey(identity.key(), own.getPublicKey().getAlgorithm());
       return new Peers(
           NodeName.of(config),
           SslContextBuilder.forClient()
-              .keyManager(key, own)
+              .keyManager(own.key(), own.chain().getFirst())
               .keyStoreType(KEY_STORE)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null) // The link checks the NodeName instead.
               .protocols("TLSv1.3")
               .build(),
-          SslContextBuilder.forServer(key, own)
+          SslContextBuilder.forServer(own.key(), own.chain().getFirst())
               .keyStoreType(KEY_STORE)
               .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
-              .build(),
-          own.getNotAfter().toInstant());
-    } catch (GeneralSecurityException | SSLException | IllegalArgumentException e) {
+              .build());
+    } catch (SSLException | IllegalArgumentException e) {
       throw unusable(identity, e);
     }
   }
 
   /** For the HTTP API. */
   public static SslContext clients(Identity identity) {
+    KeyedCertificate own = read(identity);
     try {
-      return SslContextBuilder.forServer(
-              pem(TextFiles.read(identity.certificate())),
-              pem(TextFiles.readSecret(identity.key())))
+      return SslContextBuilder.forServer(own.key(), own.chain())
           .keyStoreType(KEY_STORE)
           .protocols("TLSv1.3", "TLSv1.2")
           .applicationProtocolConfig(
@@ -118,14 +106,15 @@ public final class Tls {
     }
   }
 
-  /** Netty would read it with Bouncy Castle, whose 800 signed classes take 0.4 s to load. */
-  private static PrivateKey peerKey(Path file, String algorithm) throws GeneralSecurityException {
-    Matcher body = PKCS8.matcher(TextFiles.readSecret(file));
-    if (!body.find()) {
-      throw new InvalidKeyException("the key is not in PKCS #8 form (BEGIN PRIVATE KEY)");
+  static KeyedCertificate read(Identity identity) {
+    try {
+      return KeyedCertificate.read(identity);
+    } catch (GeneralSecurityException
+        | IOException
+        | IllegalArgumentException
+        | IllegalStateException e) {
+      throw unusable(identity, e);
     }
-    return KeyFactory.getInstance(algorithm)
-        .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body.group(1))));
   }
 
   private static InputStream pem(String text) {

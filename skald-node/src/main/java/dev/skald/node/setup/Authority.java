@@ -24,7 +24,6 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import java.util.Map;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -132,12 +131,17 @@ final class Authority {
       var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
       String signed = pem("CERTIFICATE", certificate.build(signer).getEncoded());
       String key = pem("PRIVATE KEY", itsKey.getEncoded());
+      // Until the certificate has been replaced, the key's file has both keys. So whenever this
+      // stops, a node finds the key of whichever certificate it has.
+      String oldKeys = Files.exists(files.key()) ? TextFiles.read(files.key()) + "\n" : "";
+      Secrets.write(files.key(), oldKeys + key);
       if (Files.exists(files.certificate())) {
-        // A node starts only with both files old or both new.
-        Secrets.write(Map.of(files.key(), key, files.certificate(), signed));
+        Secrets.write(files.certificate(), signed);
       } else {
-        Secrets.write(files.key(), key);
         Folders.sync(Files.writeString(files.certificate(), signed)); // Anyone may read it.
+      }
+      if (!oldKeys.isEmpty()) {
+        Secrets.write(files.key(), key);
       }
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);

@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.skald.node.config.NodeConfig;
-import dev.skald.node.security.Secrets;
+import dev.skald.node.security.CertificateWatch;
+import dev.skald.node.security.NodeName;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import java.io.IOException;
@@ -15,11 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -153,14 +155,49 @@ class ClusterSetupTest {
   }
 
   @Test
-  void aKeyStaysIfItsCertificateCannotBeWritten() throws IOException {
-    Path key = Files.writeString(dir.resolve("a.key"), "old");
-    var texts = new TreeMap<>(Map.of(key, "new", dir.resolve("missing/a.crt"), "new"));
+  void aRenewalThatStopsBeforeItsCertificateIsWrittenLeavesAWorkingPair() throws IOException {
+    NodeConfig config =
+        NodeConfig.load(ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config());
+    Path key = config.peer().identity().key();
+    Authority authority = Authority.load(dir.resolve(ClusterSetup.AUTHORITY));
+    var unwritable = new NodeConfig.Identity(dir.resolve("missing/node.crt"), key);
 
-    assertThatThrownBy(() -> Secrets.write(texts)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> authority.issue(NodeName.of(config), "a.example", unwritable))
+        .isInstanceOf(IOException.class);
+    assertThat(Tls.peers(config).self().name()).isEqualTo("n1");
 
-    assertThat(key).hasContent("old");
-    assertThat(dir).isDirectoryNotContaining("glob:**.tmp");
+    ClusterSetup.renewCertificates(dir, List.of("n1"));
+    assertThat(key).content().containsOnlyOnce("BEGIN");
+    Files.writeString(key, Files.readString(dir.resolve("n2/node.key")) + Files.readString(key));
+    assertThat(Tls.peers(config).self().name()).isEqualTo("n1");
+  }
+
+  @Test
+  void theKeyOfAnotherCertificateIsRefused() throws IOException {
+    NodeConfig config =
+        NodeConfig.load(ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config());
+    Files.writeString(dir.resolve("n1/node.key"), Files.readString(dir.resolve("n2/node.key")));
+
+    assertThatThrownBy(() -> Tls.peers(config)).hasMessageContaining("another certificate");
+    assertThatThrownBy(() -> Tls.clients(config.peer().identity()))
+        .hasMessageContaining("another certificate");
+  }
+
+  @Test
+  void everyCertificateInUseIsWatchedAndNoOther() throws IOException {
+    Path file = ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config();
+    String https =
+        Files.readString(file)
+            .replace("http://", "https://")
+            .replace(
+                "[http]",
+                "[http]\ntls = true\ncertificate = '../n2/node.crt'\nkey = '../n2/node.key'");
+    CertificateWatch watch = new CertificateWatch(NodeConfig.parse(https, file), true);
+
+    assertThat(watch.warnings(Instant.now())).isEmpty();
+    assertThat(String.join("\n", watch.warnings(Instant.now().plus(Duration.ofDays(30 * 365)))))
+        .contains("n1/node.crt", "authority.crt", "n2/node.crt");
+    assertThat(new CertificateWatch(NodeConfig.load(file), false).firstEnd()).isEmpty();
   }
 
   @Test
