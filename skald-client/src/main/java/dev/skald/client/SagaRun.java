@@ -32,6 +32,7 @@ final class SagaRun implements SagaStream.Receiver {
   /** Null once the start has been acknowledged. */
   private byte @Nullable [] input;
 
+  private StartKey key = StartKey.NONE;
   private long deadline;
   private int node;
   private int failures;
@@ -70,6 +71,11 @@ final class SagaRun implements SagaStream.Receiver {
     return result;
   }
 
+  CompletableFuture<SagaStatus> begin(StartKey given) {
+    key = given;
+    return begin();
+  }
+
   private void ask() {
     failures = 0;
     deadline = transport.deadline() + holdNanos();
@@ -84,7 +90,7 @@ final class SagaRun implements SagaStream.Receiver {
     transport.router().refreshIfDue();
     node = transport.router().pick(hash, failures);
     int holdMillis = (int) Math.ceilDiv(holdNanos(), 1_000_000);
-    if (!transport.streams().send(node, type, id, input, trace, holdMillis, this)) {
+    if (!transport.streams().send(node, type, id, input, trace, key, holdMillis, this)) {
       unsupported();
     }
   }
@@ -95,7 +101,11 @@ final class SagaRun implements SagaStream.Receiver {
     HttpCall call =
         body == null
             ? HttpCall.saga("GET", type, id)
-            : HttpCall.saga("PUT", type, id).withBody(body).within(trace);
+            : HttpCall.saga("PUT", type, id)
+                .query("key", key.text())
+                .query("refuseInvalid", key.refuseInvalid() ? "true" : "")
+                .withBody(body)
+                .within(trace);
     requests
         .attemptHeld(node, call, Duration.ofNanos(holdNanos()), deadline)
         .thenAccept(this::answered);

@@ -21,9 +21,9 @@ public final class SagaStarter {
   }
 
   /** As {@link AsyncClient#start}, with the input as JSON. */
-  public CompletableFuture<SagaStatus> start(String type, String id, byte[] input) {
+  public CompletableFuture<SagaStatus> start(String type, String id, byte[] input, StartKey key) {
     return new SagaRun(
             transport, requests, budget, noTypes, new Address(type, id), input, Duration.ZERO)
-        .begin();
+        .begin(key);
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.model.catalog.TraceContext;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.net.ConnectException;
 import java.net.http.WebSocket;
@@ -32,6 +33,8 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
   private static final int START = 1;
   private static final int INSPECT = 2;
   private static final int TRACED_START = 3;
+  private static final int KEYED_START = 4;
+  private static final int START_REFUSING_INVALID = 5;
   private static final int REQUEST_HEAD = 4 + 1 + 4 + 3 * 2;
   private static final int ANSWER_HEAD = 4 + 2 + 4;
 
@@ -46,13 +49,14 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
     void unsupported();
   }
 
-  private static final byte[] NO_TRACE = {};
+  private static final byte[] NO_FIELDS = {};
 
   private record Item(
+      int operation,
       byte[] type,
       byte[] id,
       byte @Nullable [] input,
-      byte[] trace,
+      byte[] moreFields,
       int waitMillis,
       Receiver receiver) {
     int size() {
@@ -60,7 +64,7 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
           + type.length
           + id.length
           + (input == null ? 0 : input.length)
-          + trace.length;
+          + moreFields.length;
     }
   }
 
@@ -118,6 +122,7 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
       String id,
       byte @Nullable [] input,
       TraceContext trace,
+      StartKey key,
       int waitMillis,
       Receiver receiver) {
     if (retired) {
@@ -126,9 +131,24 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
     if (isIdle()) {
       transport.detector().watch(node, this);
     }
-    byte[] fields = input == null || trace.parent().isEmpty() ? NO_TRACE : fieldsOf(trace);
+    int operation = input == null ? INSPECT : START;
+    byte[] fields = NO_FIELDS;
+    if (input != null && !key.text().isEmpty()) {
+      operation = key.refuseInvalid() ? START_REFUSING_INVALID : KEYED_START;
+      fields = fieldsOf(key.text());
+    } else if (input != null && !trace.parent().isEmpty()) {
+      operation = TRACED_START;
+      fields = fieldsOf(trace.parent(), trace.state());
+    }
     unsent.add(
-        new Item(type.getBytes(UTF_8), id.getBytes(UTF_8), input, fields, waitMillis, receiver));
+        new Item(
+            operation,
+            type.getBytes(UTF_8),
+            id.getBytes(UTF_8),
+            input,
+            fields,
+            waitMillis,
+            receiver));
     if (socket != null && !sending) {
       sending = true;
       transport.executor().execute(pump);
@@ -210,15 +230,15 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
     }
   }
 
-  private static byte[] fieldsOf(TraceContext trace) {
-    byte[] parent = trace.parent().getBytes(UTF_8);
-    byte[] state = trace.state().getBytes(UTF_8);
-    return ByteBuffer.allocate(2 * Short.BYTES + parent.length + state.length)
-        .putShort((short) parent.length)
-        .put(parent)
-        .putShort((short) state.length)
-        .put(state)
-        .array();
+  private static byte[] fieldsOf(String... texts) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    for (String text : texts) {
+      byte[] bytes = text.getBytes(UTF_8);
+      out.write(bytes.length >> Byte.SIZE);
+      out.write(bytes.length);
+      out.writeBytes(bytes);
+    }
+    return out.toByteArray();
   }
 
   /** Gives the socket to send {@link #outgoing} on, or null if there is nothing to send. */
@@ -228,15 +248,12 @@ final class SagaStream implements WebSocket.Listener, FailureDetector.Pending {
       Item item = unsent.remove();
       byte[] input = item.input;
       sent.put(nextId, item.receiver);
-      outgoing
-          .putInt(nextId++)
-          .put((byte) (input == null ? INSPECT : item.trace.length == 0 ? START : TRACED_START))
-          .putInt(item.waitMillis);
+      outgoing.putInt(nextId++).put((byte) item.operation).putInt(item.waitMillis);
       outgoing.putShort((short) item.type.length).put(item.type);
       outgoing.putShort((short) item.id.length).put(item.id);
       outgoing.putShort((short) (input == null ? 0 : input.length));
       if (input != null) {
-        outgoing.put(input).put(item.trace);
+        outgoing.put(input).put(item.moreFields);
       }
     }
     sending = outgoing.flip().hasRemaining();

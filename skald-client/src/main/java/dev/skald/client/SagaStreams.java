@@ -38,6 +38,7 @@ final class SagaStreams {
       String id,
       byte @Nullable [] input,
       TraceContext trace,
+      StartKey key,
       int waitMillis,
       SagaStream.Receiver receiver) {
     String token;
@@ -49,7 +50,7 @@ final class SagaStreams {
     while (!closed && (input == null || input.length <= SagaStream.MAX_BODY)) {
       Slot slot = current.get(node);
       if (slot != null && slot.stream.token.equals(token)) {
-        if (slot.stream.send(type, id, input, trace, waitMillis, receiver)) {
+        if (slot.stream.send(type, id, input, trace, key, waitMillis, receiver)) {
           return true;
         }
         if (slot.stream.unsupported() && System.nanoTime() - slot.openedAt < ASK_AGAIN_NANOS) {
@@ -62,7 +63,7 @@ final class SagaStreams {
           slot.stream.retire();
         }
         open.add(next);
-        boolean taken = next.send(type, id, input, trace, waitMillis, receiver);
+        boolean taken = next.send(type, id, input, trace, key, waitMillis, receiver);
         next.connect();
         return taken;
       }

@@ -1,7 +1,27 @@
 package dev.skald.kafka;
 
+import org.apache.kafka.connect.sink.SinkRecord;
+
 /** A record on its way through a lane. */
 record Delivery(Backlog.Entry entry, Message message) {
+  /**
+   * Clusters store these, so their form must never change. The timestamp tells a record from one at
+   * the same offset of a topic that was deleted, or that is in another Kafka cluster.
+   */
+  String idempotencyKey() {
+    SinkRecord record = entry.record;
+    return "kafka:"
+        + record.originalTopic()
+        + ":"
+        + record.originalKafkaPartition()
+        + ":"
+        + record.originalKafkaOffset()
+        + ":"
+        + record.timestamp()
+        + ":"
+        + message.handler();
+  }
+
   /** About what it adds to a batch, where it has two idempotency keys that name its topic. */
   int size() {
     int names = message.key().length() + 2 * entry.record.originalTopic().length();

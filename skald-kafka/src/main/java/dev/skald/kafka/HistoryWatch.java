@@ -1,5 +1,7 @@
 package dev.skald.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.util.concurrent.ExecutionException;
@@ -10,19 +12,39 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Ties a task to the history in which it began. Another may lack records whose offsets have been
- * committed, and later records must not overtake those.
+ * Ties a sink to the history in which it began, or in which its offsets were last set. Another may
+ * lack records whose offsets have been committed, and later records must not overtake those.
  */
 final class HistoryWatch {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryWatch.class);
   private static final long ASK_EVERY_MILLIS = 2000;
 
   private final Transport transport;
+  private final ClusterFormat format;
+  private final String sink;
+  private boolean stored;
   private volatile @Nullable String own;
   private volatile @Nullable String other;
 
-  HistoryWatch(Transport transport) {
+  HistoryWatch(Transport transport, ClusterFormat format, String sink) {
     this.transport = transport;
+    this.format = format;
+    this.sink = sink;
+  }
+
+  /** Lets the sink go on in the present history, since an operator is setting its offsets. */
+  static void reset(SinkConfig config) {
+    try (Transport transport = new Transport(config.options())) {
+      if (new ClusterFormat(transport).knowsSinks()) {
+        transport.send(HttpCall.of("POST", "v1", "admin", "sinks", config.name, "reset")).get();
+      }
+    } catch (ExecutionException failure) {
+      // The cluster may be gone, and about to be restored. If it is not, its tasks will object.
+      LOG.warn("Could not tell Skald that the sink's offsets are being set", failure);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ConnectException(e);
+    }
   }
 
   /** The task's history, as a batch names it. */
@@ -45,10 +67,18 @@ final class HistoryWatch {
         && note(node.required("cluster").asString() + "/" + node.required("history").asString());
   }
 
-  private synchronized boolean note(String history) {
-    if (own == null) {
-      own = history;
-    } else if (!history.equals(own)) {
+  /** Another history is told of the sink's own too, since a restored cluster has no note of it. */
+  private synchronized boolean note(String history)
+      throws ExecutionException, InterruptedException {
+    String first = requireNonNullElse(own, history);
+    if (other == null && (!stored || !history.equals(first)) && format.knowsSinks()) {
+      HttpCall call = HttpCall.of("PUT", "v1", "admin", "sinks", sink).query("history", first);
+      String noted = transport.send(call).get().required("history").asString();
+      first = requireNonNullElse(own, noted);
+      stored = true;
+    }
+    own = first;
+    if (!history.equals(first)) {
       other = history;
     }
     return other == null;
@@ -74,8 +104,8 @@ final class HistoryWatch {
     if (other != null) {
       throw new ConnectException(
           ("Skald's history has changed from %s to %s, by a restore or by assume-lost, so it may have"
-                  + " lost records whose offsets are committed. Don't just restart the task. Stop the"
-                  + " connector, set its offsets to before the loss, and resume it")
+                  + " lost records whose offsets are committed. While Skald is up, stop the connector,"
+                  + " set its offsets to before the loss through Connect, and resume it")
               .formatted(own, other));
     }
   }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.connect.sink.SinkRecord;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.JsonNode;
@@ -63,7 +62,7 @@ final class ObjectTarget implements Target {
       field(out, "type", type);
       field(out, "key", message.key());
       field(out, "handler", message.handler());
-      String idempotencyKey = idempotencyKey(delivery);
+      String idempotencyKey = delivery.idempotencyKey();
       field(out, "idempotencyKey", idempotencyKey);
       String after = latest.put(message.key(), idempotencyKey);
       if (after != null) {
@@ -76,24 +75,6 @@ final class ObjectTarget implements Target {
     }
     out.write(']');
     return out.toByteArray();
-  }
-
-  /**
-   * Clusters store these, so their form must never change. The timestamp tells a record from one at
-   * the same offset of a topic that was deleted, or that is in another Kafka cluster.
-   */
-  private static String idempotencyKey(Delivery delivery) {
-    SinkRecord record = delivery.entry().record;
-    return "kafka:"
-        + record.originalTopic()
-        + ":"
-        + record.originalKafkaPartition()
-        + ":"
-        + record.originalKafkaOffset()
-        + ":"
-        + record.timestamp()
-        + ":"
-        + delivery.message().handler();
   }
 
   private static void field(ByteArrayBuilder out, String name, String value) {

@@ -48,11 +48,15 @@ final class Pipeline implements AutoCloseable {
     bufferBytes = config.getInt(SinkConfig.BUFFER);
     ClientOptions options = config.options();
     transport = new Transport(options);
-    history = new HistoryWatch(transport);
+    ClusterFormat format = new ClusterFormat(transport);
+    history = new HistoryWatch(transport, format, config.name);
     Target target =
         config.startsSagas()
             ? new SagaTarget(
-                new SagaStarter(transport, options), history, config.getString(SinkConfig.SAGA))
+                new SagaStarter(transport, options),
+                history,
+                format,
+                config.getString(SinkConfig.SAGA))
             : new ObjectTarget(transport, history, config.getString(ClusterConfig.OBJECT));
     ReplayGuard guard = new ReplayGuard(transport, config, clock);
     Thread.Builder builder =

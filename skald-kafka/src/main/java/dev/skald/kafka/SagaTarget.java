@@ -2,6 +2,7 @@ package dev.skald.kafka;
 
 import dev.skald.client.SagaStarter;
 import dev.skald.client.SkaldException;
+import dev.skald.client.StartKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,11 +17,13 @@ final class SagaTarget implements Target {
 
   private final SagaStarter starter;
   private final HistoryWatch history;
+  private final ClusterFormat format;
   private final String type;
 
-  SagaTarget(SagaStarter starter, HistoryWatch history, String type) {
+  SagaTarget(SagaStarter starter, HistoryWatch history, ClusterFormat format, String type) {
     this.starter = starter;
     this.history = history;
+    this.format = format;
     this.type = type;
   }
 
@@ -31,11 +34,13 @@ final class SagaTarget implements Target {
       return Collections.nCopies(
           batch.size(), new Outcome(503, "The node is not known to be in this task's history"));
     }
+    boolean keyed = format.knowsSinks();
     // Starts race each other, so only the first with each id goes.
     Map<String, Future<?>> starts = new HashMap<>();
     for (Delivery delivery : batch) {
       Message message = delivery.message();
-      starts.computeIfAbsent(message.key(), id -> starter.start(type, id, message.body()));
+      StartKey key = keyed ? new StartKey(delivery.idempotencyKey(), lastChance) : StartKey.NONE;
+      starts.computeIfAbsent(message.key(), id -> starter.start(type, id, message.body(), key));
     }
     List<Outcome> outcomes = new ArrayList<>();
     for (Delivery delivery : batch) {

@@ -48,10 +48,12 @@ final class SinkConfig extends ClusterConfig {
               Importance.LOW,
               "A task takes no more records while those that it holds have this many bytes.");
 
+  final String name;
   final Instant replayUntil;
 
   SinkConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
+    name = settings.getOrDefault("name", "unnamed");
     if (getString(OBJECT).isEmpty() != startsSagas()
         || getList(HANDLER).isEmpty() != startsSagas()) {
       throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));

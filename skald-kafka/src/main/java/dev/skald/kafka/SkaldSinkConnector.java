@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
@@ -40,6 +41,12 @@ public final class SkaldSinkConnector extends SinkConnector {
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
     return Collections.nCopies(maxTasks, settings);
+  }
+
+  @Override
+  public boolean alterOffsets(Map<String, String> current, Map<TopicPartition, Long> offsets) {
+    HistoryWatch.reset(new SinkConfig(current));
+    return true;
   }
 
   @Override

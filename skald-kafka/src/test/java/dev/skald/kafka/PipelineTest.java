@@ -269,22 +269,59 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
-  void noRecordGoesToAnotherHistory(@TempDir Path dir) throws Exception {
+  void noRecordGoesToAnotherHistoryUntilTheOffsetsAreSet(@TempDir Path dir) throws Exception {
     try (Skald before = Skald.embedded(Tape.app(), dir, Ports.freeRow());
         Relay relay =
             new Relay(
                 settings(
                     "skald.urls=" + before.uri(),
                     "skald.token=" + Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
-      Pipeline pipeline = pipeline("skald.urls=" + relay.url());
+      Pipeline pipeline = pipeline("name=restored", "skald.urls=" + relay.url());
       pipeline.add(record(0, now, "restored", Tape.append(0)));
       assertThat(safeOffset(pipeline, 1, LONG)).isOne();
 
       relay.cluster = settings();
       pipeline.add(record(1, now, "restored", Tape.append(1)));
       assertThat(failure(pipeline)).contains("history");
-      assertThat(tape("restored").length()).isZero();
+      pipeline.close();
     }
+    Pipeline restarted = pipeline("name=restored");
+    restarted.add(record(1, now, "restored", Tape.append(1)));
+    assertThat(failure(restarted)).contains("history");
+    restarted.close();
+    assertThat(tape("restored").length()).isZero();
+
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 0L));
+    Pipeline rewound = pipeline("name=restored");
+    rewound.add(record(0, now, "restored", Tape.append(0)));
+    rewound.add(record(1, now, "restored", Tape.append(1)));
+    assertThat(safeOffset(rewound, 2, LONG)).isEqualTo(2);
+    assertThat(tape("restored")).isEqualTo(new Tape(2, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70_000}) // On the stream, and too large for it.
+  void aSagasDeadLetterIsNotStartedByAReplayAndLeavesItsIdFree(int padding) throws Exception {
+    List<Long> dead = new ArrayList<>();
+    reporter =
+        (record, reason) -> {
+          dead.add(record.kafkaOffset());
+          return new Write();
+        };
+    String id = "mended" + padding;
+    String input = "{\"tape\":\"" + id + "\"," + " ".repeat(padding) + "\"by\":";
+    // In the replay the first record is valid, as it might be after a deploy.
+    for (SinkRecord record :
+        List.of(
+            record(0, now, id, input + "[]}"),
+            record(0, now, id, input + "9}"),
+            record(1, now, id, input + "1}"))) {
+      Pipeline pipeline = pipeline("skald.object=", "skald.handler=", "skald.saga=splice");
+      pipeline.add(record);
+      assertThat(safeOffset(pipeline, 2, LONG)).isEqualTo(2);
+    }
+    assertThat(dead).containsExactly(0L, 0L);
+    eventually("the saga's step", () -> tape(id).length() == 1);
   }
 
   @Test

@@ -177,6 +177,9 @@ public final class Directory {
     if (BUILD_VERBS.contains(request.verb())) {
       return runOnBuilds(request);
     }
+    if (Sinks.VERBS.contains(request.verb())) {
+      return Sinks.run(context, request);
+    }
     if (request.verb().equals("founding")) {
       return Response.ok(Json.write(Backup.Founding.of(context.rows)));
     }

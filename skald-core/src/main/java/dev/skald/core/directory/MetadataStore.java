@@ -26,10 +26,11 @@ final class MetadataStore {
   private static final int NODE = 0;
   private static final int SHARD = 1;
 
-  // The table's later rows are those of Silences, Weights and Intent.
+  // The table's later rows are those of Silences, Weights, Intent and Sinks.
   static final int SILENCE = 2;
   static final int WEIGHTS = 3;
   static final int INTENT = 4;
+  static final int SINK = 5;
 
   private record Line(long version, MapUpdate update) implements Row {
     static Line read(Input in) {

@@ -10,6 +10,7 @@ import dev.skald.core.context.Scan;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.index.IndexEngine;
 import dev.skald.core.object.KeyedEvents;
+import dev.skald.core.object.KeyedStarts;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Offer;
@@ -118,7 +119,11 @@ final class Dispatcher {
       throw new Failure(ResultCode.BUSY, "the node that took it does not have that type yet");
     }
     switch (request) {
-      case Request.Start start -> sagas.start(start.address(), start, group, answer);
+      case Request.Start start when start.key().isEmpty() ->
+          sagas.start(start.address(), start, group, answer);
+      case Request.Start start ->
+          KeyedStarts.run(
+              context, start, answer, () -> sagas.start(start.address(), start, group, answer));
       case Request.Call call -> answer.accept(call(call));
       case Request.Read read -> answer.accept(objects.read(read.address()));
       case Request.Journal page ->

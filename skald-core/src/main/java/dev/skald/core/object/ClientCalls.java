@@ -163,6 +163,10 @@ final class ClientCalls {
     return remembered == null ? null : remembered.response();
   }
 
+  static void remember(TurnContext context, Key key, RequestDigest digest, Response response) {
+    context.rows.put(key, new Remembered(context.expiry(), digest, response, Head.NONE));
+  }
+
   private static @Nullable Remembered recall(TurnContext context, Key key) {
     Remembered remembered = context.rows.get(key, Remembered::read);
     return remembered == null || context.keyHasExpired(remembered.expiresAt()) ? null : remembered;

@@ -58,7 +58,8 @@ public final class Placing {
       case Request.StalledCalls r -> new Request.StalledCalls(to, r.cursor(), r.limit());
       case Request.Choices r -> new Request.Choices(to, r.callKey());
       case Request.Start r ->
-          new Request.Start(to, r.body(), r.waitMillis(), r.trace(), r.caller());
+          new Request.Start(
+              to, r.body(), r.waitMillis(), r.trace(), r.caller(), r.key(), r.refuseInvalid());
       case Request.Inspect r -> new Request.Inspect(to, r.waitMillis(), r.caller());
       case Request.Signal r ->
           new Request.Signal(

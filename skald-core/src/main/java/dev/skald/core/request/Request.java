@@ -24,6 +24,9 @@ public sealed interface Request {
   /** How long a {@link Retry} or a {@link Resolve} may take. It outlasts an attempt, by default. */
   int OPERATOR_WAIT_MILLIS = 11_000;
 
+  /** The first format with keyed starts, and with sinks' histories. */
+  int SINKS_FORMAT = 5;
+
   /** The format that the cluster must have agreed on before it is sent. */
   default int format() {
     return Format.oldestWritten();
@@ -267,17 +270,41 @@ public sealed interface Request {
     }
   }
 
-  /** Starts a saga, once for each id, and then answers as {@link Inspect} does. */
-  record Start(Address address, byte[] body, int waitMillis, String trace, String caller)
+  /**
+   * Starts a saga, once for each id, and then answers as {@link Inspect} does.
+   *
+   * @param key names this start among those of its id, or is empty
+   * @param refuseInvalid whether an invalid body is refused under that key for good
+   */
+  record Start(
+      Address address,
+      byte[] body,
+      int waitMillis,
+      String trace,
+      String caller,
+      String key,
+      boolean refuseInvalid)
       implements Addressed {
+    public Start(Address address, byte[] body, int waitMillis, String trace, String caller) {
+      this(address, body, waitMillis, trace, caller, "", false);
+    }
+
+    @Override
+    public int format() {
+      return key.isEmpty() ? Format.oldestWritten() : SINKS_FORMAT;
+    }
+
     @Override
     public boolean isSettledBy(ResultCode code) {
-      return code.succeeded() || code == ResultCode.CONFLICT;
+      return code.succeeded()
+          || code == ResultCode.CONFLICT
+          || (code == ResultCode.REFUSED && !key.isEmpty());
     }
 
     @Override
     public Start afterWaiting(long millis) {
-      return new Start(address, body, (int) Math.max(0, waitMillis - millis), trace, caller);
+      return new Start(
+          address, body, (int) Math.max(0, waitMillis - millis), trace, caller, key, refuseInvalid);
     }
 
     @Override
@@ -285,6 +312,9 @@ public sealed interface Request {
       Addressed.super.check();
       checkName(trace);
       checkCount(waitMillis);
+      if (!key.isEmpty()) {
+        Address.checkKey("A start's key", key);
+      }
     }
   }
 
@@ -614,11 +644,17 @@ public sealed interface Request {
    * Asks the directory, which is in the first shard, and gives the cluster's overview.
    *
    * @param verb list, add, drain, remove, activate, lead, lead-nothing or split; or builds,
-   *     announce, withdraw, route or clear-route, which give a view of the builds instead
+   *     announce, withdraw, route or clear-route, which give a view of the builds instead; or
+   *     note-sink or forget-sink
    * @param subject a node's name, a route's type of saga, or for a split the shard's range as
    *     START-END
    */
   record Cluster(String verb, String subject, byte[] body) implements Request {
+    @Override
+    public int format() {
+      return verb.endsWith("-sink") ? SINKS_FORMAT : Format.oldestWritten();
+    }
+
     @Override
     public int hash() {
       return 0;

@@ -41,7 +41,8 @@ public final class RequestCodec {
     STORED_SIGNAL,
     OPEN_EVENT,
     SETTLE_OFFER,
-    RECALL_EVENT
+    RECALL_EVENT,
+    KEYED_START
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -50,12 +51,9 @@ public final class RequestCodec {
 
   public static Output write(Request request, Output out) {
     return switch (request) {
+      case Request.Start r when r.key().isEmpty() -> writeStart(Tag.START, r, out);
       case Request.Start r ->
-          begin(Tag.START, r, out)
-              .bytes(r.body())
-              .varint(r.waitMillis())
-              .string(r.trace())
-              .string(r.caller());
+          writeStart(Tag.KEYED_START, r, out).string(r.key()).bool(r.refuseInvalid());
       case Request.Call r ->
           beginCall(r, out)
               .string(r.handler())
@@ -120,6 +118,15 @@ public final class RequestCodec {
     return switch (in.oneOf(TAGS)) {
       case START ->
           new Request.Start(Address.read(in), in.bytes(), in.varint(), in.string(), in.string());
+      case KEYED_START ->
+          new Request.Start(
+              Address.read(in),
+              in.bytes(),
+              in.varint(),
+              in.string(),
+              in.string(),
+              in.string(),
+              in.bool());
       case CALL -> readCall(in, false);
       case CALL_REFUSING_INVALID -> readCall(in, true);
       case READ -> new Request.Read(Address.read(in), in.string());
@@ -188,6 +195,14 @@ public final class RequestCodec {
     out.varint(all.size());
     all.forEach(out::string);
     return out;
+  }
+
+  private static Output writeStart(Tag tag, Request.Start start, Output out) {
+    return begin(tag, start, out)
+        .bytes(start.body())
+        .varint(start.waitMillis())
+        .string(start.trace())
+        .string(start.caller());
   }
 
   private static Output beginCall(Request.Call call, Output out) {

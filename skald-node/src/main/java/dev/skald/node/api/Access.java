@@ -24,6 +24,8 @@ enum Access {
   CANCEL,
   METRICS,
   INSPECT,
+  /** A token that a Kafka sink could run with. */
+  SINK,
   ADMIN;
 
   private static final int TYPE_AT = 2;
@@ -54,6 +56,12 @@ enum Access {
       case CANCEL -> require(caller, Verb.CANCEL, in.segment(TYPE_AT), "");
       case METRICS -> require(caller, Verb.METRICS, "", "");
       case INSPECT -> require(caller, Verb.INSPECT, "", "");
+      case SINK -> {
+        INSPECT.check(caller, in);
+        if (!caller.mayEver(Verb.START)) {
+          BATCH.check(caller, in);
+        }
+      }
       case ADMIN -> require(caller, Verb.ADMIN, "", "");
     }
   }

@@ -9,6 +9,7 @@ import static dev.skald.node.api.Actions.now;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
@@ -28,6 +29,9 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     addBackups(routes);
     addBuilds(routes);
     addWork(routes);
+    routes.add(PUT, "v1/admin/sinks/*", Access.SINK, this::noteSink);
+    routes.add(
+        POST, "v1/admin/sinks/*/reset", Access.SINK, in -> directory("forget-sink", in.segment(3)));
   }
 
   private void addNodes(RouteTable routes) {
@@ -142,6 +146,11 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
 
   private Action directory(String verb, String subject) {
     return askWithBody(core, body -> new Request.Cluster(verb, subject, body));
+  }
+
+  private Action noteSink(Incoming in) throws Rejection {
+    byte[] history = in.parameter("history").getBytes(UTF_8);
+    return ask(core, new Request.Cluster("note-sink", in.segment(3), history));
   }
 
   private Action cluster(Incoming in) throws Rejection {

@@ -197,7 +197,12 @@ public final class Api implements Router {
     Address saga = in.address(2);
     int waitMillis = in.waitMillis();
     String trace = in.trace();
-    return await(in, body -> new Request.Start(saga, body, waitMillis, trace, in.caller.name()));
+    String key = in.parameter("key");
+    boolean refuseInvalid = !key.isEmpty() && in.flag("refuseInvalid");
+    return await(
+        in,
+        body ->
+            new Request.Start(saga, body, waitMillis, trace, in.caller.name(), key, refuseInvalid));
   }
 
   private Action call(Incoming in) throws Rejection {

@@ -29,6 +29,8 @@ final class SagaStream implements WebSocket.Listener {
   private static final int START = 1;
   private static final int INSPECT = 2;
   private static final int TRACED_START = 3;
+  private static final int KEYED_START = 4;
+  private static final int START_REFUSING_INVALID = 5;
 
   /** An id, an operation and a wait. */
   private static final int REQUEST_HEAD = 4 + 1 + 4;
@@ -37,7 +39,14 @@ final class SagaStream implements WebSocket.Listener {
   private static final int ANSWER_HEAD = 4 + 2 + 4;
 
   private record Item(
-      int id, boolean starts, int waitMillis, Address saga, byte[] body, String trace) {}
+      int id,
+      boolean starts,
+      int waitMillis,
+      Address saga,
+      byte[] body,
+      String trace,
+      String key,
+      boolean refuseInvalid) {}
 
   private final WebSocket socket;
   private final BooleanSupplier hurried;
@@ -85,7 +94,14 @@ final class SagaStream implements WebSocket.Listener {
     } else {
       Request request =
           item.starts
-              ? new Request.Start(item.saga, item.body, item.waitMillis, item.trace, caller.name())
+              ? new Request.Start(
+                  item.saga,
+                  item.body,
+                  item.waitMillis,
+                  item.trace,
+                  caller.name(),
+                  item.key,
+                  item.refuseInvalid)
               : new Request.Inspect(item.saga, item.waitMillis, caller.name());
       core.submit(
           List.of(request),
@@ -120,12 +136,16 @@ final class SagaStream implements WebSocket.Listener {
     int waitMillis = (int) Math.min(in.readUnsignedInt(), Incoming.MAX_WAIT_SECONDS * 1000);
     Address saga = new Address(text(in), text(in));
     int length = length(in);
-    boolean starts = operation == START || operation == TRACED_START;
+    boolean keyed = operation == KEYED_START || operation == START_REFUSING_INVALID;
+    boolean starts = keyed || operation == START || operation == TRACED_START;
     require(starts || (operation == INSPECT && length == 0));
     byte[] body = length == 0 ? Bytes.EMPTY : new byte[length];
     in.readBytes(body);
     String trace = operation == TRACED_START ? TraceContext.of(text(in), text(in)).text() : "";
-    return new Item(id, starts, waitMillis, saga, body, trace);
+    String key = keyed ? text(in) : "";
+    require(keyed != key.isEmpty());
+    return new Item(
+        id, starts, waitMillis, saga, body, trace, key, operation == START_REFUSING_INVALID);
   }
 
   /** Lenient decoding would make two ids one. */

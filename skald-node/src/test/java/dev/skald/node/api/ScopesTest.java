@@ -56,6 +56,8 @@ class ScopesTest extends ApiFixture {
       POST /v1/sagas/refund/c/signals/paid    | client
       POST /v1/sagas/checkout/c/cancel        | client shop
       POST /v1/objects/%2A/c/%2A              | client
+      PUT /v1/admin/sinks/s                   |
+      POST /v1/admin/sinks/s/reset            |
       GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse oncall
       GET /v1/objects/wallet/c/schedules      | client support oncall
       GET /v1/objects/wallet/c/collections    | client support warehouse oncall

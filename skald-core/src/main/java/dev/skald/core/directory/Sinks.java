@@ -1,0 +1,60 @@
+package dev.skald.core.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.context.BatchContext;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Table;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Output;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Stores the history that each Kafka sink's offsets belong to, since Connect gives a sink nowhere
+ * to keep it. A task that starts in a later history can then tell that records may have been lost.
+ */
+final class Sinks {
+  static final Set<String> VERBS = Set.of("note-sink", "forget-sink");
+
+  private static final int MOST_SINKS = 10_000;
+  private static final int LONGEST_HISTORY = 4096;
+
+  private Sinks() {}
+
+  /** Gives the history that is then noted for the sink. The first to be noted stays. */
+  static Response run(BatchContext context, Request.Cluster request) throws Failure {
+    if (context.rows.format() < Request.SINKS_FORMAT) {
+      throw new Failure(ResultCode.BUSY, "that must wait until every node has been upgraded");
+    }
+    Key key = Key.of(prefix().string(request.subject()));
+    Row.Raw noted = context.rows.get(key, Row.Raw::read);
+    if (request.verb().equals("forget-sink")) {
+      if (noted != null) {
+        context.rows.delete(key);
+      }
+      return Response.ok(Json.write(Map.of()));
+    }
+    if (noted == null) {
+      if (request.body().length == 0 || request.body().length > LONGEST_HISTORY) {
+        throw new Failure(ResultCode.INVALID, "give the sink's history, as a batch does");
+      }
+      if (context.rows.keys(prefix(), MOST_SINKS).size() == MOST_SINKS) {
+        throw new Failure(
+            ResultCode.CONFLICT, "a cluster may have " + MOST_SINKS + " sinks; reset unused ones");
+      }
+      noted = new Row.Raw(request.body());
+      context.rows.put(key, noted);
+    }
+    return Response.ok(Json.write(Map.of("history", new String(noted.bytes(), UTF_8))));
+  }
+
+  private static Output prefix() {
+    return Table.DIRECTORY.key().u8(MetadataStore.SINK);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.skald.core.object;
+
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.digest.RequestBody;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.usercode.Failure;
+import java.util.function.Consumer;
+
+/**
+ * Remembers that a saga's start was invalid, under the start's own key and as a call's refusal is
+ * remembered. No later build then takes a repeat of it, while the saga's id stays free.
+ */
+public final class KeyedStarts {
+  /** Starts the saga, and answers. */
+  public interface Attempt {
+    void run() throws Failure;
+  }
+
+  private KeyedStarts() {}
+
+  public static void run(
+      TurnContext context, Request.Start start, Consumer<Response> answer, Attempt attempt)
+      throws Failure {
+    Response earlier = ClientCalls.answerUnder(context, start.address(), start.key());
+    if (earlier != null) {
+      answer.accept(earlier);
+      return;
+    }
+    try {
+      attempt.run();
+    } catch (Failure failure) {
+      ResultCode code = failure.code();
+      if (!start.refuseInvalid() || (code != ResultCode.INVALID && code != ResultCode.TOO_LARGE)) {
+        throw failure;
+      }
+      Response refusal = Response.problem(ResultCode.REFUSED, failure.reason());
+      ClientCalls.remember(
+          context,
+          ClientCalls.keyOf(start.address(), start.key()),
+          RequestBody.fromClient(context, start.address(), "", start.body()).digest(),
+          refusal);
+      answer.accept(refusal);
+    }
+  }
+}
