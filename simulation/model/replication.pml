@@ -228,7 +228,7 @@ inline rebuild(n) {
   ((r[n].wholeLog && r[n].bar >= positionAt(n, r[n].away)) || FLAW == EMPTY_IS_SOUND)
 #define believes(n, p) \
   (FLAW == ANY_REPORT || FLAW == LOSS_UNSEEN || \
-   (rebuilding(n) -> !rebuilding(p) && (r[p].length > 0 || believesEmpty(n)) : \
+   (rebuilding(n) -> !rebuilding(p) && (!blank(p) || believesEmpty(n)) : \
     !blank(n) || !rebuilding(p) || FLAW == EMPTY_TRUSTS_ANY))
 
 inline takeReport(n, p) {

@@ -24,6 +24,7 @@ public final class RejoinPacer {
   private long nextClaim = Long.MIN_VALUE;
   private long claimGap = FIRST_CLAIM_GAP_MILLIS;
   private boolean hasClaimed;
+  private volatile boolean refilling;
   private volatile boolean cold;
 
   /** Says whether the node's code is still being compiled. Call it first before any loop runs. */
@@ -84,5 +85,14 @@ public final class RejoinPacer {
       hasClaimed = true;
       nextClaim = Math.max(nextClaim, now + FIRST_CLAIM_GAP_MILLIS);
     }
+  }
+
+  /** Whether the node started with an empty disk, and has not been whole since. */
+  public boolean refilling() {
+    return refilling;
+  }
+
+  public void setRefilling(boolean refilling) {
+    this.refilling = refilling;
   }
 }

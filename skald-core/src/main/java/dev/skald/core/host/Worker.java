@@ -257,6 +257,9 @@ public final class Worker {
       gateway().stranded();
     }
     health.report(index, shards.tick(willingness()), loop.millis(), gateway());
+    if (index == 0 && env.rejoinPacer().refilling() && health.whole()) {
+      env.rejoinPacer().setRefilling(false);
+    }
   }
 
   private Willingness willingness() {

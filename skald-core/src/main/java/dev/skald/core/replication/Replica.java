@@ -22,6 +22,11 @@ public interface Replica {
 
   /** What a replica needs from its shard. The shard may call the replica back from any of these. */
   interface Owner {
+    /** Whether an empty replica may be one that missed a split or a move, and has lost nothing. */
+    default boolean mayStartEmpty() {
+      return false;
+    }
+
     /**
      * Starts a frame that will reach the peer's {@link Replica#receive} at the first byte added.
      */

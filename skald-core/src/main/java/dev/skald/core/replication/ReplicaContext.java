@@ -150,6 +150,11 @@ final class ReplicaContext {
     }
   }
 
+  /** See {@link Replica.Owner#mayStartEmpty}. */
+  boolean mayStartEmpty() {
+    return owner.mayStartEmpty();
+  }
+
   /** See {@link Replica.Owner#mayOffer}. */
   boolean mayOffer() {
     return owner.mayOffer();

@@ -58,7 +58,7 @@ final class RestartGuard {
   /** Null unless the replica is rebuilding. */
   private @Nullable Remains remains;
 
-  /** The peers that have told a rebuilding replica that they have nothing. */
+  /** The peers that have told a rebuilding replica that they have nothing, and never joined. */
   private final Set<Integer> empty = new TreeSet<>();
 
   private boolean caughtUp;
@@ -85,7 +85,7 @@ final class RestartGuard {
     if (!wasInformed) {
       floor = Math.max(floor, report.term());
     }
-    if (remains != null && report.last().index() == 0) {
+    if (remains != null && report.term() == 0) {
       empty.add(peer);
     } else {
       believe(peer, report);

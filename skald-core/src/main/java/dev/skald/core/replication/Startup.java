@@ -54,7 +54,7 @@ final class Startup {
       LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss.words);
       unusable = remains.last();
       guard.rebuilding(remains);
-    } else if (context.log.term() == 0 && log.last().index() == 0) {
+    } else if (context.log.term() == 0 && log.last().index() == 0 && !context.mayStartEmpty()) {
       guard.trustOnlySoundPeers();
     }
     guard.recovered(log.last(), log.inSync.provenOut());

@@ -454,6 +454,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean mayStartEmpty() {
+    return spec.epoch() > 0 && !env.rejoinPacer().refilling();
+  }
+
+  @Override
   public boolean mayOffer() {
     return splitChild == null;
   }

@@ -21,6 +21,7 @@ final class Machine {
 
   boolean diskFull;
   boolean diskStuck;
+  boolean mayStartEmpty;
   long unreadable = -1;
 
   /** Whether the disk has gone back in time and the replica has not yet caught up. */

@@ -251,6 +251,19 @@ class RestartTest {
   }
 
   @Test
+  void aLostLogHealsBesideAReplicaThatIsEmptyOnPurpose() {
+    group.commit(10, 8);
+    group.spec.nodes().forEach(group::kill);
+    group.machine(1).loseLog();
+    group.machine(2).restore(Machine.Backup.empty());
+    group.machine(2).mayStartEmpty = true;
+
+    group.spec.nodes().forEach(group::start);
+
+    group.await(5000, group::level);
+  }
+
+  @Test
   void aFollowerAppliesOnlyWhatItHasSynced() {
     group.machine(2).diskStuck = true;
     long before = group.run(2).applied.index();

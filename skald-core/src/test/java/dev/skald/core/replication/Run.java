@@ -95,6 +95,11 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
+  public boolean mayStartEmpty() {
+    return machine.mayStartEmpty;
+  }
+
+  @Override
   public Output newFrame(int capacity) {
     return new Output(capacity + 16).u8(0);
   }
