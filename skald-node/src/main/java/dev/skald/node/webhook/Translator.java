@@ -17,6 +17,7 @@ import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.OutsideJson;
 import dev.skald.node.http.Answer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -56,17 +57,28 @@ final class Translator<E> {
       return new Reply(Answer.problem(401, "The signature is missing, wrong or stale"));
     }
     Class<E> type = webhook.bodyType();
+    boolean stored = agreement.format() >= KeptKeys.LEDGER_FORMAT;
     E event;
     try {
-      event = type == byte[].class ? type.cast(body) : Json.read(body, type);
+      event = type == byte[].class ? type.cast(body) : OutsideJson.read(body, type);
     } catch (BadJsonException e) {
-      return new Reply(Answer.problem(400, String.valueOf(e.getMessage())));
+      return isIgnored(body)
+          ? new Deliver(eventOf(Delivery.ignore(), stored), agreement)
+          : new Reply(Answer.problem(400, String.valueOf(e.getMessage())));
     }
     return event == null
         ? new Reply(Answer.problem(400, "The body must not be null"))
-        : new Deliver(
-            eventOf(webhook.mapping().apply(event), agreement.format() >= KeptKeys.LEDGER_FORMAT),
-            agreement);
+        : new Deliver(eventOf(webhook.mapping().apply(event), stored), agreement);
+  }
+
+  /** One record may stand for all kinds of event, and those that are ignored lack its fields. */
+  private boolean isIgnored(byte[] unfit) {
+    try {
+      return webhook.mapping().apply(Json.read(unfit, webhook.bodyType()))
+          instanceof Delivery.Ignore;
+    } catch (RuntimeException unusable) {
+      return false;
+    }
   }
 
   private boolean isSigned(UnaryOperator<String> header, byte[] body, Instant now) {

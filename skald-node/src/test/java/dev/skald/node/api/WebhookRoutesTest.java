@@ -48,6 +48,8 @@ class WebhookRoutesTest extends ApiFixture {
 
   record Notice(String kind) {}
 
+  record Payment(String kind, long amount) {}
+
   private static final Saga<String, Long> SALE =
       Saga.of(
           "sale", String.class, plan -> plan.awaitSignal("paid", Long.class, Duration.ofDays(1)));
@@ -63,6 +65,7 @@ class WebhookRoutesTest extends ApiFixture {
           .object("till", new Till(0))
           .saga(SALE)
           .webhook("psp", SEVEN, Notice.class, notice -> map(notice.kind()))
+          .webhook("bank", SEVEN, Payment.class, payment -> map(payment.kind()))
           .webhook("raw", SEVEN, byte[].class, body -> map(new String(body, UTF_8)));
 
   private Delivery map(String kind) {
@@ -217,5 +220,15 @@ class WebhookRoutesTest extends ApiFixture {
   void aRouteIsDeclaredOnce() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> app.webhook("psp", SEVEN, Notice.class, notice -> Delivery.ignore()));
+  }
+
+  @Test
+  void anEventThatLacksANumberIsRefusedUnlessItIsIgnored() throws IOException {
+    serve(Duration.ofMinutes(1));
+    core = request -> ok("1");
+
+    assertThat(post("bank", "{\"kind\": \"signal\", \"amount\": 5}").status()).isEqualTo(200);
+    assertThat(post("bank", "{\"kind\": \"signal\"}").status()).isEqualTo(400);
+    assertThat(post("bank", "{\"kind\": \"ignore\"}").status()).isEqualTo(200);
   }
 }
