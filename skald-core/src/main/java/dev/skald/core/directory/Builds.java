@@ -141,7 +141,7 @@ public final class Builds {
   public static Schema historyIn(Rows rows) {
     Row.Raw stored = rows.get(key(HISTORY, 0), Row.Raw::read);
     if (stored != null) {
-      return Json.read(stored.bytes(), Schema.class);
+      return Schema.readHistory(stored.bytes());
     }
     Row.Raw old = rows.get(key(OLD_HISTORY, 0), Row.Raw::read);
     return old == null ? Schema.empty() : OldSchema.read(old.bytes());
