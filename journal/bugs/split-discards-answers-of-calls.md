@@ -7,6 +7,8 @@
 **Fix.** Before a split, a move or a hand-over, `WindDown` holds new attempts back until those in flight have ended. While it waits for a slow service, the others go on. A leader that starts over after a
 failed check of the time now keeps its attempts, as it does after a hung turn.
 
+**What failed.** At first a split's order lapsed during the wait unless it was repeated, which `DeclaredLimitsTest` showed.
+
 **Rejected.** Sending late answers on to the next leader. That needs no pause, but the next leader has already repeated the call, so doubt would have to be kept for each attempt.
 
 **Not covered.** An attempt that outlasts the wait: 11 s, or 2 s on a node that is stopping.

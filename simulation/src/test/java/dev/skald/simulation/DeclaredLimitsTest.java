@@ -2,8 +2,10 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Retry;
 import dev.skald.simulation.PrintShop.Kind;
 import dev.skald.testkit.cluster.Reshaper;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,6 +39,24 @@ class DeclaredLimitsTest {
     mostOpen = 0;
     shop.time.runFor(10_000);
     assertThat(mostOpen).as("once their permits have come back").isEqualTo(12);
+  }
+
+  @Test
+  void soDoThoseThatOutlastASplitsWaitForThem() {
+    Retry patient = Retry.DEFAULT.withTimeout(Duration.ofMinutes(1));
+    PrintShop shop = new PrintShop(1, service -> service.withLimits(0, 12).withRetry(patient));
+    shop.serve(
+        request -> {
+          mostOpen = Math.max(mostOpen, ++open);
+          return shop.answerAfter(25_000, 200).whenComplete((answer, failure) -> open--);
+        });
+    IntStream.range(0, 100).forEach(job -> shop.submit("job" + job, Kind.PRINT));
+    shop.time.runFor(3000);
+    new Reshaper(shop.cluster).split(shop.cluster.topology().shards().getFirst());
+    shop.time.runFor(20_000);
+
+    assertThat(shop.cluster.leaders()).hasSize(2);
+    assertThat(mostOpen).isEqualTo(12);
   }
 
   @Test

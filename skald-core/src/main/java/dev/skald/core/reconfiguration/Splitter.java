@@ -76,7 +76,12 @@ public final class Splitter {
       checkpoints.hurry();
       byte[] notice = Frames.start(Frames.Kind.SPLIT_NOTICE, whole.id(), 0).toBytes();
       peers.forEach(peer -> context.loop.send(peer, notice));
-    } else if ((!checkpoints.hurrying() || now >= closesBy) && mayClose.getAsBoolean()) {
+    } else if (!checkpoints.hurrying() || now >= closesBy) {
+      if (!mayClose.getAsBoolean()) {
+        // Calls are now held back for it, and that wait has a limit of its own.
+        lapsesAt = noticeLapsesAt = now + ORDER_MILLIS;
+        return;
+      }
       closing = true;
       replica.setLearner(Replica.NOBODY);
       context.prepareSplit();
