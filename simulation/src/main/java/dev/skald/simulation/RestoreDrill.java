@@ -7,6 +7,7 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.IndexLoad;
+import dev.skald.simulation.load.Reconciler;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
@@ -117,6 +118,10 @@ final class RestoreDrill {
         cluster.time().runUntil(client::idle, 120_000)
             && new Pace(cluster).drain(Duration.ofMinutes(30)),
         () -> "Work is left after a restore: " + cluster.describe());
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      hash = client.askOk(new Request.EndRecovery(hash, 0, false)).path("end").asInt();
+    }
+    new Reconciler(client, restored.provider(), restored.post()).reconcileAndAudit();
     cluster.time().awaitArrivals();
     FinalState.check(cluster);
     checkouts.auditRestored(client, restored.provider());

@@ -2,10 +2,13 @@ package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
 import dev.skald.api.Refusal;
+import dev.skald.api.Retry;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
@@ -20,8 +23,10 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
+import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,8 +35,11 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Sagas that the lost cluster took another way than the restored one does. */
@@ -82,6 +90,27 @@ class RestoredCoursesTest {
   }
 
   record Cards(Set<String> ledger) {
+    /** It has its effect in a way that Skald can't match with a lost cluster's. */
+    record Tip(String way) implements Action<Cards, String> {
+      @Override
+      public CompletionStage<String> run(Cards cards, Attempt attempt) {
+        URI service = URI.create("http://cards.test/");
+        Supplier<CompletionStage<String>> post =
+            () -> attempt.http(Http.post(service, this), answer -> "ok");
+        return switch (way) {
+          case "blocking" -> attempt.blocking(() -> "" + cards.ledger.add("own key"));
+          case "fetch" -> attempt.fetch(Http.get(service)).thenCompose(found -> post.get());
+          case "get" -> attempt.http(Http.get(service)).thenCompose(found -> post.get());
+          default -> post.get();
+        };
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return way.equals("once") ? usual.withMaxAttempts(1) : usual;
+      }
+    }
+
     record Charge() implements ExternalStep<Cards, String> {
       @Override
       public CompletionStage<String> run(Cards cards, Attempt attempt) {
@@ -210,6 +239,40 @@ class RestoredCoursesTest {
     check.add(cluster.topology().shardOf(0), cluster.node(0).disk().copyOfStore(0));
 
     assertThat(check.obstacles()).singleElement().asString().contains("lacks plan 1 of bill");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blocking", "fetch", "get", "once"})
+  void aCallWaitsIfItsNameDoesNotMakeItsRepeatHarmless(String way) throws IOException {
+    restore(
+        backUpNew(
+            Saga.of(
+                "bill",
+                Boolean.class,
+                plan -> {
+                  plan.pointOfNoReturn();
+                  return plan.action("tip", (in, done) -> new Cards.Tip(way));
+                })));
+    cluster
+        .outside()
+        .serve(
+            "cards.test",
+            request -> {
+              new FakeRequest(request).header("Idempotency-Key").ifPresent(ledger::add);
+              return CompletableFuture.completedStage(FakeResponse.status(200));
+            });
+
+    assertThat(pay("a")).isEqualTo("running");
+    ask(new Request.EndRecovery(0, 0, true));
+    new Pace(cluster).advance(Duration.ofMinutes(5));
+
+    assertThat(ledger).isEmpty();
+    byte[] absent = Json.write(Map.of("applied", false, "repeat", true));
+    SecondLook.resolve(
+        sent -> cluster.ask(cluster.node(0), sent),
+        Request.resolve("bill", "a", stalled().at("/0/call").asString(), absent));
+    assertThat(pay("a")).isEqualTo("completed");
+    assertThat(ledger).hasSize(1);
   }
 
   @Test

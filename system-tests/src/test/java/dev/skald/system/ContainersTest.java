@@ -137,7 +137,7 @@ class ContainersTest {
 
   @Test
   void aRestoredClusterWhoseVolumesWereLeftEmptyIsNotFounded() throws Exception {
-    install("restore", "--from=src/test/backups/0.2.0");
+    install("restore", "--from=" + Fixtures.copy(Path.of("src/test/backups/0.2.0"), temp));
     startPod(1);
 
     assertThat(health(1).body().path("detail").asString()).contains("made from a backup");

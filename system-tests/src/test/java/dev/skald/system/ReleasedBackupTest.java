@@ -31,7 +31,7 @@ class ReleasedBackupTest {
     Cli.succeed(
         "restore",
         "--from",
-        BACKUP,
+        Fixtures.copy(BACKUP, temp),
         "--dir",
         dir,
         "--nodes=1",

@@ -83,7 +83,7 @@ class ReleasedClusterTest {
     Cli.succeed(
         "restore",
         "--from",
-        BACKUP,
+        Fixtures.copy(BACKUP, temp),
         "--dir",
         dir,
         "--nodes=1",

@@ -59,8 +59,8 @@ class ReleasedGalleryTest {
 
   @ParameterizedTest
   @MethodSource("releases")
-  void aBackupInAFolderOpensWhole(Path release) throws Exception {
-    Cli.succeed(restoreFrom(release.resolve("folder")));
+  void aBackupInAFolderOpensWhole(Path release, @TempDir Path temp) throws Exception {
+    Cli.succeed(restoreFrom(Fixtures.copy(release.resolve("folder"), temp)));
     finishAndAudit(release, "restored", "recovering");
   }
 

@@ -3,15 +3,22 @@ package dev.skald.simulation.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Message;
+import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Trace;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -25,10 +32,27 @@ public final class Client {
   private final RandomGenerator random;
   private int open;
   private int names;
+  private Consumer<Request> writes = request -> {};
 
   public Client(Cluster cluster) {
     this.cluster = cluster;
     random = cluster.newRandom();
+  }
+
+  /** Gives {@code reader} each start, signal, cancel and keyed call from now on, once. */
+  public void copyWritesTo(Consumer<Request> reader) {
+    Set<Request> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    writes =
+        request -> {
+          boolean repeatable =
+              request instanceof Request.Start
+                  || request instanceof Request.Signal
+                  || request instanceof Request.Cancel
+                  || (request instanceof Request.Call call && !call.idempotencyKey().isEmpty());
+          if (repeatable && seen.add(request)) {
+            reader.accept(request);
+          }
+        };
   }
 
   /** Whether nothing is in flight or waiting to be sent. */
@@ -55,6 +79,7 @@ public final class Client {
 
   /** One attempt. */
   public void once(List<Request> batch, Consumer<List<Response>> done) {
+    batch.forEach(writes);
     open++;
     cluster
         .node(random.nextInt(cluster.nodes().size()))
@@ -118,6 +143,25 @@ public final class Client {
   /** The body of the answer, which must be a success. */
   public JsonNode askOk(Request request) {
     return Json.tree(requireSuccess(request, ask(request)).body());
+  }
+
+  /** Every shard's stalled work. */
+  public List<JsonNode> stalled() {
+    List<JsonNode> rows = new ArrayList<>();
+    String cursor = "";
+    do {
+      int hash = Bytes.getInt(Arrays.copyOf(Cursors.decode(cursor), Integer.BYTES), 0);
+      JsonNode page = askOk(new Request.ListStalled(hash, cursor, 1000));
+      page.path("stalled").forEach(rows::add);
+      cursor = page.path("next").isString() ? page.path("next").asString() : "";
+    } while (!cursor.isEmpty());
+    return rows;
+  }
+
+  /** Dismisses a row of {@link #stalled}. */
+  public void dismiss(JsonNode row) {
+    Address owner = new Address(row.path("type").asString(), row.path("key").asString());
+    askOk(new Request.Dismiss(owner, row.path("refused").asString()));
   }
 
   public <S> S state(String type, String key, Class<S> stateType) {

@@ -120,6 +120,11 @@ public final class Provider implements Outside.Server {
     return chargeIds.getOrDefault(reference, List.of()).stream().map(charges::get).toList();
   }
 
+  /** What it has charged for, in order. */
+  public Set<String> references() {
+    return new TreeSet<>(chargeIds.keySet());
+  }
+
   /** Every key under which a charge with that reference was tried. */
   public Set<String> keys(String reference) {
     return chargeKeys.getOrDefault(reference, Set.of());

@@ -11,14 +11,15 @@ import tools.jackson.databind.JsonNode;
 
 @CommandLine.Command(
     name = "dismiss",
-    description = "Discard a message that its receiver refused, once you have dealt with it.")
+    description =
+        "Discard a refused message or an entry to reconcile, once you have dealt with it.")
 final class DismissCommand extends ClusterCommand {
   @Mixin private Subject owner = new Subject();
 
   @Parameters(
       index = "1",
       paramLabel = "ID",
-      description = "Its id, which skald stalled shows as: refused ID")
+      description = "Its id, which skald stalled shows as: refused ID, or by itself")
   private String id = "";
 
   @Override

@@ -174,6 +174,7 @@ final class AttemptHandle implements Attempt {
   private <T> CompletionStage<T> send(Http.Request request, Reader<T> reader, boolean ownReader) {
     goOn();
     if (Outgoing.changesNothing(request)) {
+      requests.lookUp();
       return watch(flight.fetch(unsaved(request)), null, reader::read);
     }
     Requests.Asked asked = requests.ask(request, false);
@@ -197,6 +198,7 @@ final class AttemptHandle implements Attempt {
   @Override
   public CompletionStage<Http.Response> fetch(Http.Request request) {
     goOn();
+    requests.lookUp();
     return watch(flight.fetch(unsaved(request)), null, response -> response);
   }
 

@@ -178,6 +178,11 @@ public record Call(
             askedWait);
   }
 
+  /** This call as one that only an operator may have sent, since a lost cluster may have. */
+  Call withUnknownKey() {
+    return with(id.with(CallKey.Status.MAY_HAVE_ANOTHER));
+  }
+
   Call with(CallKey changed) {
     return with(history, changed, epoch, askedWait);
   }

@@ -326,6 +326,13 @@ public final class Calls implements CallIntake {
       outcomes.giveUp(calls, call, listener); // Another leader began its last attempt.
       return;
     }
+    if (flight.restored && Outcomes.hasLastAttempt(call, flight.policy())) {
+      // A lost cluster may have made them all.
+      flight.discard();
+      calls.remove(slot);
+      holdForItsKey(calls, call.withUnknownKey(), listener);
+      return;
+    }
     calls.mark(slot, flight.call());
     throttle.began(flight, from);
     track(flight);

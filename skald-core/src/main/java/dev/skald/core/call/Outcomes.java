@@ -1,11 +1,13 @@
 package dev.skald.core.call;
 
 import dev.skald.api.Retry;
+import dev.skald.core.backup.Restores;
 import dev.skald.core.call.AskedWaits.Queued;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.context.Context;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.state.Key;
+import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 
 /**
@@ -63,6 +65,17 @@ final class Outcomes {
             0,
             true,
             listener);
+      }
+      case Ending.Failed failed
+          when flight.objection() instanceof Failure objection
+              && objection.reason().endsWith(Restores.KEY_UNKNOWN) -> {
+        // An attempt that was stopped before any effect must not bar an operator's repeat.
+        boolean began = !history.trail().requests().isEmpty() || history.trail().blocked();
+        Call held =
+            call.with(began ? history.failed(failed.reason()) : history.notBegun())
+                .withUnknownKey();
+        long due = context.time.after(ages.recheckMillis(calls, held));
+        list(calls, CallQueue.FAILING, due, held, failed.reason(), listener);
       }
       case Ending.Failed failed -> {
         history = history.failed(failed.reason());
@@ -153,10 +166,14 @@ final class Outcomes {
 
   static boolean hasNoAttemptLeft(Call call, Retry policy) {
     History history = call.history();
+    return hasLastAttempt(call, policy)
+        && history.attempts() >= Math.max(policy.maxAttempts(), history.attemptsGranted());
+  }
+
+  static boolean hasLastAttempt(Call call, Retry policy) {
     return policy.maxAttempts() > 0
         && call.purpose() != Call.Purpose.STEP
-        && call.purpose() != Call.Purpose.UNDO
-        && history.attempts() >= Math.max(policy.maxAttempts(), history.attemptsGranted());
+        && call.purpose() != Call.Purpose.UNDO;
   }
 
   void giveUp(ServiceQueue calls, Call call, Calls.Listener listener) {

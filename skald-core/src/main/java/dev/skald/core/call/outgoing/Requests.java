@@ -50,6 +50,12 @@ public final class Requests {
   private final int format;
   private List<SavedRequest> saved;
 
+  /** Whether an attempt that the backup knows of had begun blocking work, as any retry repeats. */
+  private final boolean blockedBefore;
+
+  /** Whether this attempt has asked for something whose answer a lost cluster need not have had. */
+  private volatile boolean lookedUp;
+
   /** Whether the action's key has been given to a request that had none. */
   private boolean keyLent;
 
@@ -76,6 +82,7 @@ public final class Requests {
     this.actionKey = actionKey;
     this.keys = keys;
     saved = trail.requests();
+    blockedBefore = trail.blocked();
     skipsBlockingWork = trail.blocked();
     this.earlierInDoubt = earlierInDoubt;
   }
@@ -100,6 +107,11 @@ public final class Requests {
     return match(request, fresh).rebuild(request, fresh);
   }
 
+  /** Notes a request that changes nothing. */
+  public void lookUp() {
+    lookedUp = true;
+  }
+
   /** Lets a changing request through, or throws IllegalStateException. */
   public Asked ask(Http.Request request, boolean sole) {
     return ask(request, SavedRequest.of(request, keys, actionKey, sole));
@@ -116,6 +128,9 @@ public final class Requests {
         if (restored && !fresh.key().contains(actionKey)) {
           throw mistake("A request has a key of its own, so " + Restores.KEY_UNKNOWN);
         }
+        if (restored && lookedUp) {
+          throw mistake("A request follows a look-up, so " + Restores.KEY_UNKNOWN);
+        }
         save(fresh.inFormat(format));
       }
       fate = fates.ofRequest(sent.key(), earlierInDoubt);
@@ -128,6 +143,9 @@ public final class Requests {
    * Notes blocking work, which Skald can't save, but which must also be settled for a hand-over.
    */
   public synchronized Fate beginWork() {
+    if (restored && !blockedBefore) {
+      throw mistake("Its blocking code chooses its own keys, so " + Restores.KEY_UNKNOWN);
+    }
     requireNoFallback();
     Fate fate = fates.ofNewWork(earlierInDoubt);
     fate.begun();

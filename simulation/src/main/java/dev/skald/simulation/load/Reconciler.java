@@ -1,0 +1,136 @@
+package dev.skald.simulation.load;
+
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
+import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Bill;
+import dev.skald.simulation.lab.Post;
+import dev.skald.testkit.cluster.SecondLook;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** An operator after a restore, who looks up at the services what is listed, and nothing else. */
+public final class Reconciler {
+  private static final List<String> CHARGING_SAGAS =
+      List.of("checkout", "trip", "approvedTrip", "bill");
+  private static final Map<String, Object> REFUSED = Map.of("applied", false);
+  private static final Map<String, Object> REPEAT = Map.of("applied", false, "repeat", true);
+
+  private final Client client;
+  private final Provider provider;
+  private final Post post;
+
+  /** Whether the lists say that a charge is to stand, by its key or the id of its child saga. */
+  private final Map<String, Boolean> corrections = new HashMap<>();
+
+  public Reconciler(Client client, Provider provider, Post post) {
+    this.client = client;
+    this.provider = provider;
+    this.post = post;
+  }
+
+  /** Deals with all that waits. A finding that is turned down is made again in the next round. */
+  public void resolveCalls() {
+    for (JsonNode row : client.stalled()) {
+      if (row.has("call") && row.path("reason").asString().contains("under another key")) {
+        if (resolve(row, lookUp(row)).status() == 409
+            && row.path("status").asString("").equals("compensating")
+            && lookUp(row).equals(REPEAT)) {
+          resolve(row, REFUSED);
+        }
+      } else if (row.path("what").asString().startsWith("reconcile-step")) {
+        correct(row);
+      }
+    }
+  }
+
+  private Map<String, Object> lookUp(JsonNode row) {
+    String reference = row.at("/body/reference").asString();
+    if (!row.path("body").has("card")) {
+      boolean posted = post.letters(reference) > 0 && !row.at("/body/refuse").asBoolean();
+      return posted ? applied(reference) : REPEAT;
+    }
+    List<Provider.Charge> charges = provider.charges(reference);
+    if (row.path("call").asString().contains("-undo")) {
+      return charges.getFirst().stands() ? REPEAT : applied("");
+    }
+    return !charges.isEmpty()
+        ? applied(charges.getFirst().id())
+        : provider.keys(reference).isEmpty() ? REPEAT : REFUSED;
+  }
+
+  private static Map<String, Object> applied(String result) {
+    return Map.of("applied", true, "result", result);
+  }
+
+  private Response resolve(JsonNode row, Map<String, Object> finding) {
+    return SecondLook.resolve(
+        client::ask,
+        Request.resolve(
+            row.path("type").asString(),
+            row.path("key").asString(),
+            row.path("call").asString(),
+            Json.write(finding)));
+  }
+
+  private void correct(JsonNode row) {
+    for (JsonNode call : row.at("/body/calls")) {
+      String child = call.path("child").asString("/");
+      if (call.has("key") || call.path("step").asString().equals("charge")) {
+        corrections.put(
+            call.path("key").asString(child.substring(child.indexOf('/') + 1)),
+            call.path("stands").asBoolean());
+      }
+    }
+    client.dismiss(row);
+  }
+
+  /** Call it once the work and the recovery have ended. */
+  public void reconcileAndAudit() {
+    for (JsonNode row : client.stalled()) {
+      Invariant.EVERYTHING_ENDS.require(row.has("refused"), () -> "Still stalled: " + row);
+      if (row.path("what").asString().equals("reconcile")) {
+        correct(row);
+      } else {
+        client.dismiss(row);
+      }
+    }
+    provider.references().forEach(this::audit);
+  }
+
+  private void audit(String reference) {
+    List<Provider.Charge> charges = provider.charges(reference);
+    Invariant.STEPS_APPLY_ONCE.requireEqual("The charges of " + reference, charges.size(), 1);
+    String key = provider.keys(reference).iterator().next();
+    boolean stands =
+        corrections.getOrDefault(
+            key, corrections.getOrDefault(reference, charges.getFirst().stands()));
+    Invariant.SAGAS_ARE_ATOMIC.requireEqual(
+        "After reconciling, whether " + charges + " stands", stands, isDue(reference));
+  }
+
+  /** Whether a saga has completed that was paid for by that charge. */
+  private boolean isDue(String reference) {
+    String id = reference.replaceFirst("-(card|spare)$", "");
+    for (String type : CHARGING_SAGAS) {
+      JsonNode saga = Json.tree(client.ask(Request.inspect(type, id)).body());
+      if (saga.path("status").asString("").equals("completed")) {
+        return id.equals(reference) || paidBy(id, reference);
+      }
+    }
+    return false;
+  }
+
+  private boolean paidBy(String bill, String reference) {
+    return client
+        .askOk(Request.journal("bill", bill, "", 1000))
+        .path("entries")
+        .valueStream()
+        .filter(entry -> entry.path("outcome").asString().equals("applied"))
+        .anyMatch(
+            entry -> Bill.reference(bill, entry.path("message").asString()).equals(reference));
+  }
+}
