@@ -11,3 +11,5 @@ where this breaks only those whose clients also send signals, with a 403 that sa
 **The rest of that caveat.** Scopes still limit types and not keys, and `start:` or `signal:` still shows the saga's status and result. Those are what the scopes are said to grant: a starter needs the status in order to wait.
 
 **Test.** `WebhookRepeatsTest.clientsCannotSendWhatOnlyAWebhookShould`.
+
+**A check that changed.** `internal-version-shuts-out-signals` has the client token send a signal that a webhook also gives, which is this very bug. Its wait is now `exposed()`, and its verdict is unchanged.
