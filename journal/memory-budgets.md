@@ -18,7 +18,7 @@ We refused a share for each loop, since a small node may have many, and a smalle
 
 ## Every place that holds bytes in proportion to the load
 
-H is the heap, and C is a replica's checkpoint size: H / 9 / replicas, from 1 to 64 MiB.
+H is the heap, less 24 MiB for each loop and 512 KiB for each replica, but at least a third of it. Without that reserve, 96 shards on four loops filled all the budgets at once, and the least heap with them. C is a replica's checkpoint size: H / 9 / replicas, from 1 to 64 MiB.
 
 | place | bound for one holder | bound for the node |
 | --- | --- | --- |

@@ -173,6 +173,7 @@ final class Channel {
       context.rows.insert(backlog.spec.rowOf(number), new Row.Raw(copyOf(number)));
     }
     backlogs.spilled(backlog);
+    backlog.resident.trim();
     fillingBatch = NO_BATCH;
   }
 

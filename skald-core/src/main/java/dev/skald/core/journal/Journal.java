@@ -84,6 +84,11 @@ public final class Journal {
     return appended;
   }
 
+  /** Lets go of large blocks that have been sealed, which an idle shard would otherwise keep. */
+  public void tick() {
+    open.removeIf(block -> block.batch != context.rows.batch() && block.weight() > 64 << 10);
+  }
+
   private Block openBlock(int retentionSeconds) {
     long batch = context.rows.batch();
     int capacity = 256;

@@ -49,6 +49,7 @@ public final class Leader {
 
   private final Context context;
   private final Stoppages stoppages;
+  private final Journal journal;
   private final Outbox outbox;
   private final Inbox inbox;
   private final Calls calls;
@@ -75,7 +76,7 @@ public final class Leader {
     this.context = context;
     this.stoppages = stoppages;
     StoredPlacements.admit(context.catalog, context.rows);
-    Journal journal = new Journal(context);
+    journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), context.env::topology);
     inbox = new Inbox(context, outbox::receive);
     calls = new Calls(context);
@@ -347,6 +348,7 @@ public final class Leader {
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
     bulkSenders.forEach(BulkSender::tick);
+    journal.tick();
     outbox.tick();
     inbox.tick();
     objects.tick(inbox.eventsPileUp());

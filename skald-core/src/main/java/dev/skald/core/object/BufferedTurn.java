@@ -509,7 +509,8 @@ final class BufferedTurn implements Turn<Object> {
     effects.add(effect);
   }
 
-  long effectBytes() {
-    return effectBytes;
+  /** What it holds: its effects, and the state that it began with. */
+  long bytes() {
+    return effectBytes + object.state.length;
   }
 }

@@ -101,7 +101,7 @@ final class SideTurn implements SideJob {
   long bytes() {
     return hung
         ? 0
-        : turn.effectBytes() + (done == null ? 0 : done.state().length + done.result().length);
+        : turn.bytes() + (done == null ? 0 : done.state().length + done.result().length);
   }
 
   boolean readTooMuch() {

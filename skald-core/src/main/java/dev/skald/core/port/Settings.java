@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param eraseWithin how soon deleted data must leave the disks
  * @param cacheBytes how much of its objects a shard's leader keeps in memory
  * @param replicas how many replicas of those sizes the node has memory for
- * @param heapBytes the node's heap, which its {@link Budgets} divide
+ * @param heapBytes the part of the node's heap that its {@link Budgets} divide
  */
 public record Settings(
     Duration retention,

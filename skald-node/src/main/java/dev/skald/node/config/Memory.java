@@ -32,6 +32,15 @@ public record Memory(long total) {
     return actualHeap() / 3;
   }
 
+  /**
+   * The heap that the core's budgets divide. The rest is for the copies that each loop makes of one
+   * large turn, and for each replica's own buffers.
+   */
+  long budgeted(int loops, int replicas) {
+    long reserved = Math.min(loops, replicas) * (24L << 20) + replicas * (512L << 10);
+    return Math.max(actualHeap() / 3, actualHeap() - reserved);
+  }
+
   /** On the heap: the objects that leaders have last read or written. */
   public long objects() {
     return actualHeap() / 10;
@@ -70,7 +79,7 @@ public record Memory(long total) {
   }
 
   /** A JVM that was started by hand may have less than its share. */
-  long actualHeap() {
+  private long actualHeap() {
     return Math.min(heap(), Runtime.getRuntime().maxMemory());
   }
 }

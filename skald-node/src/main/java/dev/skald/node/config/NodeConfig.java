@@ -190,7 +190,7 @@ public record NodeConfig(
         eraseWithin(),
         memory.objects() / replicas,
         replicas,
-        memory.actualHeap());
+        memory.budgeted(loops, replicas));
   }
 
   /** The stores share a part of the open-file limit that clients and calls can't take. */

@@ -72,6 +72,8 @@ class NodeConfigTest {
     assertThat(config.handlerTimeout()).isEqualTo(Duration.ofMillis(500));
     assertThat(config.settings().retention()).isEqualTo(Duration.ofMinutes(90));
     assertThat(3L * 12 * config.settings().checkpointBytes()).isBetween(256L << 20, 512L << 20);
+    assertThat(config.settings().heapBytes())
+        .isBetween(config.memory().heap() / 3, config.memory().heap() - (24 << 20));
     assertThat(config.app()).isEqualTo(Map.of("greeting", "héllo", "limit", "5"));
     assertThatThrownBy(() -> config.app("provider"))
         .hasMessageContaining("\"provider\" under [app]");
