@@ -676,17 +676,14 @@ class ConsoleTest {
       String key = undo.locator("code").textContent();
 
       undo.getByText("Resolve").click();
-      assertThat(offered()).hasCount(3);
-      assertThat(offered()).containsText(new String[] {"carried it out", "same key", "new key"});
+      assertThat(offered()).hasCount(2);
+      assertThat(offered()).containsText(new String[] {"carried it out", "same key"});
+      assertThat(page.locator("#resolve-barred")).containsText("may yet apply");
       recordAtSecondLook("under the same key");
       assertThat(part(".timeline li", "made again under the same key")).containsText(key);
       awaitRefreshes();
       undo.getByText("Resolve").click();
       assertThat(page.locator("#resolve-call")).hasText(key);
-      recordAtSecondLook("under a new key");
-      assertThat(undo.locator("code")).not().hasText(key);
-
-      undo.getByText("Resolve").click();
       page.getByLabel("The service carried it out").check();
       assertThat(page.getByLabel("Its result")).isHidden();
       record("The service carried it out");
