@@ -12,4 +12,4 @@ so from format 3 these rows are ranked by batch.
 
 **Test.** `PurgeTest.aSagaThatRanThroughASplitLeavesNothingInEitherHalf`.
 
-**Not done.** Doing the same for ended sagas would send a shard's whole journal through its log at every split. The manual's exception for them stands.
+**Not done.** Doing the same for ended sagas would send a shard's whole journal through its log at every split. [Their purges are passed on](purge-misses-ended-saga-after-split.md) instead.

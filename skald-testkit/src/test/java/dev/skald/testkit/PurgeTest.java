@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.api.Saga;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -89,6 +90,28 @@ class PurgeTest {
       assertThat(ask(purge(id)).status()).isEqualTo(200);
     }
     assertThat(storedText()).doesNotContain("secret").contains("bob's input");
+  }
+
+  @Test
+  void norDoesOneThatEndedBeforeOrBetweenSeveralSplits() {
+    List<String> ids = new ArrayList<>();
+    for (int hash : List.of(0, 0, Topology.HASHES - 1)) {
+      for (int i = 0; i < 6; i++) {
+        String id = "cat" + ids.size();
+        ids.add(id);
+        ask(start(id, id + "'s input"));
+        together(stamp(id), note(id));
+      }
+      new Reshaper(cluster).split(cluster.topology().shardOf(hash));
+      cluster.time().runFor(10_000);
+    }
+    assertThat(cluster.leaders()).hasSize(4);
+
+    ids.forEach(id -> assertThat(ask(purge(id)).status()).isEqualTo(200));
+    cluster.nodes().forEach(Node::losePower);
+    cluster.nodes().forEach(Node::start);
+
+    assertThat(storedText()).doesNotContainPattern("cat[0-9]+'s").contains("bob's input");
   }
 
   @Test

@@ -103,6 +103,7 @@ public sealed interface Envelope {
               epoch);
       case 18 -> new ChildOrder(ChildKey.read(in), Address.read(in), in.oneOf(ChildOrder.VERBS));
       case 19 -> new ChildReport(ChildKey.read(in), in.oneOf(ChildReport.NEWS), in.bytes());
+      case 26 -> new PurgeCopy(in.i32(), in.i32(), Address.read(in));
       case 30 -> new IndexEntry(in.i32(), Term.read(in), in.string(), in.bool(), in.varint());
       case 31 -> new IndexCoverage(in.i32(), in.i32(), in.i32(), in.varint(), in.list(Input::i64));
       default -> throw new MalformedException("unknown kind of message " + kind);
@@ -419,6 +420,14 @@ public sealed interface Envelope {
     public void writeTo(Output out) {
       out.u8(31).i32(destination).i32(from).i32(to).varint(history).varint(whole.size());
       whole.forEach(out::i64);
+    }
+  }
+
+  /** Has each shard from {@code destination} up to {@code end} erase its copy of a purged saga. */
+  record PurgeCopy(int destination, int end, Address saga) implements Envelope {
+    @Override
+    public void writeTo(Output out) {
+      saga.writeTo(out.u8(26).i32(destination).i32(end));
     }
   }
 }

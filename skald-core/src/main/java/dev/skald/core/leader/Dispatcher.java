@@ -98,6 +98,7 @@ final class Dispatcher {
       case Envelope.Cancel cancel -> sagas.cancel(cancel);
       case Envelope.OfFamily message -> sagas.receive(message);
       case Envelope.Congested notice -> outbox.receive(notice);
+      case Envelope.PurgeCopy purge -> sagas.receive(purge);
       case Envelope.IndexEntry entry -> indexes.receive(entry);
       case Envelope.IndexCoverage notice -> indexes.receive(notice);
     }

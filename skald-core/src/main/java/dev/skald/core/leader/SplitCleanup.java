@@ -2,6 +2,7 @@ package dev.skald.core.leader;
 
 import dev.skald.core.context.Context;
 import dev.skald.core.saga.SagaEngine;
+import dev.skald.core.state.FormerRanges;
 
 /** Removes what a split has given to the other half: its rows, and its running sagas' journals. */
 final class SplitCleanup {
@@ -14,18 +15,35 @@ final class SplitCleanup {
   private final SagaEngine sagas;
   private final long hurriesAt;
   private boolean mayGoOn = true;
+  private boolean rangeNoted;
 
   SplitCleanup(Context context, SagaEngine sagas) {
     this.context = context;
     this.sagas = sagas;
     hurriesAt = context.loop.millis() + context.settings.eraseWithin().toMillis() / LEISURE_DIVISOR;
+    if (mustNoteRange()) {
+      noteRange();
+    }
   }
 
   boolean hasWork() {
-    return mayGoOn && context.sweep.underWay();
+    return mustNoteRange() || (mayGoOn && context.sweep.underWay());
+  }
+
+  private boolean mustNoteRange() {
+    return !rangeNoted && context.rows.format() >= FormerRanges.FORMAT;
+  }
+
+  private void noteRange() {
+    FormerRanges.note(context.rows, context.shard);
+    rangeNoted = true;
   }
 
   void run() {
+    if (mustNoteRange()) {
+      noteRange();
+      return;
+    }
     int limit = Math.min(ROWS_PER_PAGE, 4 * context.settings.queueWindow());
     boolean more = context.sweep.advance(limit, sagas::eraseCopy);
     mayGoOn = more && context.loop.millis() >= hurriesAt;

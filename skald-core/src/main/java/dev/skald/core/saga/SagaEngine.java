@@ -69,6 +69,7 @@ public final class SagaEngine {
   private final IndexedSagas indexed;
   private final FamilyInbox relatives;
   private final OutcomeFeed outcomes;
+  private final PurgedCopies copies;
 
   public SagaEngine(
       TurnContext context,
@@ -81,6 +82,7 @@ public final class SagaEngine {
     this.journal = journal;
     this.refused = refused;
     redactor = new Redactor(context, journal);
+    copies = new PurgedCopies(context, outbox, redactor);
     waiters = new Waiters(context, this::describe);
     store = new SagaStore(context, journal, redactor, waiters::takeFrom);
     planner = new Planner(context, store);
@@ -405,6 +407,7 @@ public final class SagaEngine {
     if (!saga.ended()) {
       throw new Failure(ResultCode.CONFLICT, "only a saga that has ended can be purged");
     }
+    copies.purge(saga);
     refused.erase(saga.address);
     indexed.purged(saga.address);
     if (!saga.purged) {
@@ -420,6 +423,10 @@ public final class SagaEngine {
       store.saveProgress(saga);
     }
     return describe(saga, ResultCode.OK);
+  }
+
+  public void receive(Envelope.PurgeCopy purge) {
+    copies.receive(purge);
   }
 
   /** Blanks this half's copy of the journal of a saga that a split has given to the other. */

@@ -7,14 +7,23 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a replica's files as they were at its latest cut, until a backup has copied them. */
 public final class RetainedCut {
-  /** The files are let go once nobody has asked about them for this long. */
-  public static final long LEASE_MILLIS = 600_000;
+  /** A backup must ask about a cut more often than this, to be sure of keeping it. */
+  public static final long SHORTEST_LEASE_MILLIS = 8000;
+
+  private static final long LONGEST_LEASE_MILLIS = 600_000;
+
+  /**
+   * The files are let go once nobody has asked about them for this long. They keep whatever has
+   * been deleted since the cut, so it is shorter than {@code eraseWithin}.
+   */
+  private final long leaseMillis;
 
   private final int node;
   private final Loop loop;
@@ -27,7 +36,9 @@ public final class RetainedCut {
   private Store.@Nullable Export files;
   private long askedAt;
 
-  RetainedCut(int node, Loop loop, Store store) {
+  RetainedCut(int node, Loop loop, Store store, Duration eraseWithin) {
+    leaseMillis =
+        Math.clamp(eraseWithin.toMillis() / 4 * 3, SHORTEST_LEASE_MILLIS, LONGEST_LEASE_MILLIS);
     this.node = node;
     this.loop = loop;
     this.store = store;
@@ -91,7 +102,7 @@ public final class RetainedCut {
   }
 
   void tick() {
-    if (number != 0 && loop.millis() - askedAt > LEASE_MILLIS) {
+    if (number != 0 && loop.millis() - askedAt > leaseMillis) {
       discard();
     }
   }

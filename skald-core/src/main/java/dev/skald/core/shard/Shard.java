@@ -98,7 +98,7 @@ final class Shard implements Replica.Owner {
     this.childReceiver = childReceiver;
     placement = new LeaderPlacement(env, loop);
     stoppages = new Stoppages(spec.id(), loop, env.observer());
-    retainedCut = new RetainedCut(env.node(), loop, store);
+    retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env, loop, log, store);
     state = new CommittedState(store, this::checkpointBytes);

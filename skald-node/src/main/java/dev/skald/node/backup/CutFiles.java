@@ -11,15 +11,17 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Reads the files of one node's cuts at a bounded rate, and has the node keep them meanwhile. */
 public final class CutFiles {
   /** A table's end holds the random identity that RocksDB gave it, and a table never changes. */
   public static final int TAIL_BYTES = 16 << 10;
 
-  private static final long RENEW_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(RetainedCut.LEASE_MILLIS / 4);
+  private static final long RENEW_MILLIS = RetainedCut.SHORTEST_LEASE_MILLIS / 4;
 
   /** The node that keeps the cuts. */
   public interface Source {
@@ -47,26 +49,45 @@ public final class CutFiles {
 
   private final Source source;
   private final long bytesPerSecond;
-  private final List<ShardCut> waiting;
+  private final Queue<ShardCut> waiting;
   private long nextReadAt = System.nanoTime();
-  private long renewedAt = nextReadAt;
 
   /** {@code rate} is in MB a second. */
   public CutFiles(Source source, List<ShardCut> cuts, int rate) {
     this.source = source;
     bytesPerSecond = rate * 1_000_000L;
-    waiting = new ArrayList<>(cuts);
+    waiting = new ConcurrentLinkedQueue<>(cuts);
   }
 
   /** Copies the cuts in turn, and releases each once it has been copied. */
   public List<BackupStore.Shard> copyEach(Copier copier) throws IOException {
     List<BackupStore.Shard> shards = new ArrayList<>();
-    while (!waiting.isEmpty()) {
-      ShardCut cut = waiting.removeFirst();
-      shards.add(new BackupStore.Shard(cut, copier.copy(cut)));
-      source.release(cut);
+    Thread renewer = Thread.startVirtualThread(this::renewLeases);
+    try {
+      for (ShardCut cut; (cut = waiting.peek()) != null; ) {
+        shards.add(new BackupStore.Shard(cut, copier.copy(cut)));
+        waiting.remove();
+        source.release(cut);
+      }
+    } finally {
+      waiting.clear();
+      renewer.interrupt();
     }
     return shards;
+  }
+
+  /** It has a thread of its own, since checking or storing one file may outlast a lease. */
+  private void renewLeases() {
+    while (!waiting.isEmpty()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RENEW_MILLIS));
+      for (ShardCut cut : waiting) {
+        try {
+          source.renew(cut);
+        } catch (IOException e) {
+          // If the cut is lost and is still needed, reading it will say so.
+        }
+      }
+    }
   }
 
   public static boolean isTable(Store.Part part) {
@@ -102,12 +123,6 @@ public final class CutFiles {
     long now = System.nanoTime();
     Attempts.sleep(TimeUnit.NANOSECONDS.toMillis(Math.max(0, nextReadAt - now)));
     nextReadAt = Math.max(now, nextReadAt) + TimeUnit.SECONDS.toNanos(length) / bytesPerSecond;
-    if (now - renewedAt > RENEW_NANOS) {
-      renewedAt = now;
-      for (ShardCut later : waiting) {
-        source.renew(later);
-      }
-    }
   }
 
   private byte[] read(ShardCut cut, int part, long offset, int most) throws IOException {

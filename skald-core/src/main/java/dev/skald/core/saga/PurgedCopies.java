@@ -1,0 +1,52 @@
+package dev.skald.core.saga;
+
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.journal.Redactor;
+import dev.skald.core.state.FormerRanges;
+import dev.skald.core.usercode.Failure;
+
+/**
+ * Takes a purge to the shards that may have a copy of the saga. Both halves of a split keep every
+ * ended saga and its journal, since blanking them all would send the whole journal through the log.
+ * So a message goes from shard to shard, through the range that the saga's had when it ended.
+ */
+final class PurgedCopies {
+  private final TurnContext context;
+  private final Outbox outbox;
+  private final Redactor redactor;
+
+  PurgedCopies(TurnContext context, Outbox outbox, Redactor redactor) {
+    this.context = context;
+    this.outbox = outbox;
+    this.redactor = redactor;
+  }
+
+  /** Must come before the purge changes anything. */
+  void purge(SagaRow saga) throws Failure {
+    FormerRanges.Range range = FormerRanges.in(context.rows).at(saga.journal.batch());
+    if (range.isThatOf(context.shard)) {
+      return;
+    }
+    if (context.rows.format() < FormerRanges.FORMAT) {
+      throw Failure.notNow(
+          "a purge can't reach every copy of the saga until all nodes are upgraded");
+    }
+    outbox.post(new Envelope.PurgeCopy(range.from(), range.to(), saga.address));
+  }
+
+  void receive(Envelope.PurgeCopy purge) {
+    SagaRow copy =
+        context.shard.holds(purge.saga().hash())
+            ? null
+            : SagaStore.stored(context.rows, purge.saga());
+    if (copy != null) {
+      redactor.add(copy.address, copy.journal);
+      context.rows.delete(copy.key());
+    }
+    if (context.shard.end() < purge.end()) {
+      outbox.post(new Envelope.PurgeCopy(context.shard.end(), purge.end(), purge.saga()));
+    }
+  }
+}
