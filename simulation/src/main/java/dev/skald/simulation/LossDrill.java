@@ -1,6 +1,8 @@
 package dev.skald.simulation;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.request.Request;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Flaw;
@@ -8,6 +10,7 @@ import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Dice;
+import dev.skald.simulation.load.DoomedCheckouts;
 import dev.skald.simulation.load.IndexLoad;
 import dev.skald.simulation.load.Load;
 import dev.skald.simulation.load.RelayLoad;
@@ -25,14 +28,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Loses acknowledged writes with a node, has an operator give that node up, and brings it back with
  * its disk amid other faults. Whatever was acknowledged after the operator's word must stay, and
- * whatever was gone then must stay gone.
+ * whatever was gone then must stay gone. The shard of a saga that is torn apart must be listed.
  */
 final class LossDrill {
   private static final int TAPES = 8;
+  private static final int CHECKOUTS = 12;
   private static final int KEPT = 1;
   private static final int DOOMED = 2;
   private static final int LATER_MARKS = 3;
@@ -75,7 +80,8 @@ final class LossDrill {
     Collections.shuffle(members, random);
     Node lost = members.get(0);
     Node spoilt = members.get(2);
-    SimStorage.Image lacked = lose(lost, members.get(1), spoilt);
+    DoomedCheckouts checkouts = new DoomedCheckouts(client, CHECKOUTS);
+    SimStorage.Image lacked = lose(lost, members.get(1), spoilt, checkouts);
     List<Tape> survived = client.states("tape", tapes, Tape.class);
 
     Nemesis nemesis = new Nemesis(cluster, FAULTS, 700);
@@ -96,6 +102,10 @@ final class LossDrill {
       finishWork();
     }
 
+    List<JsonNode> listed = endRecovery();
+    checkouts.audit(listed);
+    client.stalled().forEach(client::dismiss);
+    finishWork();
     FinalState.check(cluster);
     later.audit();
     IndexLoad.auditAny(client, cluster);
@@ -111,12 +121,14 @@ final class LossDrill {
   }
 
   /** {@code stale} misses some writes, and {@code spoilt} forgets them. Gives its true disk. */
-  private SimStorage.Image lose(Node lost, Node stale, Node spoilt) {
+  private SimStorage.Image lose(Node lost, Node stale, Node spoilt, DoomedCheckouts checkouts) {
     appendToAll(KEPT);
     emit();
     finishWork();
     SimStorage.Image earlier = spoilt.disk().copy();
     stale.crash();
+    checkouts.run();
+    cluster.time().runFor(1000); // A step's key that is never freed would be left behind.
     emit();
     appendToAll(DOOMED);
     cluster.time().runFor(random.nextInt(1500));
@@ -136,6 +148,15 @@ final class LossDrill {
         cluster.time().runUntil(() -> stale.saysWhole() && spoilt.saysWhole(), PATIENCE_MILLIS),
         () -> "Shards still wait for a node that was given up: " + cluster.describe());
     return lacked;
+  }
+
+  /** Ends the recovery, and gives what is then listed. */
+  private List<JsonNode> endRecovery() {
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      client.askOk(new Request.ReleaseCalls(hash));
+      hash = client.askOk(new Request.EndRecovery(hash, 1, false)).path("end").asInt();
+    }
+    return client.stalled();
   }
 
   /** Starts sending events between new objects, and so across shards. */

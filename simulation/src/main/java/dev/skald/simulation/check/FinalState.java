@@ -10,6 +10,7 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.testkit.cluster.Cluster;
@@ -105,7 +106,8 @@ public final class FinalState {
       for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
         byte[] key = row.getKey();
         Invariant.NOTHING_LEFT_BEHIND.require(
-            LASTING.contains(tableOf(key)) && !isStray(shard, key, row.getValue()),
+            (LASTING.contains(tableOf(key)) || tellsOfLoss(key, row.getValue()))
+                && !isStray(shard, key, row.getValue()),
             () -> "Shard " + shard.id() + " still has " + describe(key));
       }
     }
@@ -196,6 +198,12 @@ public final class FinalState {
                   twin == null ? expired : Arrays.equals(value, twin),
                   () -> one + " and " + other + " differ in " + describe(key));
             });
+  }
+
+  /** Such an entry is no work, and stays until an operator dismisses it. */
+  private static boolean tellsOfLoss(byte[] key, byte[] value) {
+    return tableOf(key) == Table.STALLED
+        && StalledWork.Item.read(new Input(value)).name().startsWith("reconcile-loss-");
   }
 
   /** Whether a split has left it in the wrong half for good. */

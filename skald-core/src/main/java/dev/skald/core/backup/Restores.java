@@ -36,6 +36,13 @@ public final class Restores {
   private static final Key KEY = Key.of(Table.RESTORES.key());
   private static final long NOT_YET = Long.MAX_VALUE;
 
+  /**
+   * A loss must have a higher number than any that other shards have had alone, or their work would
+   * not be in doubt here. So restores take the multiples of this, and histories count on from
+   * those.
+   */
+  private static final int NUMBERS_A_RESTORE = 256;
+
   /** How long a saga has to catch up once its calls may go, whatever its deadline. */
   private static final long GRACE_MILLIS = 300_000;
 
@@ -104,14 +111,28 @@ public final class Restores {
 
   /**
    * Records that whatever the shard did after {@code since} is lost. It holds its calls until
-   * {@link #release}, and is recovering until {@link #end}. It writes one row, and other shards
-   * need not have lost anything.
+   * {@link #release}, and is recovering until {@link #end}. It writes one row.
    */
   public void begin(long since, Set<Change> changes) {
+    begin(lastRestore() + NUMBERS_A_RESTORE, since, changes);
+  }
+
+  private void begin(int number, long since, Set<Change> changes) {
     boolean anyKey = changes.contains(Change.KEYS);
     boolean namesKept = !anyKey && Names.haveSecret(rows) && !changes.contains(Change.NAMES);
     boolean moved = anyKey || changes.contains(Change.HOSTS);
-    add(new Loss(latest() + 1, Math.max(1, since), namesKept, moved, NOT_YET), NOT_YET);
+    add(new Loss(number, Math.max(1, since), namesKept, moved, NOT_YET), NOT_YET);
+  }
+
+  /**
+   * The same for writes that went with a node in the history of that depth, and not by a restore.
+   */
+  public void beginAlone(long since, int depth) {
+    begin(Math.max(latest() + 1, lastRestore() + depth), since, Set.of());
+  }
+
+  private int lastRestore() {
+    return latest() - latest() % NUMBERS_A_RESTORE;
   }
 
   /**

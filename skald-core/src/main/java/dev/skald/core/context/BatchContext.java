@@ -27,7 +27,6 @@ import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -114,7 +113,7 @@ public sealed class BatchContext permits TurnContext {
     lineage = new Lineage(rows);
     if (lineage.elected(replica.history())) {
       // Before Names can make a secret, since the one that calls had used may be lost too.
-      restores.begin(Math.max(state.time(), lastSeen.time()), Set.of());
+      restores.beginAlone(Math.max(state.time(), lastSeen.time()), replica.history().depth());
     }
     if (!Names.haveSecret(rows)) {
       batch.await(); // A copy of the disks may be taken at any moment, and needs it.

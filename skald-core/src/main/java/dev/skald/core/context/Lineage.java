@@ -33,6 +33,7 @@ public final class Lineage {
 
   private final Rows rows;
   private State state;
+  private boolean wentBack;
 
   public Lineage(Rows rows) {
     this.rows = rows;
@@ -54,7 +55,13 @@ public final class Lineage {
     if (first) {
       save(new State(history.depth(), state.restoredEra + history.depth(), state.restoredEra));
     }
+    wentBack = first;
     return first;
+  }
+
+  /** Whether the election of this very leader may have lost commits. */
+  public boolean wentBack() {
+    return wentBack;
   }
 
   /** For a leader that is serving, at each tick. */

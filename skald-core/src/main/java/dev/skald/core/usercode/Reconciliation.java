@@ -22,6 +22,11 @@ public record Reconciliation(String id) {
     return new Reconciliation(PREFIX + "-step-" + (step + 1));
   }
 
+  /** A shard may have lost its writes since that time, and the others have not. */
+  public static Reconciliation ofLoss(long since) {
+    return new Reconciliation(PREFIX + "-loss-" + since);
+  }
+
   public static boolean is(StalledWork.Item item) {
     return item.kind() == StalledWork.Kind.REFUSED && item.name().startsWith(PREFIX);
   }

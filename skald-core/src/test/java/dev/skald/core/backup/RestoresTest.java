@@ -18,6 +18,21 @@ class RestoresTest {
   }
 
   @Test
+  void aLaterLossDoubtsTheWorkOfAShardThatHadRecoveredAlone() {
+    Restores recovered = ofNewShard();
+    recovered.beginAlone(1000, 1);
+    recovered.end(0, 2000);
+    Restores restored = ofNewShard();
+    Restores wentBack = ofNewShard();
+
+    restored.begin(3000, Set.of());
+    wentBack.beginAlone(3000, 2);
+
+    assertThat(restored.doubts(recovered.epoch())).isTrue();
+    assertThat(wentBack.doubts(recovered.epoch())).isTrue();
+  }
+
+  @Test
   void anotherRestoredClusterPutsStoredKeysInDoubtEvenIfHostsShareThem() {
     Restores moved = ofNewShard();
     Restores second = ofNewShard();

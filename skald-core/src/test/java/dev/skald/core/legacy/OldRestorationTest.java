@@ -64,11 +64,12 @@ class OldRestorationTest {
   void aLaterRestoreDoesNotBringBackTheNamesThatABackupLacked() {
     Restores restores = new Restores(rows);
     restores.begin(BACKUP_AT, Set.of());
+    int first = restores.latest();
     var unused = new Names(rows, loop);
     restores.begin(5000, Set.of());
 
     assertThat(restores.keepsNames(restores.epoch())).isFalse();
-    assertThat(restores.keepsNames(1)).as("work that began after the first recovery").isTrue();
-    assertThat(restores.doubtedSince(1)).isEqualTo(5000);
+    assertThat(restores.keepsNames(first)).as("work that began after the first recovery").isTrue();
+    assertThat(restores.doubtedSince(first)).isEqualTo(5000);
   }
 }
