@@ -325,6 +325,21 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
+  void aClusterOfFormat4IsAskedNothingThatItsNodesMayNotKnow() throws Exception {
+    try (Relay relay = new Relay(settings())) {
+      relay.answers = json -> json.replaceAll("\"format\":\\d+", "\"format\":4");
+      Pipeline pipeline =
+          pipeline(
+              "skald.urls=" + relay.url(), "skald.object=", "skald.handler=", "skald.saga=splice");
+      pipeline.add(record(0, now, "old", "{\"tape\":\"old\",\"by\":1}"));
+      assertThat(safeOffset(pipeline, 1, LONG)).isOne();
+      assertThat(relay.targets)
+          .contains("/v1/sagas/splice/old")
+          .noneMatch(each -> each.contains("/sinks/"));
+    }
+  }
+
+  @Test
   void aRecordWhoseKeyMayBeGoneFailsTheTask() throws Exception {
     long day = Duration.ofDays(1).toMillis();
     for (Long time : Arrays.asList(now - day, now + day, null)) {

@@ -1,5 +1,7 @@
 package dev.skald.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -10,11 +12,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** A proxy, which passes requests to the node that some connector's settings name. */
 final class Relay implements AutoCloseable {
   volatile Map<String, String> cluster;
   volatile int maxBytes = Integer.MAX_VALUE;
+  volatile UnaryOperator<String> answers = UnaryOperator.identity();
+  final Set<String> targets = ConcurrentHashMap.newKeySet();
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -38,6 +45,7 @@ final class Relay implements AutoCloseable {
         exchange.sendResponseHeaders(413, -1);
         return;
       }
+      targets.add(exchange.getRequestURI().toString());
       Map<String, String> to = cluster;
       HttpRequest request =
           HttpRequest.newBuilder(URI.create(to.get("skald.urls") + exchange.getRequestURI()))
@@ -46,8 +54,9 @@ final class Relay implements AutoCloseable {
               .build();
       HttpResponse<byte[]> answer =
           http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
-      exchange.sendResponseHeaders(answer.statusCode(), answer.body().length);
-      exchange.getResponseBody().write(answer.body());
+      byte[] shown = answers.apply(new String(answer.body(), UTF_8)).getBytes(UTF_8);
+      exchange.sendResponseHeaders(answer.statusCode(), shown.length);
+      exchange.getResponseBody().write(shown);
     }
   }
 
