@@ -2,6 +2,7 @@ package dev.skald.core.object;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.api.Command;
 import dev.skald.api.Event;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
@@ -109,8 +110,13 @@ final class Turns {
         object,
         handler,
         body,
-        (state, turn) ->
-            ((Event<Object>) handler.codec().fromStore(body)).apply(state, cause.apply(turn)));
+        (state, turn) -> {
+          Object message = handler.codec().fromStore(body);
+          // A webhook's fallback may be a command, whose result nobody reads.
+          return handler.kind() == Handler.Kind.COMMAND
+              ? ((Command<Object, Object>) message).apply(state, cause.apply(turn))
+              : ((Event<Object>) message).apply(state, cause.apply(turn));
+        });
   }
 
   /**

@@ -63,7 +63,14 @@ public final class Placing {
       case Request.Inspect r -> new Request.Inspect(to, r.waitMillis(), r.caller());
       case Request.Signal r ->
           new Request.Signal(
-              to, r.name(), r.body(), r.caller(), r.mayBeEarly(), r.planVersion(), r.offer());
+              to,
+              r.name(),
+              r.body(),
+              r.caller(),
+              r.mayBeEarly(),
+              r.planVersion(),
+              r.offer(),
+              r.fallback());
       case Request.RecallEvent r -> new Request.RecallEvent(to, r.eventId(), r.others());
       case Request.Cancel r -> new Request.Cancel(to, r.caller(), r.operator());
       case Request.Purge r -> new Request.Purge(to, r.caller());

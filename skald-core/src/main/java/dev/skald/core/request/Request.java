@@ -351,6 +351,7 @@ public sealed interface Request {
    * @param planVersion 0 if the body is a client's JSON, or else the plan for which it is a stored
    *     value
    * @param offer for a webhook's event that has an id, what tells a repeat
+   * @param fallback only for a stored value, and null if it may go unused
    */
   record Signal(
       Address address,
@@ -359,18 +360,19 @@ public sealed interface Request {
       String caller,
       boolean mayBeEarly,
       int planVersion,
-      @Nullable Offer offer)
+      @Nullable Offer offer,
+      @Nullable Fallback fallback)
       implements Addressed {
     public Signal(Address address, String name, byte[] body, String caller, boolean mayBeEarly) {
-      this(address, name, body, caller, mayBeEarly, 0, null);
+      this(address, name, body, caller, mayBeEarly, 0, null, null);
     }
 
     public Signal(Address address, String name, byte[] body, String caller) {
       this(address, name, body, caller, true);
     }
 
-    public Signal with(@Nullable Offer made) {
-      return new Signal(address, name, body, caller, mayBeEarly, planVersion, made);
+    public Signal with(@Nullable Offer made, @Nullable Fallback ifUnused) {
+      return new Signal(address, name, body, caller, mayBeEarly, planVersion, made, ifUnused);
     }
 
     @Override

@@ -132,8 +132,13 @@ public final class RequestCodec {
       case READ -> new Request.Read(Address.read(in), in.string());
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint(), in.string());
-      case SIGNAL -> readSignal(0, null, in);
-      case STORED_SIGNAL -> readSignal(in.varint(), in.bool() ? Offer.read(in) : null, in);
+      case SIGNAL -> readSignal(0, null, null, in);
+      case STORED_SIGNAL ->
+          readSignal(
+              in.varint(),
+              in.bool() ? Offer.read(in) : null,
+              in.bool() ? Fallback.read(in) : null,
+              in);
       case OFFERED_CALL -> {
         Offer offer = Offer.read(in);
         yield readCall(in, false).with(offer);
@@ -186,9 +191,17 @@ public final class RequestCodec {
         refuseInvalid);
   }
 
-  private static Request.Signal readSignal(int version, @Nullable Offer offer, Input in) {
+  private static Request.Signal readSignal(
+      int version, @Nullable Offer offer, @Nullable Fallback fallback, Input in) {
     return new Request.Signal(
-        Address.read(in), in.string(), in.bytes(), in.string(), in.bool(), version, offer);
+        Address.read(in),
+        in.string(),
+        in.bytes(),
+        in.string(),
+        in.bool(),
+        version,
+        offer,
+        fallback);
   }
 
   private static Output strings(List<String> all, Output out) {
@@ -218,7 +231,9 @@ public final class RequestCodec {
     }
     Offer offer = signal.offer();
     out.u8(Tag.STORED_SIGNAL.ordinal()).varint(signal.planVersion()).bool(offer != null);
-    return signal.address().writeTo(offer == null ? out : offer.writeTo(out));
+    Fallback fallback = signal.fallback();
+    (offer == null ? out : offer.writeTo(out)).bool(fallback != null);
+    return signal.address().writeTo(fallback == null ? out : fallback.writeTo(out));
   }
 
   private static Output begin(Tag tag, Request.Addressed request, Output out) {

@@ -146,6 +146,10 @@ final class Branch {
     return attempt == null ? 0 : attempt.number();
   }
 
+  boolean awaitsReply() {
+    return kind == Kind.OBJECT && state == State.PENDING;
+  }
+
   boolean isWait() {
     return kind == Kind.SIGNAL || kind == Kind.OPTIONAL_SIGNAL;
   }

@@ -65,6 +65,7 @@ final class Interventions {
 
   SagaRow signal(Request.Signal request) throws Failure {
     SagaRow saga = openToClients(request.address());
+    machine.unusedSignals.checkFormat(request);
     wakeIfDue(saga);
     int version = request.planVersion();
     RequestBody body =
@@ -80,7 +81,7 @@ final class Interventions {
             true,
             (plan, step) -> {
               if (!request.mayBeEarly() && !awaits(saga, step)) {
-                throw new Failure(ResultCode.BUSY, "the saga is not yet waiting for that signal");
+                throw UnusedSignals.notYetWaiting();
               }
               return version > 0
                   ? valueOf(plan, version, request.name(), request.body())
@@ -89,6 +90,7 @@ final class Interventions {
     if (!taken) {
       throw new Failure(ResultCode.CONFLICT, PASSED_OVER);
     }
+    machine.unusedSignals.acknowledge(saga, request);
     return saga;
   }
 
@@ -189,6 +191,11 @@ final class Interventions {
   }
 
   private void take(Envelope.Signal message) {
+    if (UnusedSignals.isForOperator(message)) {
+      String what = "signal " + message.name();
+      refused.keep(message.saga(), message, what, message.value(), UnusedSignals.REASON);
+      return;
+    }
     try {
       boolean taken =
           signal(
@@ -321,7 +328,8 @@ final class Interventions {
       machine.passOver(saga, name, stored, sender, PASSED_OVER);
       return false;
     }
-    machine.signal(saga, new SagaRow.Signal(step, name, body.digest()), stored, sender);
+    var signal = new SagaRow.Signal(step, name, digest, machine.unusedSignals.ofNewSignal());
+    machine.signal(saga, signal, stored, sender);
     return true;
   }
 

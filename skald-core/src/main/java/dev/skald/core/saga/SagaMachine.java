@@ -16,11 +16,14 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,7 @@ final class SagaMachine {
   private final WideStages wide;
   final Family family;
   final SagasInDoubt inDoubt;
+  final UnusedSignals unusedSignals;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
   private final Consumer<SagaRow> tellWaiters;
@@ -65,6 +69,7 @@ final class SagaMachine {
     tries = new Tries(context, planner);
     inDoubt = new SagasInDoubt(context, store, planner);
     wide = new WideStages(context);
+    unusedSignals = new UnusedSignals(context, store, outbox);
     family = new Family(context, outbox, journal, new ChildWindow());
   }
 
@@ -165,7 +170,7 @@ final class SagaMachine {
       if (!context.agreement().outdated().isEmpty()) {
         awaitUpgrade(saga, index, saga.branches.get(index).time);
       }
-      save(saga);
+      proceed(saga);
     }
   }
 
@@ -717,19 +722,26 @@ final class SagaMachine {
 
   /**
    * Undoes from the last branch back. That order also keeps send order at any one object: a later
-   * step still on its way is fenced before an earlier one is undone.
+   * step still on its way is fenced before an earlier one is undone. Only a step that follows a
+   * signal is waited for instead, since its undo may have to give a payment back.
    */
   private void goBack(SagaRow saga) {
     int openStage = -1;
+    int awaitedStage = unusedSignals.beforeUndos(saga);
+    Set<Address> awaited = awaitedStage < 0 ? Set.of() : new HashSet<>();
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
       Branch branch = saga.branches.get(i);
       if (branch.stage < openStage && !saga.terms.independentUndos()) {
         break;
       }
-      if (branch.state == Branch.State.PENDING
+      if (branch.stage == awaitedStage && branch.awaitsReply()) {
+        awaited.add(branch.target);
+      } else if (branch.state == Branch.State.PENDING
           || branch.state == Branch.State.APPLIED
           || branch.state == Branch.State.TO_RESEND) {
-        beginUndo(saga, i);
+        if (!awaited.contains(branch.target)) {
+          beginUndo(saga, i);
+        }
       } else if (branch.state == Branch.State.RESTING || Tries.canAdvance(branch)) {
         Tries.close(branch);
       }
@@ -811,6 +823,7 @@ final class SagaMachine {
     saga.endedVersion = saga.terms.version();
     journal.ended(saga);
     inDoubt.ended(saga);
+    unusedSignals.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
       outbox.post(

@@ -45,6 +45,7 @@ public final class SagaNeeds {
                 needed.accept(done.branch().part(detail.name()));
               }
             });
+    UnusedSignals.partsNeeded(rows, saga, needed);
     ReplyTo callback = saga.hasCallback ? SagaStore.origin(rows, saga).replyTo() : null;
     if (callback != null) {
       needed.accept(Parts.handler(callback.object().type(), callback.handler()));

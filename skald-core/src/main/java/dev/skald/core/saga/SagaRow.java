@@ -41,7 +41,25 @@ final class SagaRow implements Row {
     }
   }
 
-  record Signal(int step, String name, RequestDigest digest) {}
+  record Signal(int step, String name, RequestDigest digest, UnusedSignals.Use use) {
+    /** Its use is stored above this many bits of its step. */
+    private static final int STEP_BITS = 24;
+
+    static Signal read(Input in) {
+      int tagged = in.varint();
+      UnusedSignals.Use[] uses = UnusedSignals.Use.values();
+      int use = tagged >>> STEP_BITS;
+      if (use >= uses.length) {
+        throw new MalformedException("no signal has the use " + use);
+      }
+      return new Signal(
+          tagged - (use << STEP_BITS), in.string(), RequestDigest.read(in), uses[use]);
+    }
+
+    void writeTo(Output out) {
+      digest.writeTo(out.varint(step | (use.ordinal() << STEP_BITS)).string(name));
+    }
+  }
 
   // Added to the status, for the parts of a row that are left out because they are empty.
   private static final int NO_OUTCOME = 0x40;
@@ -374,6 +392,9 @@ final class SagaRow implements Row {
     wake = stall.isEmpty() && !isHeld() && !betweenStages ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
       wake = branch.timed() ? Math.min(wake, branch.time) : wake;
+      if (status == Status.COMPENSATING && branch.awaitsReply()) {
+        wake = Math.min(wake, phaseAt + UnusedSignals.REPLY_MILLIS);
+      }
     }
     return ended() || wake == Long.MAX_VALUE ? 0 : Math.max(1, wake);
   }
@@ -469,7 +490,7 @@ final class SagaRow implements Row {
       resultClasses = (flags & HAS_CLASSES) != 0 ? in.list(Input::string) : List.of();
     }
     purged = in.bool();
-    signals = in.list(each -> new Signal(each.varint(), each.string(), RequestDigest.read(each)));
+    signals = in.list(Signal::read);
   }
 
   private void writeOutcome(Output out) {
@@ -484,7 +505,7 @@ final class SagaRow implements Row {
     }
     out.bool(purged).varint(signals.size());
     for (Signal signal : signals) {
-      signal.digest().writeTo(out.varint(signal.step()).string(signal.name()));
+      signal.writeTo(out);
     }
   }
 

@@ -131,9 +131,12 @@ public final class Courier {
               next(round, position, IGNORED, ResultCode.REFUSED));
         }
       }
-      case ToSaga stop ->
-          core.accept(
-              stop.signal().with(offer), next(round, position, DELIVERED, ResultCode.CONFLICT));
+      case ToSaga stop -> {
+        boolean stored = stop.signal().planVersion() > 0;
+        core.accept(
+            stop.signal().with(offer, stored ? event.fallbackAfter(position) : null),
+            next(round, position, DELIVERED, ResultCode.CONFLICT));
+      }
       case ToObject stop -> {
         Request.Call call = stop.call();
         Consumer<Response> next = next(round, position, DELIVERED, ResultCode.REFUSED);

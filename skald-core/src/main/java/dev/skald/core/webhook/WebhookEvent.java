@@ -1,5 +1,6 @@
 package dev.skald.core.webhook;
 
+import dev.skald.core.request.Fallback;
 import dev.skald.core.request.Itinerary;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -8,6 +9,7 @@ import dev.skald.model.wire.Output;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A provider's event, as one build has translated it.
@@ -41,6 +43,15 @@ public record WebhookEvent(String route, List<String> others, long build, List<S
   /** The shard that has an event's round also takes the offer to ignore it. */
   int home() {
     return Request.OpenEvent.hashOf(id());
+  }
+
+  /** What a saga keeps with the signal at that position. It can send a call, and nothing else. */
+  @Nullable Fallback fallbackAfter(int position) {
+    Stop next = position + 1 < stops.size() ? stops.get(position + 1) : null;
+    if (next instanceof ToObject stop) {
+      return new Fallback(stop.call().address(), stop.call().handler(), stop.call().body());
+    }
+    return next instanceof Ignore ? null : Fallback.OPERATOR;
   }
 
   Itinerary itinerary() {

@@ -34,7 +34,11 @@ class OldSagaRowTest {
     assertThat(saga.digest).isEqualTo(RequestDigest.ofEarlierRelease(11, format3 ? 21 : 0));
     assertThat(saga.signals)
         .containsExactly(
-            new SagaRow.Signal(0, "approve", RequestDigest.ofEarlierRelease(12, format3 ? 22 : 0)));
+            new SagaRow.Signal(
+                0,
+                "approve",
+                RequestDigest.ofEarlierRelease(12, format3 ? 22 : 0),
+                UnusedSignals.Use.SETTLED));
     assertThat(saga)
         .extracting("nonce", "phaseAt", "wakeAt", "stall", "retryAt", "trace", "epoch")
         .containsExactly(

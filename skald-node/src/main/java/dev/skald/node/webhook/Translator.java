@@ -141,6 +141,7 @@ final class Translator<E> {
             sender,
             mayBeEarly,
             stored ? signal.saga().version() : 0,
+            null,
             null);
     return new WebhookEvent.ToSaga(request, codec.hash(signal.value()));
   }

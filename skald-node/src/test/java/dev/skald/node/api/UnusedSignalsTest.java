@@ -1,0 +1,216 @@
+package dev.skald.node.api;
+
+import static java.time.Duration.ofHours;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Delivery;
+import dev.skald.api.Refusal;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.node.http.HttpServer.Limits;
+import dev.skald.node.webhook.Webhooks;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A payment that was acknowledged is used, given back once, or listed. */
+class UnusedSignalsTest extends ApiFixture {
+  record Wallet(long cents) {
+    record Deposit(long cents) implements Command<Wallet, Long> {
+      @Override
+      public Reply<Wallet, Long> apply(Wallet wallet, Turn<Wallet> turn) {
+        return turn.reply(new Wallet(wallet.cents + cents), cents);
+      }
+    }
+
+    record Keep(long cents, boolean refuse) implements Step<Wallet> {
+      @Override
+      public Wallet apply(Wallet wallet, Turn<Wallet> turn) throws Refusal {
+        if (refuse) {
+          throw new Refusal("no");
+        }
+        return wallet;
+      }
+
+      @Override
+      public Wallet undo(Wallet wallet, Turn<Wallet> turn) {
+        return new Wallet(wallet.cents + cents);
+      }
+    }
+  }
+
+  /** Its input names the steps that refuse. */
+  private static final Saga<String, Long> SALE =
+      Saga.of(
+          "sale",
+          String.class,
+          plan -> {
+            plan.awaitSignal("approved", Long.class, ofHours(1));
+            plan.awaitSignal("paid", Long.class, ofHours(1));
+            plan.step("keep", (no, done) -> new Wallet.Keep(100, no.contains("keep")).to("ann"));
+            plan.alongside()
+                .step("pack", (no, done) -> new Wallet.Keep(0, no.contains("pack")).to("shop"));
+            return plan.awaitSignal("fetched", Long.class, ofHours(1));
+          });
+
+  private static final App SHOP = App.named("shop").object("wallet", new Wallet(0)).saga(SALE);
+  private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
+  private static final Request CANCEL = Request.cancel("sale", "s");
+
+  private final Cluster cluster = new Cluster(SHOP, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+  private volatile Delivery delivery =
+      PAID.orElse(Delivery.call(new Wallet.Deposit(100), "ann", "e1", Instant.now()));
+
+  @Test
+  void aCancelDoesNotOvertakeTheStepThatRefunds() throws IOException {
+    beginApproved("");
+    core = r -> r instanceof Request.Signal ? sendWithCancel(r) : send(r);
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertRefundedOnce();
+  }
+
+  @Test
+  void theFallbackRunsIfNothingAfterTheWaitIsApplied() throws IOException {
+    beginApproved("keep pack");
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertRefundedOnce();
+  }
+
+  @Test
+  void theFallbackRunsThoughAClientsSignalCameFirstAndWentUnused() throws IOException {
+    beginApproved("keep pack");
+    send(signal("paid"));
+    cluster.time().runFor(2000);
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertRefundedOnce();
+  }
+
+  @Test
+  void anEarlySignalFromAClientHidesNoPayment() throws IOException {
+    begin("");
+    send(signal("paid"));
+    assertThat(pay()).isEqualTo(429);
+    send(CANCEL);
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertRefundedOnce();
+    assertThat(send(signal("paid")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void itIsListedIfOnlyAnotherStepWasApplied() throws IOException {
+    beginApproved("keep");
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertListedOnce();
+  }
+
+  @Test
+  void anEarlyOneWithNoFallbackIsListedIfItsWaitNeverBegins() throws IOException {
+    delivery = PAID;
+    begin("");
+    assertThat(pay()).isEqualTo(200);
+
+    send(CANCEL);
+
+    assertListedOnce();
+  }
+
+  @Test
+  void aClusterOfFormat4RefundsAndPutsOffAnEarlyRepeat() {
+    cluster.network().trap(frame -> frame.kind() == Frames.Kind.HEARTBEAT); // No node reports.
+    cluster.time().runFor(5000);
+    send(Request.start("sale", "s", Json.write(""), 0));
+    send(signal("paid"));
+    var repeat = new Request.Signal(new Address("sale", "s"), "paid", Json.write(100), "", false);
+    assertThat(send(repeat).status()).isEqualTo(429);
+
+    sendWithCancel(signal("approved"));
+
+    assertThat(cents()).isEqualTo(100);
+  }
+
+  private void assertRefundedOnce() throws IOException {
+    assertThat(cents()).isEqualTo(100);
+    assertThat(pay()).isEqualTo(200);
+    assertThat(cents()).isEqualTo(100);
+    assertThat(stalled()).isEmpty();
+  }
+
+  private void assertListedOnce() throws IOException {
+    assertThat(cents()).isZero();
+    assertThat(pay()).isEqualTo(200);
+    send(Request.retry("sale", "s"));
+    assertThat(cents()).isZero();
+    assertThat(stalled()).singleElement().asString().contains("signal paid");
+  }
+
+  private void begin(String refusing) throws IOException {
+    core = this::send;
+    agreement = () -> cluster.node(0).host().clusterMap().agreement();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(5000);
+    App app = SHOP.webhook("psp", (header, body, now) -> true, byte[].class, body -> delivery);
+    webhooks.close();
+    webhooks = new Webhooks(app, () -> agreement.get(), Duration.ofMinutes(1));
+    start(Limits.of(100, 2 << 20), null);
+    send(Request.start("sale", "s", Json.write(refusing), 0));
+  }
+
+  private void beginApproved(String refusing) throws IOException {
+    begin(refusing);
+    send(signal("approved"));
+  }
+
+  private static Request signal(String name) {
+    return Request.signal("sale", "s", name, Json.write(100));
+  }
+
+  private int pay() throws IOException {
+    return ask("POST /v1/webhooks/psp", "", "{}").status();
+  }
+
+  private long cents() {
+    cluster.time().runFor(2000);
+    return Json.tree(send(Request.read("wallet", "ann")).body()).at("/state/cents").asLong();
+  }
+
+  private JsonNode stalled() {
+    return Json.tree(send(new Request.ListStalled(0, "", 100)).body()).path("stalled");
+  }
+
+  private synchronized Response sendWithCancel(Request request) {
+    List<Response> answers = new ArrayList<>();
+    cluster.node(0).submit(List.of(request, CANCEL), answers::addAll);
+    cluster.time().runUntil(() -> !answers.isEmpty(), 60_000);
+    return answers.getFirst();
+  }
+
+  private synchronized Response send(Request request) {
+    return cluster.ask(cluster.node(0), request);
+  }
+}
