@@ -9,6 +9,8 @@ With no note, as for what 0.4.0 stored, that range is the whole ring, so repeati
 
 Blanking all ended sagas at each split needs no new encoding. But it sends a day of journal through the log, for applications that may never purge.
 
+The note first lay in the table `PLACEMENT`, and 60 seeds passed. But recovery reads any change to that table as a placement, which we saw only by reading.
+
 **Cost.** One message for each shard in that range, and none if there has been no split. The message is of format 5, so until that is agreed a cluster of several shards refuses a purge with 429. No test covers that refusal.
 
 **Test.** `PurgeTest.norDoesOneThatEndedBeforeOrBetweenSeveralSplits`.

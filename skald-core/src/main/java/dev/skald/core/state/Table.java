@@ -67,7 +67,7 @@ public enum Table {
   BUILDS(30),
   /**
    * The build that last went through the shard's stalled work and running sagas, and how all builds
-   * have placed keys.
+   * have placed keys. Also the {@link FormerRanges} of keys that the shard has had.
    */
   LAST_BUILD(31),
   /** The latest cut, the retention, the secret behind cursors, and who wrote the journal. */
