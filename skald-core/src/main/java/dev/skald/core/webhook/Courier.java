@@ -52,6 +52,9 @@ public final class Courier {
 
   private int rounds;
 
+  /** Whether the keys of its calls may have expired. */
+  private boolean tooOld;
+
   public Courier(
       WebhookEvent event,
       Agreement agreement,
@@ -81,7 +84,13 @@ public final class Courier {
     }
     ToObject stop = calls.getFirst();
     if (agreement.keys().mayHaveForgotten(stop.created(), now)) {
-      done.accept(TOO_OLD);
+      // A saga that still waits, with no condition, can't have turned the event down before.
+      tooOld = true;
+      if (event.stops().getFirst() instanceof ToSaga first && !first.conditional()) {
+        open(0);
+      } else {
+        done.accept(TOO_OLD);
+      }
       return;
     }
     Address object = stop.call().address();
@@ -109,7 +118,11 @@ public final class Courier {
         response -> {
           Round round = requireNonNull(Json.read(response.body(), Round.class));
           Itinerary stored = round.itinerary();
-          if (stored.receivers().equals(own.receivers()) && !stored.contradicts(own)) {
+          if (!round.route().equals(event.route()) && stored.messages() != own.messages()) {
+            String why =
+                "The webhook %s, which this build lacks, has had that id for another message";
+            done.accept(Response.problem(ResultCode.CONFLICT, why.formatted(round.route())));
+          } else if (stored.receivers().equals(own.receivers()) && !stored.contradicts(own)) {
             visit(round, 0);
           } else {
             withdraw(round, 0);
@@ -119,6 +132,10 @@ public final class Courier {
 
   /** With no round, a signal relies on its saga to tell a repeat, and a call on its key. */
   private void visit(@Nullable Round round, int position) {
+    if (tooOld && position > 0) {
+      done.accept(TOO_OLD);
+      return;
+    }
     Offer offer = round == null ? null : round.offer(event.id(), position);
     switch (event.stops().get(position)) {
       case Unsendable(var answer) -> done.accept(answer);

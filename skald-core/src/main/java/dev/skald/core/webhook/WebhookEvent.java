@@ -21,7 +21,9 @@ public record WebhookEvent(String route, List<String> others, long build, List<S
   /** One delivery. */
   public sealed interface Stop {}
 
-  public record ToSaga(Request.Signal signal, long valueHash) implements Stop {}
+  /** {@code conditional} says whether its wait passes some signals over. */
+  public record ToSaga(Request.Signal signal, long valueHash, boolean conditional)
+      implements Stop {}
 
   public record ToObject(Request.Call call, long valueHash, String eventId, Instant created)
       implements Stop {}
@@ -59,7 +61,7 @@ public record WebhookEvent(String route, List<String> others, long build, List<S
     Output sent = new Output(256);
     for (Stop stop : stops) {
       switch (stop) {
-        case ToSaga(var signal, var value) -> {
+        case ToSaga(var signal, var value, var unusedFlag) -> {
           receivers.add(signal.hash());
           signal.address().writeTo(sent).string(signal.name()).i64(value);
         }

@@ -143,7 +143,10 @@ final class Translator<E> {
             stored ? signal.saga().version() : 0,
             null,
             null);
-    return new WebhookEvent.ToSaga(request, codec.hash(signal.value()));
+    return new WebhookEvent.ToSaga(
+        request,
+        codec.hash(signal.value()),
+        plan.step(plan.signalStep(signal.name())).options().matching().isPresent());
   }
 
   private Stop toObject(Delivery.Call call, boolean stored) {

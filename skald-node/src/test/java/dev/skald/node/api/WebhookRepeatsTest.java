@@ -89,8 +89,42 @@ class WebhookRepeatsTest extends ApiFixture {
 
     deploy(shop(0).object("purse", new Purse(0)), "provider");
 
-    assertThat(post("provider", credit("t1", 5))).isEqualTo(200);
+    assertThat(post("provider", add("t1", 5))).isEqualTo(200);
+    serve(shop(0).object("purse", new Purse(0)), "psp");
+    assertThat(post("psp", credit("t1", 5))).isEqualTo(200);
     assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void aNodeThatLacksANewWebhookSwallowsNoEventWithOneOfItsIds() throws IOException {
+    begin();
+    App later = shop(0).object("purse", new Purse(0));
+    serve(later, "psp", "bank");
+    assertThat(post("bank", add("t1", 5))).isEqualTo(200);
+
+    serve(shop(0), "psp");
+    assertThat(post("psp", add("t2", 5))).isEqualTo(409);
+
+    serve(later, "psp", "bank");
+    assertThat(post("psp", add("t2", 5))).isEqualTo(200);
+    assertThat(cents("t2")).isEqualTo(5);
+  }
+
+  @Test
+  void anEventThatIsTooOldForItsFallbackStillReachesItsWait() throws IOException {
+    begin("psp");
+    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
+    created = created.minusMillis(DAY);
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    assertThat(post("psp", paid(100).orElse(add("t1", 1)))).as("with a condition").isEqualTo(410);
+    assertThat(post("psp", paid(100))).isEqualTo(200);
+
+    assertThat(post("psp", Delivery.signal(sale(0), "s1", "fetched", 1L).orElse(add("t1", 1))))
+        .isEqualTo(200);
+    Delivery late = Delivery.call(new Till.Add(1), "t1", "e2", created);
+    assertThat(post("psp", Delivery.signal(sale(0), "s1", "fetched", 2L).orElse(late)))
+        .isEqualTo(410);
+    assertThat(cents("t1")).isZero();
   }
 
   @Test

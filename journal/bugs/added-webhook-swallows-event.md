@@ -1,0 +1,11 @@
+# In mid-roll, an old node took a new webhook's id for its own
+
+**Found by** an independent tester, who added a second provider whose ids overlap the first's. The old node answered 200 and credited nobody. [The ledger](../event-ledger.md) had made this bug.
+
+**Cause.** A route that the asker's build lacks was taken for a former name, and across builds the id was believed whatever the message.
+
+**Fix.** Under another route's name, only the very same delivery is a repeat. Any other gets 409, and goes through once the provider's retry meets the new build.
+
+**Cost.** A repeat across a deploy that renames both the route and the handler gets 409. Two providers that give one object the same message under the same id, in mid-roll, still count as one.
+
+**Test.** `WebhookRepeatsTest.aNodeThatLacksANewWebhookSwallowsNoEventWithOneOfItsIds`.
