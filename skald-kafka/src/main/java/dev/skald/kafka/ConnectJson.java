@@ -6,10 +6,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
@@ -24,9 +26,15 @@ import tools.jackson.core.JacksonException;
  * it has times as numbers, and most maps as lists of pairs.
  */
 final class ConnectJson {
-  private ConnectJson() {}
+  private final Predicate<List<String>> isNumber;
+  private final List<String> path = new ArrayList<>();
 
-  static byte[] write(@Nullable Schema schema, Object value) {
+  /** A time stays Connect's number where the application declares one at its path. */
+  ConnectJson(Predicate<List<String>> isNumber) {
+    this.isNumber = isNumber;
+  }
+
+  byte[] write(@Nullable Schema schema, Object value) {
     try {
       return Json.mapper().writeValueAsBytes(plain(schema, value));
     } catch (JacksonException e) {
@@ -34,7 +42,14 @@ final class ConnectJson {
     }
   }
 
-  private static @Nullable Object plain(@Nullable Schema schema, @Nullable Object value) {
+  private @Nullable Object inside(String name, @Nullable Schema schema, @Nullable Object value) {
+    path.add(name);
+    Object plain = plain(schema, value);
+    path.removeLast();
+    return plain;
+  }
+
+  private @Nullable Object plain(@Nullable Schema schema, @Nullable Object value) {
     return switch (value) {
       case null -> null;
       case String text -> text;
@@ -49,7 +64,7 @@ final class ConnectJson {
       case java.util.Date date -> time(schema == null ? null : schema.name(), date);
       case List<?> items ->
           items.stream()
-              .map(item -> plain(schema == null ? null : schema.valueSchema(), item))
+              .map(item -> inside("", schema == null ? null : schema.valueSchema(), item))
               .toList();
       case Map<?, ?> map -> entries(schema, map);
       case Struct struct -> fields(struct);
@@ -58,7 +73,12 @@ final class ConnectJson {
   }
 
   @SuppressWarnings("JavaUtilDate") // The subclasses in java.sql refuse toInstant.
-  private static String time(@Nullable String logicalType, java.util.Date date) {
+  private Object time(@Nullable String logicalType, java.util.Date date) {
+    if (isNumber.test(path)) {
+      return Date.LOGICAL_NAME.equals(logicalType)
+          ? Date.fromLogical(Date.SCHEMA, date)
+          : date.getTime();
+    }
     Instant instant = Instant.ofEpochMilli(date.getTime());
     return switch (logicalType) {
       case Date.LOGICAL_NAME -> LocalDate.ofInstant(instant, ZoneOffset.UTC).toString();
@@ -67,24 +87,24 @@ final class ConnectJson {
     };
   }
 
-  private static Map<String, @Nullable Object> fields(Struct struct) {
+  private Map<String, @Nullable Object> fields(Struct struct) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     for (Field field : struct.schema().fields()) {
       // An optional field's null is a value. A required one's stands for its default.
       Object value =
           field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
-      fields.put(field.name(), plain(field.schema(), value));
+      fields.put(field.name(), inside(field.name(), field.schema(), value));
     }
     return fields;
   }
 
-  private static Map<String, @Nullable Object> entries(@Nullable Schema schema, Map<?, ?> map) {
+  private Map<String, @Nullable Object> entries(@Nullable Schema schema, Map<?, ?> map) {
     Map<String, @Nullable Object> entries = new LinkedHashMap<>();
     map.forEach(
         (key, value) ->
             entries.put(
                 name(schema == null ? null : schema.keySchema(), key),
-                plain(schema == null ? null : schema.valueSchema(), value)));
+                inside(String.valueOf(key), schema == null ? null : schema.valueSchema(), value)));
     if (entries.size() < map.size()) {
       throw new DataException("Two keys of a map are spelt alike in JSON");
     }
@@ -99,7 +119,7 @@ final class ConnectJson {
         && struct.get(struct.schema().fields().getFirst()) instanceof String only) {
       return only;
     }
-    Object plain = plain(schema, key);
+    Object plain = new ConnectJson(path -> false).plain(schema, key);
     return plain instanceof String text ? text : Json.mapper().writeValueAsString(plain);
   }
 }

@@ -7,6 +7,7 @@ import dev.skald.model.json.Json;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -28,8 +29,11 @@ final class MessageReader {
           .build();
 
   private final List<String> handlers;
+  private final BiPredicate<String, List<String>> isNumber;
 
-  MessageReader(List<String> handlers) {
+  /** {@code isNumber} is as {@link DeclaredFields#isNumber}. */
+  MessageReader(List<String> handlers, BiPredicate<String, List<String>> isNumber) {
+    this.isNumber = isNumber;
     this.handlers = handlers;
   }
 
@@ -41,7 +45,8 @@ final class MessageReader {
     } catch (IllegalArgumentException e) {
       throw new DataException(e.getMessage());
     }
-    return new Message(key, handler(record), body(record));
+    String handler = handler(record);
+    return new Message(key, handler, body(record, handler));
   }
 
   private String handler(SinkRecord record) {
@@ -60,13 +65,15 @@ final class MessageReader {
     return handler;
   }
 
-  private byte[] body(SinkRecord record) {
+  private byte[] body(SinkRecord record, String handler) {
     byte[] json =
         switch (record.value()) {
           case null -> throw new DataException("The record has no value");
           case byte[] bytes -> bytes;
           case String text -> text.getBytes(UTF_8);
-          default -> ConnectJson.write(record.valueSchema(), record.value());
+          default ->
+              new ConnectJson(path -> isNumber.test(handler, path))
+                  .write(record.valueSchema(), record.value());
         };
     if (json.length > Json.MAX_BYTES) {
       throw new DataException("The record's value has over " + Json.MAX_BYTES + " bytes");

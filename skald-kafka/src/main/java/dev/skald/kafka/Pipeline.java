@@ -44,10 +44,13 @@ final class Pipeline implements AutoCloseable {
 
   Pipeline(SinkConfig config, @Nullable ErrantRecordReporter deadLetters, InstantSource clock) {
     this.deadLetters = deadLetters;
-    reader = new MessageReader(config.getList(SinkConfig.HANDLER));
     bufferBytes = config.getInt(SinkConfig.BUFFER);
     ClientOptions options = config.options();
     transport = new Transport(options);
+    String type = config.getString(config.startsSagas() ? SinkConfig.SAGA : ClusterConfig.OBJECT);
+    reader =
+        new MessageReader(
+            config.getList(SinkConfig.HANDLER), new DeclaredFields(transport, type)::isNumber);
     ClusterFormat format = new ClusterFormat(transport);
     history = new HistoryWatch(transport, format, config.name);
     Target target =

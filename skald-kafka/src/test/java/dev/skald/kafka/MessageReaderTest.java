@@ -26,7 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageReaderTest {
-  private final MessageReader reader = new MessageReader(List.of("append"));
+  private final MessageReader reader =
+      new MessageReader(List.of("append"), (handler, path) -> false);
 
   private static SinkRecord record(Object key, Schema schema, Object value) {
     return new SinkRecord("topic", 0, null, key, schema, value, 0);
@@ -135,7 +136,7 @@ class MessageReaderTest {
 
   @Test
   void aHeaderChoosesOnlyAmongTheListedHandlers() {
-    MessageReader ofTwo = new MessageReader(List.of("append", "jam"));
+    MessageReader ofTwo = new MessageReader(List.of("append", "jam"), (handler, path) -> false);
     SinkRecord record = record("k", null, "{}");
     assertThatThrownBy(() -> ofTwo.read(record)).hasMessageContaining("missing");
     record.headers().addString("skald.handler", "jam");

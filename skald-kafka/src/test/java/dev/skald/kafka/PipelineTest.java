@@ -23,6 +23,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -195,6 +199,20 @@ class PipelineTest extends EmbeddedNode {
     deadLetter.completeExceptionally(new IOException("too large"));
     assertThat(failure(pipeline)).contains("dead-letter", "too large");
     assertThat(safeOffset(pipeline, 1, Duration.ZERO)).isZero();
+  }
+
+  @Test
+  void aTimeIsSentAsANumberWhereTheHandlerDeclaresOne() {
+    Schema schema = SchemaBuilder.struct().field("n", Timestamp.SCHEMA).build();
+    Struct value = new Struct(schema).put("n", Timestamp.toLogical(Timestamp.SCHEMA, 0));
+    reporter = null;
+    Pipeline pipeline = pipeline();
+    pipeline.add(
+        new SinkRecord(
+            "topic", 0, null, "timed", schema, value, 0, now, TimestampType.CREATE_TIME));
+
+    assertThat(safeOffset(pipeline, 1, LONG)).isEqualTo(1);
+    assertThat(tape("timed").length()).isEqualTo(1);
   }
 
   @ParameterizedTest

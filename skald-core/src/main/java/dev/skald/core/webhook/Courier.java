@@ -120,8 +120,9 @@ public final class Courier {
           Itinerary stored = round.itinerary();
           if (!round.route().equals(event.route()) && stored.messages() != own.messages()) {
             String why =
-                "The webhook %s, which this build lacks, has had that id for another message";
-            done.accept(Response.problem(ResultCode.CONFLICT, why.formatted(round.route())));
+                "The webhook %s, which this build lacks, has had that id for another message"
+                    .formatted(round.route());
+            done.accept(Response.problem(ResultCode.CONFLICT, why));
           } else if (stored.receivers().equals(own.receivers()) && !stored.contradicts(own)) {
             visit(round, 0);
           } else {

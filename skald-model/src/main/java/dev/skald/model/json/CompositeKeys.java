@@ -2,12 +2,10 @@ package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.lang.reflect.Executable;
-import java.util.List;
+import java.lang.reflect.Modifier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -16,6 +14,7 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
@@ -29,7 +28,8 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
 /**
  * Spells a map's key that is a record or a container as the text of its JSON. Jackson would use
  * {@code toString()}, which it can't read, and which two keys may share. A record of one string is
- * spelt as that string, which is how Jackson reads it.
+ * spelt as that string, which is how Jackson reads it. One that declares a {@code toString()} is
+ * left to Jackson.
  */
 final class CompositeKeys {
   private CompositeKeys() {}
@@ -44,7 +44,8 @@ final class CompositeKeys {
     return type.isRecord()
         && type.getRecordComponents().length == 1
         && type.getRecordComponents()[0].getType() == String.class
-        && !Annotations.customize(type);
+        && !spellsItself(type)
+        && !declaresKeyForm(type);
   }
 
   private static boolean isComposite(JavaType type) {
@@ -54,19 +55,20 @@ final class CompositeKeys {
     }
     boolean choice =
         raw.isInterface() && (raw.isSealed() || raw.isAnnotationPresent(JsonSubTypes.class));
-    return (raw.isRecord() || choice) && !isMadeFromText(raw) && !declaresKeyForm(raw);
+    return (raw.isRecord() || choice)
+        && !isOneString(raw)
+        && !spellsItself(raw)
+        && !declaresKeyForm(raw);
   }
 
-  /** Whether it has one of the creators by which Jackson reads a key. */
-  private static boolean isMadeFromText(Class<?> type) {
-    return Stream.<Executable>concat(
-            Stream.of(type.getDeclaredConstructors()),
-            Stream.of(type.getDeclaredMethods())
-                .filter(
-                    method ->
-                        List.of("valueOf", "fromString").contains(method.getName())
-                            || method.isAnnotationPresent(JsonCreator.class)))
-        .anyMatch(creator -> List.of(creator.getParameterTypes()).equals(List.of(String.class)));
+  /** The compiler's own is final. */
+  private static boolean spellsItself(Class<?> type) {
+    return Stream.of(type.getDeclaredMethods())
+        .anyMatch(
+            method ->
+                method.getName().equals("toString")
+                    && method.getParameterCount() == 0
+                    && !Modifier.isFinal(method.getModifiers()));
   }
 
   private static boolean declaresKeyForm(Class<?> type) {
@@ -79,6 +81,10 @@ final class CompositeKeys {
                   case JsonDeserialize read -> read.keyUsing() != KeyDeserializer.None.class;
                   default -> annotation instanceof JsonKey || annotation instanceof JsonValue;
                 });
+  }
+
+  private static String onlyText(JsonNode form) {
+    return form.valueStream().findFirst().orElse(form).asString();
   }
 
   private static final class Writers extends ValueSerializerModifier {
@@ -99,8 +105,7 @@ final class CompositeKeys {
         @Override
         public void serialize(Object key, JsonGenerator out, SerializationContext context) {
           byte[] json = form.write(key);
-          out.writeName(
-              oneString ? Json.tree(json).iterator().next().asString() : new String(json, UTF_8));
+          out.writeName(oneString ? onlyText(Json.tree(json)) : new String(json, UTF_8));
         }
       };
     }
