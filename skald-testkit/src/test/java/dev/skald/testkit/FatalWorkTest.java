@@ -212,12 +212,41 @@ class FatalWorkTest {
         () -> assertThat(deaths).isBetween(2, 6));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anActionWhoseLaterCodeEndsItsProcessIsPutOffToo(boolean blocking) {
+  @Test
+  void anActionWhoseBlockingCodeEndsItsProcessIsPutOffToo() {
+    onRender = this::die;
+    call(new Album.Bind(true), "bind");
+
+    cluster.time().runFor(420_000);
+
+    OpenBug.expect(
+        "Only code that runs in a turn is noted in the file of running work",
+        () -> assertThat(deaths).isBetween(1, 9),
+        () -> assertThat(deaths).isGreaterThan(100));
+  }
+
+  @Test
+  void aSoundCallIsNotPutOffForHavingBeenBlockedAtEachKill() {
+    onRender =
+        () -> {
+          if (deaths < 9) {
+            die();
+          } else {
+            returns++;
+          }
+        };
+    call(new Album.Bind(true), "bind");
+
+    cluster.time().runFor(120_000);
+
+    assertThat(returns).isOne();
+    assertThat(stalled("what")).isEmpty();
+  }
+
+  @Test
+  void anActionWhoseLaterContinuationEndsItsProcessIsPutOffToo() {
     deathsLeft = Integer.MAX_VALUE;
-    onRender = blocking ? this::die : onRender;
-    call(new Album.Bind(blocking), "bind");
+    call(new Album.Bind(false), "bind");
 
     cluster.time().runFor(420_000);
 
@@ -225,7 +254,6 @@ class FatalWorkTest {
     assertThat(stalled("reason").getFirst()).contains("process has ended");
 
     deathsLeft = 0;
-    onRender = this::dieIfWanted;
     cluster.ask(cluster.node(0), new Request.Retry(new Address("album", "a")));
     cluster.time().runFor(2000);
     assertThat(returns).isOne();

@@ -178,18 +178,7 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
-    FatalWork.Sequel noted = requireNonNull(sequel);
-    Callable<T> noting =
-        () -> {
-          int slot = noted.begin();
-          try {
-            return work.call();
-          } finally {
-            noted.end(slot);
-          }
-        };
-    Callable<T> counted =
-        env.lingering().counted(code.call().idempotencyKey(), open.thread(noting));
+    Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), open.thread(work));
     return open.stage(loop.blocking(code.service(), counted, timeLeft()));
   }
 
@@ -245,14 +234,11 @@ final class CodeAttempt extends InFlightCall {
   void continueInTurn(UserCode.Code<Boolean> continuations) {
     awaitTurn(
         () -> {
-          FatalWork.Sequel noted = requireNonNull(sequel);
-          int slot = noted.begin();
           try {
-            hear(continuations);
+            hear(() -> requireNonNull(sequel).run(continuations));
           } catch (Failure failure) {
             end(failure);
           }
-          noted.end(slot);
           // They have usually completed the action's stage, which need not wait for the next round.
           Runnable task = completion;
           if (task != null) {

@@ -30,14 +30,6 @@ public final class FatalWork {
   /** It begins with slots for the fingerprints of running work. A free one holds 0. */
   private static final int SLOTS = Storage.RUNNING_WORK_LONGS - 2 * SUSPECTS;
 
-  /**
-   * The last slots are for {@link Sequel}s, of which thousands may be blocked. The latest to begin
-   * have them, and they leave room among the suspects for turns.
-   */
-  private static final int SEQUEL_SLOTS = SUSPECTS / 2;
-
-  private static final int TURN_SLOTS = SLOTS - SEQUEL_SLOTS;
-
   /** Keeps the slots that two shards try first off one cache line. */
   private static final int SPREAD = 16;
 
@@ -45,8 +37,7 @@ public final class FatalWork {
   private static final long[] WAIT_MILLIS = {0, 0, 30_000, 600_000, 3_600_000};
 
   private final LongBuffer page;
-  private final AtomicIntegerArray taken = new AtomicIntegerArray(TURN_SLOTS);
-  private final AtomicInteger sequels = new AtomicInteger();
+  private final AtomicIntegerArray taken = new AtomicIntegerArray(SLOTS);
   private final AtomicInteger users = new AtomicInteger();
   private final Map<Long, Long> deaths = new ConcurrentHashMap<>();
 
@@ -94,14 +85,14 @@ public final class FatalWork {
 
   /** Gives a leader the slot at which to begin looking for a free one. */
   int firstSlot() {
-    return Math.floorMod(users.getAndAdd(SPREAD), TURN_SLOTS);
+    return Math.floorMod(users.getAndAdd(SPREAD), SLOTS);
   }
 
   /** Runs the work's code. It goes unnoted if threads that never returned have all the slots. */
   <T extends @Nullable Object> T noting(long work, int firstSlot, UserCode.Code<T> code)
       throws Refusal, Failure {
-    for (int tried = 0; tried < TURN_SLOTS; tried++) {
-      int slot = (firstSlot + tried) % TURN_SLOTS;
+    for (int tried = 0; tried < SLOTS; tried++) {
+      int slot = (firstSlot + tried) % SLOTS;
       if (taken.compareAndSet(slot, 0, 1)) {
         try {
           page.put(slot, work);
@@ -117,31 +108,20 @@ public final class FatalWork {
   }
 
   /**
-   * All of an attempt's code that follows the action's {@code run}: its blocking code and
-   * continuations. They count as one piece of work, since the return of one clears no other.
+   * An attempt's continuations, which count as one piece of work, since the return of one clears no
+   * other. Its blocking code is not noted: sound calls are blocked whenever a busy node stops.
    */
   public final class Sequel {
     private final long work;
+    private final int firstSlot;
 
-    Sequel(long work) {
+    Sequel(long work, int firstSlot) {
       this.work = work;
+      this.firstSlot = firstSlot;
     }
 
-    /** Notes that some of it is about to run, and gives the slot for {@link #end}. */
-    public int begin() {
-      int slot = TURN_SLOTS + Math.floorMod(sequels.getAndIncrement(), SEQUEL_SLOTS);
-      for (int tried = 0; tried < SEQUEL_SLOTS && page.get(slot) != 0; tried++) {
-        slot = slot + 1 < SLOTS ? slot + 1 : TURN_SLOTS;
-      }
-      page.put(slot, work);
-      VarHandle.releaseFence();
-      return slot;
-    }
-
-    public void end(int slot) {
-      if (page.get(slot) == work) {
-        page.put(slot, 0);
-      }
+    public <T> T run(UserCode.Code<T> continuations) throws Refusal, Failure {
+      return noting(work, firstSlot, continuations);
     }
 
     /** The attempt has run to its end. */

@@ -169,13 +169,13 @@ public final class UserCode {
   }
 
   /**
-   * Fails if the process has ended too often in what follows that run of an action. Otherwise it
-   * gives what notes that code.
+   * Fails if the process has ended too often in the continuations of that run of an action.
+   * Otherwise it gives what notes that code.
    */
   public FatalWork.Sequel sequelOf(Address owner, CodeName name, byte[] input) throws Failure {
     long work = fatalWork.fingerprint(owner, name, inputOf("sequel", input));
     checkWait(owner, name, work);
-    return fatalWork.new Sequel(work);
+    return fatalWork.new Sequel(work, firstSlot);
   }
 
   /** An operator wants the owner's work to run now, though the process may have ended in it. */
