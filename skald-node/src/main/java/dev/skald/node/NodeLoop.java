@@ -120,6 +120,11 @@ final class NodeLoop implements Loop {
   }
 
   @Override
+  public void refund(long nanos) {
+    reactor.refund(nanos);
+  }
+
+  @Override
   public boolean heapWasFull() {
     return LoopThread.heapWasFull();
   }

@@ -60,6 +60,9 @@ public interface Loop extends Executor {
     return work.get();
   }
 
+  /** Takes that time off what the running turn has used. Any thread may call it. */
+  default void refund(long nanos) {}
+
   /**
    * Whether the application's code that has just run out of memory found the heap already full of
    * what others hold.

@@ -68,6 +68,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
+  public void refund(long nanos) {
+    loop.refund(nanos);
+  }
+
+  @Override
   public boolean checksReplays() {
     return loop.checksReplays();
   }

@@ -151,10 +151,6 @@ final class Planner {
     return kept != null ? kept : context.user.useShard(() -> store.detail(saga, index));
   }
 
-  private SagaStore.@Nullable Detail detailOf(SagaRow saga, FinalPages.Applied done) {
-    return context.user.useShard(() -> done.detail(context.rows, saga));
-  }
-
   /** The shard is entered for one row at a time, since nothing limits what is allocated there. */
   private Stream<FinalPages.Applied> pagedOut(SagaRow saga) {
     return FinalPages.applied(
@@ -640,8 +636,11 @@ final class Planner {
       if (saga.pages != null) {
         pagedOut(saga)
             .filter(done -> done.branch().step == step)
-            .forEach(
-                done -> results.add(() -> decode(done.branch(), detailOf(saga, done), ifVoid)));
+            .map(
+                done ->
+                    new PagedResult(
+                        context, saga, done, detail -> decode(done.branch(), detail, ifVoid)))
+            .forEach(results::add);
       }
       for (int i = 0; i < saga.branches.size(); i++) {
         int index = i;

@@ -331,6 +331,17 @@ public final class UserCode {
     }
   }
 
+  /**
+   * As {@link #useShard}, for a read that the running code can't have repeated without end. However
+   * many of those there are, their time does not count towards its time-out.
+   */
+  public <T extends @Nullable Object> T useShardOnce(Supplier<T> use) {
+    long began = loop.nanos();
+    T read = useShard(use);
+    loop.refund(loop.nanos() - began);
+    return read;
+  }
+
   /** Waits for any {@link #useShard} on an abandoned thread to end, and fails all later ones. */
   public void close() {
     closed = true;

@@ -27,6 +27,9 @@ public final class LoopThread extends FastThreadLocalThread {
   private volatile long ownBytesAtExcuse;
   private long ownBytesAtEntry;
 
+  /** The sum of every {@link Reactor#refund} to its turns. */
+  final AtomicLong refundedNanos = new AtomicLong();
+
   /** Counts entries and exits, so it is odd exactly while the application's code has the thread. */
   private final AtomicLong turn = new AtomicLong();
 

@@ -212,6 +212,14 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     return thread;
   }
 
+  /** Has the watchdog take that time off the running turn's. Any thread may call it. */
+  public void refund(long nanos) {
+    LoopThread running = thread;
+    if (running != null) {
+      running.refundedNanos.addAndGet(nanos);
+    }
+  }
+
   /** Carries on with a new thread, unless the stuck turn has just ended. */
   boolean replace(LoopThread stuck, long turn) {
     Job current = job;

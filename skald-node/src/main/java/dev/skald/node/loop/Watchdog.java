@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * pause of the whole process costs it little. A thread that could run, or that waits for the store
  * or for a class, is charged the processor time that it got, so starvation and a slow disk cost it
  * little too. What the runtime allocates to read the shard is not charged, and neither is a period
- * that one read fills. Endless short reads are the turn's own fault.
+ * that one read fills. Short reads may be endless, so they are charged unless the runtime refunds
+ * them.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -166,6 +167,7 @@ public final class Watchdog implements AutoCloseable {
     long loaded;
     long allocated;
     long excuse;
+    long refunded;
 
     Watch(Reactor loop, @Nullable SideThread side) {
       this.side = side;
@@ -181,6 +183,7 @@ public final class Watchdog implements AutoCloseable {
         turn = now;
         chargeAt = System.nanoTime() + period.toNanos();
         charged = 0;
+        refunded = running.refundedNanos.get();
         cpu = threads.getThreadCpuTime(running.threadId());
         loaded = classes.getTotalLoadedClassCount();
         allocated = running.ownBytes();
@@ -208,6 +211,8 @@ public final class Watchdog implements AutoCloseable {
     private long charge(LoopThread running) {
       long before = cpu;
       cpu = threads.getThreadCpuTime(running.threadId());
+      long refundedBefore = refunded;
+      refunded = running.refundedNanos.get();
       long excuseBefore = excuse;
       excuse = running.excuse();
       if (excuse != 0 && excuse == excuseBefore) {
@@ -219,7 +224,7 @@ public final class Watchdog implements AutoCloseable {
         return timeout.toNanos(); // It never returns, and the node has only moments left.
       }
       long least = cpu < 0 ? whole : leastCharge(info);
-      long time = Math.clamp(cpu - before, least, whole);
+      long time = Math.max(0, Math.clamp(cpu - before, least, whole) - (refunded - refundedBefore));
       long loadedBefore = loaded;
       loaded = classes.getTotalLoadedClassCount();
       return loaded - loadedBefore >= COLD_CLASSES ? time / COLD_FACTOR : time;

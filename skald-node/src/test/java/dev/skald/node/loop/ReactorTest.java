@@ -269,6 +269,35 @@ class ReactorTest {
   }
 
   @Test
+  void aTurnIsNotBlamedForShortReadsThatAreRefunded() {
+    handle(
+        () -> {
+          long end = System.nanoTime() + 600_000_000;
+          for (long began = System.nanoTime(); began - end < 0; ) {
+            long now = LoopThread.excused(System::nanoTime);
+            loop.refund(now - began);
+            began = now;
+          }
+        });
+
+    eventually(() -> assertThat(events).containsExactly("returned"));
+  }
+
+  @Test
+  void aRefundBuysNoTimeForALaterHang() {
+    handle(
+        () -> {
+          LockSupport.parkNanos(50_000_000);
+          loop.refund(Duration.ofHours(1).toNanos());
+          while (!LoopThread.callerIsAbandoned()) {
+            LockSupport.parkNanos(1_000_000);
+          }
+        });
+
+    eventually(() -> assertThat(events).containsExactly("abandoned"));
+  }
+
+  @Test
   void aHandlerIsNotBlamedForAClassThatIsSlowToLoad() {
     ClassLoader onSlowDisk =
         new ClassLoader() {
