@@ -7,6 +7,6 @@
 **Fix.** The check compares ignored components too, with `equals`. One that is blank, or that the constructor derives, passes. Any other fails the write, which names it.
 Storing the component was rejected: its class may be one that can't be stored, and journals would show it.
 
-**Cost.** A cache in a component is refused, as is a derived value with no `equals`, such as a `Pattern`. Nothing tells those from data. Values that were lost were never stored, and can't be mended.
+**Cost.** A cache in a component is refused, since nothing tells it from data. So [at first](derived-component-blocks-undo.md) was a derived value with no `equals`, such as a `Pattern`. Values that were lost were never stored, and can't be mended.
 
 **Test.** `ValueCodecTest.anIgnoredComponentIsRefusedUnlessItComesBackEqual`.

@@ -230,7 +230,7 @@ final class RecordCoder extends Coder {
       }
     }
     for (Field field : struct.ignored) {
-      if (!new RecordHandles.Ignored(field).same(value, back)) {
+      if (!new IgnoredComponent(struct, field, handles.make()).same(value, back)) {
         return new Fault(
                 "can't be stored: it has @JsonIgnore, so it would not come back equal. Remove that annotation, or make the component a method")
             .in(field.name());

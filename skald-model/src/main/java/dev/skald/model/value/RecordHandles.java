@@ -20,7 +20,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param write {@code (ValueWriter, Object) void}: its fields, with commas between them, and then
  *     its {@link Check}
  * @param read {@code (ValueReader) Object}: exactly what {@code write} wrote
- * @param same {@code (Object, Object) boolean}: compares their components
+ * @param same {@code (Object, Object) boolean}: compares a record with what it comes back as
  * @param make {@code (Object[]) Object}: its constructor
  */
 record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, MethodHandle make) {
@@ -96,15 +95,17 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
       Slot slot = new Slot("", Literal.of(new byte[0]), RawCoder.ANY);
       sames.add(filterArguments(slot.handle("sameUnknown"), 0, get, get));
     }
+    MethodHandle make = constructor.asSpreader(Object[].class, parameters.size());
     for (Field field : struct.ignored) {
-      sames.add(bound(new Ignored(field), "same"));
+      sames.add(bound(new IgnoredComponent(struct, field, make), "same"));
     }
     MethodHandle no = answer(false);
     MethodHandle same =
         join(
             sames, answer(true), (first, second) -> MethodHandles.guardWithTest(first, second, no));
     MethodHandle survives =
-        MethodHandles.foldArguments(same, from(Object.class, constructor, lends));
+        MethodHandles.foldArguments(
+            permuteArguments(same, same.type(), 1, 0), from(Object.class, constructor, lends));
     writes.add(bound(new Check(survives), "run"));
     return new RecordHandles(
         join(
@@ -113,7 +114,7 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
             (first, second) -> MethodHandles.foldArguments(second, first)),
         from(ValueReader.class, constructor, reads),
         same,
-        constructor.asSpreader(Object[].class, parameters.size()));
+        make);
   }
 
   /** {@code (Object) Object}: an array of a record's values for {@code fields}. */
@@ -202,18 +203,6 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
         // That proves nothing, since a constructor may sort in place a list that is only lent.
         out.doubtful = true;
       }
-    }
-  }
-
-  /** A component that is not stored, and so may be of any class. */
-  record Ignored(Field field) {
-    boolean same(Object a, Object b) {
-      return Objects.deepEquals(valueIn(a), valueIn(b));
-    }
-
-    private @Nullable Object valueIn(Object record) {
-      Object value = field.of(record);
-      return value != null ? value : blank(field.type().type());
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -357,6 +359,43 @@ class ValueCodecTest {
     assertRefused(new Purse(List.of(blank, new Card(1, 0, OptionalLong.of(5)))), "cards[1].limit");
     assertThat(roundTrip(blank)).isEqualTo(blank);
     assertThat(roundTrip(new Name("ada", 0)).length()).isEqualTo(3);
+  }
+
+  @Test
+  void aDerivedComponentNeedsNoEquals() {
+    record Rule(
+        List<String> regions,
+        @JsonIgnore Pattern first,
+        @JsonIgnore Set<Pattern> all,
+        @JsonIgnore Predicate<String> test) {
+      Rule {
+        regions = regions.stream().sorted().toList();
+        first = first == null ? Pattern.compile(regions.getFirst()) : first;
+        all = new HashSet<>(regions.stream().map(Pattern::compile).toList());
+        test = first.asPredicate();
+      }
+    }
+    record Rules(Map<String, Rule> byName) {}
+    Rule rule = new Rule(List.of("UK", "EU"), null, null, null);
+
+    // The order of a set of patterns differs from one read to the next.
+    for (int i = 0; i < 100; i++) {
+      assertThat(roundTrip(new Rules(Map.of("a", rule))).byName.get("a").test).accepts("EU");
+    }
+    assertRefused(new Rule(List.of("UK"), Pattern.compile("US"), null, null), "\"first\"");
+  }
+
+  @Test
+  void aFreshDefaultDoesNotPassForADerivedComponent() {
+    record Till(@JsonIgnore ArrayDeque<Long> copied, @JsonIgnore Object kept) {
+      Till {
+        copied = copied == null ? new ArrayDeque<>() : new ArrayDeque<>(copied);
+        kept = kept == null ? new Object() : kept;
+      }
+    }
+
+    assertRefused(new Till(new ArrayDeque<>(List.of(5L)), null), "\"copied\"");
+    assertRefused(new Till(null, new Object()), "\"kept\"");
   }
 
   @Test
