@@ -6,7 +6,7 @@ A changed constructor, accessor or `@Added` value did the same, as the manual ad
 **Cause.** An index's id guessed whether stored values still read as they had, from the number of migrations and the initial state. A row was confirmed against what had been posted, and not against its state.
 
 **Fix.** The id is now the definition alone. A shard notes the stamp of the build that has checked its entries, which hashes the whole class path. Any other build withdraws the indexes, works out every owner's terms, and posts the differences.
-Release 0.4.0 leaves no stamp, so whatever it filed is filled again. A look-up also works out each row's term from its state, and a mismatch has that shard checked.
+Release 0.4.0 leaves no stamp, so whatever it filed is [checked](upgrade-takes-saga-index-away.md). A look-up also works out each row's term from its state, and a mismatch has that shard checked.
 
 An unreadable owner used to stop the filling of all indexes. With a check at every deploy that would have spread too far, so it now holds up only those of its type.
 

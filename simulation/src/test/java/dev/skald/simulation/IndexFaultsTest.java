@@ -158,6 +158,26 @@ class IndexFaultsTest {
         .containsExactly("long");
   }
 
+  @Test
+  void itThenAnswersThoughASagaThatItLeftOutHasLostItsInput() {
+    Duration wait = Duration.ofMinutes(90);
+    Saga<String, String> saga =
+        Saga.of("wait", String.class, plan -> plan.awaitSignal("go", String.class, wait));
+    App app = PLAIN.saga(saga).index(Index.of(saga, "it").where("input", "ada"));
+    start(app, 3, 1);
+    client.askOk(Request.start("wait", "in", Json.write("ada"), 0));
+    client.askOk(Request.start("wait", "out", Json.write("bob"), 0));
+    new Pace(cluster).advance(wait.plusMinutes(45));
+
+    cluster.node(1).crash();
+    giveUpTheFirstNode();
+
+    Response page =
+        lookUp(new Catalog(app), new Lookup.Question("wait", "it", List.of(), false, "", 10));
+    assertThat(page.status()).isEqualTo(200);
+    assertThat(Json.tree(page.body()).findValuesAsString("id")).containsExactly("in");
+  }
+
   /** The second node must be down. */
   private void giveUpTheFirstNode() {
     cluster.node(0).losePower();

@@ -91,14 +91,9 @@ final class Fill {
   }
 
   private void begin() {
-    int history = history();
-    List<Long> whole =
-        state.history() == history && state.stamp() != FillState.NO_STAMP
-            ? state.whole().stream().filter(declared::contains).toList()
-            : List.of();
     heldUp.clear();
     cursor = FIRST;
-    save(new FillState(history, context.catalog.indexStamp(), declared, whole, List.of(), FIRST));
+    save(state.begin(history(), context.catalog.indexStamp(), declared, FIRST));
   }
 
   /** Withdraws that type's indexes, until all its owners have been gone through again. */

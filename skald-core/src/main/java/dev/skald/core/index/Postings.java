@@ -113,6 +113,11 @@ public final class Postings {
     return fill.whole().contains(index.id());
   }
 
+  /** Whether the index was whole under 0.4.0 or in an earlier history, and is still unchecked. */
+  public boolean isInherited(IndexModel index) {
+    return fill.inherited().contains(index.id());
+  }
+
   /** What the owner was last filed under in the index. */
   public List<Term> termsIn(IndexModel index, Address owner) {
     return of(owner).terms().stream().filter(term -> term.index() == index.id()).toList();

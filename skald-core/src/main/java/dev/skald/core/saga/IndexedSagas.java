@@ -140,13 +140,14 @@ final class IndexedSagas implements Owners {
     List<IndexModel> untold = new ArrayList<>();
     for (IndexModel index : indexes) {
       List<Term> filed = postings.termsIn(index, saga.address);
+      boolean leftOutBefore = filed.isEmpty() && postings.isInherited(index);
       boolean neverFiled =
           filed.isEmpty() ? !postings.isWhole(index) : filed.contains(Postings.unfiledIn(index));
-      if (!neverFiled) {
+      if (!neverFiled && !leftOutBefore) {
         terms.addAll(filed);
       } else if (index.canJudge(stored)) {
         Optional.ofNullable(index.termOfStored(stored)).ifPresent(terms::add);
-      } else {
+      } else if (!leftOutBefore) {
         terms.add(Postings.unfiledIn(index));
         untold.add(index);
       }
