@@ -117,6 +117,25 @@ class DeletionTest {
       }
     }
 
+    /** Its undo insists on what the step left. */
+    public record Recount(long before, long after, boolean deletes) implements Step<Purse> {
+      @Override
+      public Purse apply(Purse purse, Turn<Purse> turn) {
+        return new Purse(after);
+      }
+
+      @Override
+      public Purse undo(Purse purse, Turn<Purse> turn) {
+        if (purse.coins != after) {
+          throw new IllegalStateException("a later step stands");
+        }
+        if (deletes) {
+          turn.delete();
+        }
+        return new Purse(before);
+      }
+    }
+
     public record Discard() implements Step<Purse> {
       @Override
       public Purse apply(Purse purse, Turn<Purse> turn) {
@@ -187,6 +206,17 @@ class DeletionTest {
             return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
           });
 
+  /** The later undo deletes. The input says whether the earlier one does. */
+  private static final Saga<Boolean, Boolean> RECOUNT =
+      Saga.of(
+          "recount",
+          Boolean.class,
+          plan -> {
+            plan.step("empty", (deletes, done) -> new Purse.Recount(10, 0, deletes).to("p"));
+            plan.step("add", (deletes, done) -> new Purse.Add(5).to("p"));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
   private static Result<Boolean> addAndWait(Plan<Change> plan, Duration wait) {
     plan.all(
         "add",
@@ -203,6 +233,7 @@ class DeletionTest {
         .saga(RASH)
         .saga(TOUR)
         .saga(USE)
+        .saga(RECOUNT)
         .saga(BRIEF);
   }
 
@@ -347,6 +378,20 @@ class DeletionTest {
 
     assertThat(run.await()).isEqualTo(COMPENSATED);
     assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoThatCanOnlyRunInItsTurnHasTheLastWord(boolean deletes) throws Refusal {
+    SagaRun<?> run = sim.start(RECOUNT, "a", deletes);
+    sim.advance(Duration.ofSeconds(1));
+
+    run.cancel();
+    sim.advance(Duration.ofSeconds(10));
+
+    assertThat(run.status()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "p").coins).isEqualTo(deletes ? 0 : 10);
+    assertThat(sim.call(new Purse.Exists(), "p")).isEqualTo(!deletes);
   }
 
   @Test

@@ -84,18 +84,28 @@ final class Undos {
 
   /**
    * Rehearses the other undos and then this one, on a copy. An undo that deletes only an empty
-   * purse must not delete what the others will put back.
+   * purse must not delete what the others will put back. That is not the order that undos are
+   * promised, so one may rightly throw. Nothing then shows that the deletion is safe.
    */
   private boolean wouldDeleteAsLast(ObjectRow object, Envelope.Undo undo, StepId own, Taken taken)
       throws Refusal, Failure {
     ObjectRow copy = object.copyOfState();
     TurnEntries entries = new TurnEntries(context);
-    for (StepId other : othersOn(undo.to(), own)) {
-      Turns.Done done = reverse(copy, undo, requireNonNull(keys.find(other)), entries);
-      copy.version = done.model().version();
-      copy.state = done.state();
+    SortedSet<StepId> others = othersOn(undo.to(), own);
+    try {
+      for (StepId other : others) {
+        Turns.Done done = reverse(copy, undo, requireNonNull(keys.find(other)), entries);
+        copy.version = done.model().version();
+        copy.state = done.state();
+      }
+      return reverse(copy, undo, taken, entries).turn().deletes();
+    } catch (Refusal | Failure no) {
+      if (no instanceof Failure failure
+          && (failure.needsAnotherBuild() || failure.code() != ResultCode.FAILED)) {
+        throw failure; // The code could not be run, and a later try may do that.
+      }
+      return false;
     }
-    return reverse(copy, undo, taken, entries).turn().deletes();
   }
 
   private SortedSet<StepId> othersOn(Address object, StepId own) throws Failure {
