@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedStage;
 import static java.util.concurrent.CompletableFuture.failedStage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ import dev.skald.api.KeyPolicy;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.core.port.NotSentException;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -277,6 +279,68 @@ class CallOutcomesTest {
                 .thenCompose(answer -> failedStage(new Refusal("declined")));
 
     assertThat(sell(true)).isEqualTo("compensated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"request", "look-up", "blocking"})
+  void butNotIfTheRefusalMayHaveComeFromSomethingElseThatWasOpen(String other) {
+    answers("/other", 402);
+    bank.run =
+        attempt -> {
+          CompletionStage<?> first =
+              switch (other) {
+                case "request" -> attempt.http(request(attempt, "/other"));
+                case "look-up" -> attempt.fetch(request(attempt, "/other"));
+                default -> attempt.harmless(attempt.blocking(() -> "fraud"));
+              };
+          return first
+              .thenCombine(attempt.http(request(attempt, "/charge")), (one, two) -> "declined")
+              .thenCompose(reason -> failedStage(new Refusal(reason)));
+        };
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("undo that part by hand");
+    assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  @Test
+  void aDeclineThatIsFoundInA200SaysNothingOfAnotherKey() {
+    answers("/charge", 200, 401);
+    answers("/last", 503, 200);
+    bank.run =
+        attempt ->
+            attempt
+                .http(request(attempt, "/charge"))
+                .thenCompose(first -> attempt.http(request(attempt, "/last")))
+                .thenCompose(
+                    last ->
+                        failedStage(
+                            last.status() == 200
+                                ? Refusal.keyChecked("declined")
+                                : last.retryLater()));
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("another request");
+  }
+
+  @Test
+  void aRefusedRequestThatMustBeAppliedKeepsItsBodyEvenThroughAnOutage() {
+    List<String> bodies = new ArrayList<>();
+    cluster
+        .outside()
+        .serve(
+            "refunds.test",
+            request -> {
+              bodies.add(new String((byte[]) requireNonNull(request.body()), UTF_8));
+              return bodies.size() == 2
+                  ? failedStage(new NotSentException("the connection was refused", null))
+                  : completedStage(FakeResponse.status(bodies.size() == 1 ? 400 : 200));
+            });
+    bank.undo = attempt -> attempt.then(new Bank.Last());
+    bank.last = attempt -> Http.post(URI.create("http://refunds.test/"), attempt.number());
+
+    assertThat(sell(false)).isEqualTo("compensated");
+    assertThat(bodies).containsExactly("1", "1", "1");
   }
 
   @Test

@@ -56,8 +56,14 @@ final class AttemptHandle implements Attempt {
   /** Whether a look-up, or blocking work that may be one, has had an answer. */
   private boolean lookedUp;
 
-  /** The last thing that the action asked for, if that is a request with no reader. */
+  /**
+   * The last thing that the action asked for, if that is a request with no reader, and the action
+   * had heard of all else by then. What follows its answer is then its reader in all but name.
+   */
   private @Nullable Fate unread;
+
+  /** The requests, look-ups and blocking calls whose ends the action has yet to hear of. */
+  private int unheard;
 
   /** The threads on which the runtime is now running the action or its continuations. */
   private final List<Object> entered = new ArrayList<>(1);
@@ -180,7 +186,7 @@ final class AttemptHandle implements Attempt {
     Requests.Asked asked = requests.ask(request, false);
     Fate fate = asked.fate();
     synchronized (this) {
-      unread = ownReader ? null : fate;
+      unread = ownReader || unheard > 0 ? null : fate;
       lastOutsider = entered.contains(THREAD.get()) ? null : THREAD.get();
     }
     return watch(
@@ -284,8 +290,9 @@ final class AttemptHandle implements Attempt {
   private <A, T> CompletionStage<T> watch(
       CompletionStage<A> stage, @Nullable Change change, Converter<A, T> converter) {
     WatchedStage<T> watched = new WatchedStage<>(requests, change == null ? null : change.fate);
-    if (change != null) {
-      synchronized (this) {
+    synchronized (this) {
+      unheard++;
+      if (change != null) {
         changes++;
         lastChange = watched;
       }
@@ -311,6 +318,9 @@ final class AttemptHandle implements Attempt {
                       answer instanceof Http.Response response ? response : null,
                       failure,
                       neverLeft);
+                }
+                synchronized (this) {
+                  unheard--;
                 }
                 watched.deliver(result, failure);
               };

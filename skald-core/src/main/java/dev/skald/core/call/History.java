@@ -1,9 +1,11 @@
 package dev.skald.core.call;
 
+import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.List;
 
 /**
  * What has been tried of the action that a {@link Call} has reached.
@@ -162,8 +164,13 @@ public record History(
         earlierAttempts);
   }
 
-  /** It is now known that no attempt was applied. */
-  History neverApplied() {
+  /**
+   * It is now known that no attempt was applied.
+   *
+   * @param received the requests that the service may have seen, and so may have bound their keys
+   *     to
+   */
+  History neverApplied(List<SavedRequest> received) {
     return new History(
         0,
         failures,
@@ -171,9 +178,14 @@ public record History(
         attemptsGranted,
         newKeys,
         lastFailure,
-        trail.unapplied(),
+        trail.unapplied().sending(received),
         false,
         earlierAttempts);
+  }
+
+  /** The service has refused every attempt that it received. */
+  History refused() {
+    return neverApplied(trail.requests());
   }
 
   History grantedOneMore() {

@@ -7,6 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
@@ -16,6 +17,7 @@ import dev.skald.core.port.NotSentException;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   /** Whether an earlier attempt, under any leader, may have been applied. */
   private final boolean earlierInDoubt;
 
+  /** What earlier attempts may have sent. */
+  final List<SavedRequest> earlierRequests;
+
   /** Whether a lost cluster may have run the action. */
   final boolean restored;
 
@@ -95,6 +100,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     window = choice.window();
     weight = choice.call().weight();
     earlierInDoubt = choice.call().history().inDoubt();
+    earlierRequests = choice.call().history().trail().requests();
     restored = home.context.restores.doubts(call.epoch());
     untried = choice.queue().holdsOnlyUntried();
     input =

@@ -80,7 +80,7 @@ final class Outcomes {
       case Ending.Failed failed -> {
         history = history.failed(failed.reason());
         if (failed.neverSent()) {
-          history = history.neverApplied();
+          history = history.neverApplied(flight.earlierRequests);
           ages.end(call);
         }
         boolean stalled =
@@ -99,7 +99,7 @@ final class Outcomes {
     Call call = ages.correct(refused);
     ages.end(call);
     History history = call.history();
-    return call.with(history.neverApplied()).with(call.id().seenAt(history.firstAt()));
+    return call.with(history.refused()).with(call.id().seenAt(history.firstAt()));
   }
 
   /** Queues the successor as a new call. Its first attempt can be marked in the same batch. */
@@ -202,7 +202,7 @@ final class Outcomes {
       ServiceQueue calls, Call call, boolean listed, String reason, Calls.Listener listener) {
     if (call.purpose() == Call.Purpose.ACTION && call.replyTo() == null) {
       ages.end(call);
-      Call refused = call.with(call.history().failed(reason).neverApplied());
+      Call refused = call.with(call.history().failed(reason).refused());
       String why = "it was refused, and has no callback to hear of it: " + reason;
       list(calls, CallQueue.PARKED, context.expiry(), refused, why, listener);
     } else {

@@ -85,7 +85,8 @@ final class Fates {
     }
     boolean open = first(fate -> fate.isAwaited() || fate.isAbandoned()) != null;
     // A refusal for good speaks for one key. If no reader threw it, that is the one still in doubt.
-    int spokenFor = first(Fate::isRefusedForGood) == null ? 1 : 0;
+    boolean read = first(Fate::isRefusedForGood) != null || (unread != null && unread.stands());
+    int spokenFor = read ? 0 : 1;
     long unsettled = unasked + all().filter(fate -> !fate.settled() && !fate.isHarmless()).count();
     return open || (anyInDoubt && unsettled > spokenFor)
         ? "another request or blocking work of it may have been applied"
