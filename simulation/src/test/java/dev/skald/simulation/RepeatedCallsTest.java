@@ -14,6 +14,7 @@ import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.KeyPolicy;
 import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
@@ -1110,6 +1111,27 @@ class RepeatedCallsTest {
     assertThat(resolve("sale", "s", Map.of("applied", false)).status()).isEqualTo(409);
     assertThat(resolve("sale", "s", Map.of("applied", false, "newKey", true)).status())
         .isEqualTo(200);
+    pass(1);
+    assertThat(status()).isEqualTo("compensated");
+    assertThat(keys().getLast()).isNotEqualTo(oldKey);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void anUndoInDoubtGetsANewKeyOnlyWithoutLateEffectsAndAtASecondLook() {
+    Map<String, ?> newKey = Map.of("applied", false, "newKey", true);
+    failTheRefund(500);
+    pass(60);
+    Response barred = resolve("sale", "s", newKey);
+    assertThat(barred.status()).isEqualTo(409);
+    assertThat(Json.tree(barred.body()).toString()).contains("may yet apply");
+
+    KeyPolicy declared = KeyPolicy.DEFAULT.withoutLateEffects();
+    restartOn(shop().service(Service.of("bank", Bank.class, bank).withKeys(declared)));
+    pass(60);
+    String oldKey = keys().getLast();
+    answers(200);
+    recordAtSecondLook("sale", "s", newKey);
     pass(1);
     assertThat(status()).isEqualTo("compensated");
     assertThat(keys().getLast()).isNotEqualTo(oldKey);

@@ -693,6 +693,78 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void anUndoThatWasRefusedEveryTimeCanBeMadeAgainUnderANewKey() throws Exception {
+    try {
+      openResolveOnThePageOf("rekeyed");
+      shop.client().cancel(SAGA, "rekeyed");
+      // This stops the charge, so that the provider does not take it once it works.
+      page.getByLabel("Treat the call as refused").check();
+      page.locator("dialog button.primary").click();
+      assertThat(page.locator("dialog")).containsText("The call is stopped");
+    } finally {
+      shop.setProviderFailing(false);
+    }
+    page.getByLabel("The service carried it out").check();
+    page.getByLabel("Its result").fill("\"ch_unknown\"");
+    record("The service carried it out");
+    Locator undo = part("tr", "undo of");
+    assertThat(undo).containsText("has no charge");
+    String key = undo.locator("code").textContent();
+
+    undo.getByText("Resolve").click();
+    assertThat(offered()).hasCount(3);
+    assertThat(offered()).containsText(new String[] {"carried it out", "same key", "new key"});
+    recordBetweenAttempts("under a new key");
+    assertThat(part(".timeline li", "made again under a new key")).containsText(key);
+    assertThat(undo.locator("code")).not().hasText(key);
+
+    undo.getByText("Resolve").click();
+    record("The service carried it out");
+    assertThat(page.locator(".timeline li").last()).containsText("Everything is undone");
+  }
+
+  /** A call is in doubt while an attempt is under way, which bars a new key for that moment. */
+  private void recordBetweenAttempts(String choice) {
+    Locator barred =
+        page.locator("dialog[open] .problem").getByText(Pattern.compile("may yet apply|^Choose"));
+    int tries = 0;
+    do {
+      page.getByLabel(choice).check();
+      page.locator("dialog button.primary").click();
+      assertThat(page.locator("dialog button.primary")).isEnabled();
+    } while (barred.isVisible() && ++tries < 20);
+    assertThat(page.locator("dialog")).isHidden();
+  }
+
+  /** Tidewell's provider may have late effects, so this pretends to be one that has none. */
+  @Test
+  void aNewKeyForACallInDoubtTakesASecondLook() {
+    pretendStalled(() -> "500");
+    pretend("admin/calls/**", Map.of("choices", List.of("newKey")));
+    List<String> sent = new ArrayList<>();
+    byte[] stopped =
+        Json.write(
+            Map.of(
+                "status", 409, "title", "Conflict", "detail", "resolve it with --after-attempt 7"));
+    page.route(
+        "**/v1/admin/resolve/**",
+        route -> {
+          sent.add(route.request().postData());
+          route.fulfill(
+              sent.size() == 1
+                  ? new Route.FulfillOptions().setStatus(409).setBodyBytes(stopped)
+                  : new Route.FulfillOptions().setBody("{}"));
+        });
+    part("tr", "checkout/s0").getByText("Resolve").click();
+    recordAtSecondLook("under a new key");
+
+    assertThat(sent)
+        .containsExactly(
+            "{\"applied\":false,\"newKey\":true}",
+            "{\"applied\":false,\"newKey\":true,\"afterAttempt\":7}");
+  }
+
   private void recordRefusalOf(String saga) {
     part("tr", saga).getByText("Resolve").click();
     page.getByLabel("It did not, and never will. Treat").check();
