@@ -207,11 +207,12 @@ public final class BackupCommand extends FolderCommand {
       cluster.requireOwn(view);
       running.add(
           new RunningCode.Reported(
-              view.path("code").asString(""), manifests.getOrDefault(node, "")));
+              node, view.path("code").asString(""), manifests.getOrDefault(node, "")));
     }
-    for (String manifest : manifests.values()) {
+    for (Map.Entry<Integer, String> node : manifests.entrySet()) {
+      String manifest = node.getValue();
       if (running.stream().noneMatch(known -> known.manifest().equals(manifest))) {
-        running.add(new RunningCode.Reported("", manifest));
+        running.add(new RunningCode.Reported(node.getKey(), "", manifest));
       }
     }
     return running;

@@ -11,12 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
@@ -33,7 +36,7 @@ final class RunningCode {
    * @param files the hash of its files, or empty
    * @param manifest its manifest's digest, or empty
    */
-  record Reported(String files, String manifest) {}
+  record Reported(int id, String files, String manifest) {}
 
   private RunningCode() {}
 
@@ -41,27 +44,62 @@ final class RunningCode {
       throws IOException, InterruptedException {
     Map<String, ClusterFile.Node> named = named(cluster);
     String noFiles = hashOf(List.of());
-    Set<String> wanted = new HashSet<>();
+    NavigableMap<Integer, List<Path>> installed = Libraries.applicationsIn(Path.of(cluster.dir()));
+    Map<Integer, String> hashes = new HashMap<>();
+    Map<String, Integer> latest = new HashMap<>();
     for (Reported node : nodes) {
+      Optional<String> files;
       if (!node.files().isEmpty() && !node.files().equals(noFiles)) {
-        wanted.add(node.files());
+        files = Optional.of(node.files());
       } else if (named.keySet().equals(Set.of(noFiles))) {
-        wanted.add(noFiles);
+        files = Optional.of(noFiles);
       } else {
-        Optional<String> files = withManifest(node.manifest(), named);
-        if (files.isEmpty()) {
-          return List.of();
-        }
-        wanted.add(files.get());
+        files = withManifest(node.manifest(), named);
+      }
+      OptionalInt number =
+          files.isEmpty()
+              ? OptionalInt.empty()
+              : installationOf(files.get(), givenTo(node.id(), cluster), installed, hashes);
+      if (number.isEmpty()) {
+        return List.of();
+      }
+      latest.merge(files.orElseThrow(), number.getAsInt(), Math::max);
+    }
+    return latest.values().stream().sorted(Comparator.reverseOrder()).map(installed::get).toList();
+  }
+
+  /** The number of the installation that the cluster's file names for a node, or 0. */
+  private static int givenTo(int id, ClusterFile cluster) {
+    return cluster.nodes().stream()
+        .filter(node -> node.name().equals("n" + (id + 1)))
+        .mapToInt(node -> Libraries.numberOf(JavaCommand.classpathOf(node.command())))
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Finds the latest installation of those files up to the one that their node was {@code given}. A
+   * later one may never have been deployed, so it counts only if there is no other.
+   *
+   * @param hashes of the installations that have been read so far
+   */
+  private static OptionalInt installationOf(
+      String files,
+      int given,
+      NavigableMap<Integer, List<Path>> installed,
+      Map<Integer, String> hashes)
+      throws IOException {
+    var candidates = new ArrayList<>(installed.headMap(given, true).descendingMap().entrySet());
+    candidates.addAll(installed.tailMap(given, false).entrySet());
+    for (Map.Entry<Integer, List<Path>> candidate : candidates) {
+      if (!hashes.containsKey(candidate.getKey())) {
+        hashes.put(candidate.getKey(), hashOf(candidate.getValue()));
+      }
+      if (files.equals(hashes.get(candidate.getKey()))) {
+        return OptionalInt.of(candidate.getKey());
       }
     }
-    List<List<Path>> builds = new ArrayList<>();
-    for (List<Path> entries : Libraries.applicationsIn(Path.of(cluster.dir()))) {
-      if (!wanted.isEmpty() && wanted.remove(hashOf(entries))) {
-        builds.add(entries);
-      }
-    }
-    return wanted.isEmpty() ? builds : List.of();
+    return OptionalInt.empty();
   }
 
   /**

@@ -13,8 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,19 +130,16 @@ public final class Libraries {
     return String.join(File.pathSeparator, classpath);
   }
 
-  /** The application's entries in each installation of a cluster's folder, the latest first. */
-  public static List<List<Path>> applicationsIn(Path dir) throws IOException {
+  /** The application's entries in each installation of a cluster's folder, by its number. */
+  public static NavigableMap<Integer, List<Path>> applicationsIn(Path dir) throws IOException {
     Path lib = dir.resolve("lib");
     List<Path> homes =
         (Folders.exists(lib) ? Folders.names(lib) : List.<String>of())
-            .stream()
-                .map(lib::resolve)
-                .filter(home -> numberOf(home) > 0)
-                .sorted(Comparator.<Path>comparingInt(Libraries::numberOf).reversed())
-                .toList();
-    List<List<Path>> applications = new ArrayList<>();
+            .stream().map(lib::resolve).filter(home -> numberOf(home) > 0).toList();
+    NavigableMap<Integer, List<Path>> applications = new TreeMap<>();
     for (Path home : homes) {
-      applications.add(
+      applications.put(
+          numberOf(home),
           Folders.names(home).stream()
               .filter(ApplicationCode::isInstalledName)
               .map(home::resolve)
