@@ -103,7 +103,7 @@ final class Throttle {
             ? 0
             : Math.min(
                 1000.0 * inherited / normalRate, (double) calls.usualPolicy().timeout().toMillis());
-    bodies = new BodyBudget(context.settings, context.account(Use.CALLS));
+    bodies = new BodyBudget(context.settings, context.account(Use.CALLS, service));
     ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();

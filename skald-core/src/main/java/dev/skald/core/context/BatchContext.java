@@ -123,7 +123,15 @@ public sealed class BatchContext permits TurnContext {
 
   /** Opens an account with one of the node's budgets, until {@link #closeAccounts}. */
   public final Budget.Account account(Use use) {
-    Budget.Account account = budgets.of(use).open(loop::millis);
+    return kept(budgets.of(use).open(loop::millis));
+  }
+
+  /** As {@link #account(Use)}, in a group with the other shards' accounts of that name. */
+  public final Budget.Account account(Use use, String group) {
+    return kept(budgets.of(use).open(loop::millis, group));
+  }
+
+  private Budget.Account kept(Budget.Account account) {
     accounts.add(account);
     return account;
   }

@@ -1,5 +1,7 @@
 package dev.skald.core.memory;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Choudhury and Hahne's dynamic threshold: those that hold most stop first, and leave room for the
  * others. The item's size is not asked, so any item fits in the end, and the budget is passed by at
  * most one item for each thread.
+ *
+ * <p>Accounts that may all be stuck at once form a group, and would otherwise leave almost nothing
+ * between them. Each counts its group's holdings on top of its own. Half the budget is divided
+ * equally between the groups, and a group may take its part whatever the others hold.
  */
 public final class Budget {
   /** Holdings are rounded down to this at most, so that small ones cost the loops no contention. */
@@ -25,6 +31,7 @@ public final class Budget {
 
   private final long limit;
   private final long grain;
+  private final Map<String, Group> groups = new ConcurrentHashMap<>();
 
   // Both are written under this object's lock.
   private volatile long used;
@@ -37,7 +44,12 @@ public final class Budget {
 
   /** {@code millis} is a monotonic clock, which must agree with those of the other accounts. */
   public Account open(LongSupplier millis) {
-    return new Account(millis);
+    return new Account(millis, null);
+  }
+
+  /** As {@link #open(LongSupplier)}, for one of a few groups. */
+  public Account open(LongSupplier millis, String group) {
+    return new Account(millis, groups.computeIfAbsent(group, unused -> new Group()));
   }
 
   public long limit() {
@@ -48,17 +60,24 @@ public final class Budget {
     return used;
   }
 
+  private static final class Group {
+    /** It is written under the budget's lock. */
+    volatile long held;
+  }
+
   /** One holder's part. Only one thread at a time may use it, though any may close it. */
   public final class Account {
     private final LongSupplier millis;
+    private final @Nullable Group group;
     private long held;
     private boolean closed;
     private long waitingSince = NEVER;
     private long askedAt;
     private long turnEndsAt = NEVER;
 
-    private Account(LongSupplier millis) {
+    private Account(LongSupplier millis, @Nullable Group group) {
       this.millis = millis;
+      this.group = group;
     }
 
     /** Says how much it now holds in all. */
@@ -76,17 +95,25 @@ public final class Budget {
     private void setHeld(long bytes) {
       long others = used - held;
       used = others + bytes;
+      if (group != null) {
+        long fellows = group.held - held;
+        group.held = fellows + bytes;
+      }
       held = bytes;
     }
 
     /** Whether it may take one more item. This is for a holder that otherwise turns it away. */
     public boolean hasRoom() {
-      return held / 2 < limit - used;
+      return (held + (group == null ? 0 : group.held)) / 2 < limit - used || assured();
+    }
+
+    private boolean assured() {
+      return group != null && group.held < limit / 2 / groups.size();
     }
 
     /** Whether items have proved so much larger than expected that the budget is spent twice. */
     public boolean overdrawn() {
-      return used / 2 > limit;
+      return used / 2 > limit && !assured();
     }
 
     /**

@@ -2,6 +2,8 @@ package dev.skald.core.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
@@ -17,6 +19,30 @@ class BudgetTest {
     greedy.hold(600);
     assertThat(greedy.hasRoom()).isFalse();
     assertThat(other.hasRoom()).isTrue();
+  }
+
+  @Test
+  void aGroupLeavesRoomHoweverManyAccountsItHas() {
+    List<Budget.Account> hung =
+        Stream.generate(() -> budget.open(() -> now, "hung")).limit(30).toList();
+    hung.forEach(account -> account.hold(account.hasRoom() ? 50 : 0));
+    assertThat(budget.used()).isEqualTo(600);
+
+    hung.getFirst().close();
+    assertThat(hung.getLast().hasRoom()).isTrue();
+  }
+
+  @Test
+  void aGroupHasItsPartThoughAnotherHasOverdrawnTheBudget() {
+    Budget.Account hung = budget.open(() -> now, "hung");
+    Budget.Account sound = budget.open(() -> now, "sound");
+    hung.hold(2000);
+    sound.hold(224);
+    assertThat(hung.overdrawn()).isTrue();
+    assertThat(sound.overdrawn()).isFalse();
+    assertThat(sound.hasRoom()).isTrue();
+    sound.hold(225);
+    assertThat(sound.hasRoom()).isFalse();
   }
 
   @Test
