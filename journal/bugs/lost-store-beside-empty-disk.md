@@ -16,9 +16,9 @@
 Restoring the comparison with the commit index, which was the first idea, is not enough. It misses the last write, and does not stop the peers. The model's `SECOND_DISK` loses a commit without any one of the four rules.
 
 **What we got wrong.** We first took every empty replica for an empty disk, and thought a clash too rare to matter. Within 200 seeds, a split's upper half that had started empty waited for ever beside one lost log.
-An empty replica now counts as a lost disk only if its shard has never changed, or its node started without a map and has not been whole since. Any other joins as before, and its peers see that by its term.
+An empty replica now counts as a lost disk only if its shard has never changed, or its node started without a map and has not been whole since. That [had to outlast a restart](restarted-empty-disk-clears-last-copy.md). Any other joins as before, and its peers see that by its term.
 
-**What can't be detected.** For a shard that has changed, an empty disk that restarts while it waits passes for an old one. An old disk that lacks only entries which the rebuilding replica does not know to be committed looks just like a follower that never got them. That case must heal by itself.
+**What can't be detected.** An old disk that lacks only entries which the rebuilding replica does not know to be committed looks just like a follower that never got them. That case must heal by itself.
 
 **Cost.** A lost log beside an empty disk now waits for an operator, even if the third replica happens to have everything.
 

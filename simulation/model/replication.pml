@@ -42,6 +42,7 @@
 #define REMAINS_UNTOLD 28   /* A replica without its store reports nothing of its log. */
 #define COMMITS_GIVEN_UP 29 /* It clears commits that no peer has shown. */
 #define HASTY_RETURN 30     /* A member is taken back while the other follower has not caught up. */
+#define REFILL_NOT_SAVED 31 /* After a restart, an empty disk passes for one that lost nothing. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -90,6 +91,7 @@ typedef Replica {
   byte away;               /* The length that its log had, while missing files can be put back. */
   bit wholeLog;            /* What is missing is its store, so it can still see all of that log. */
   bit marked;              /* Its log says that it is rebuilding. */
+  bit refilling;           /* Its folder says that it was empty, and has not caught up since. */
   bit generation, founder; /* A move. */
   bit predates, pastSplit; /* A split, as the parent's replica on this node sees it. */
 }
@@ -185,7 +187,7 @@ inline waive(n, least) {
 inline checkCaughtUp(n) {
   if
   :: r[n].length > 0 && position(n) >= r[n].bar ->
-     r[n].caughtUp = 1; r[n].bar = 0; r[n].marked = 0;
+     r[n].caughtUp = 1; r[n].bar = 0; r[n].marked = 0; r[n].refilling = 0;
      findEnd(n);
      if
      :: spoilt == n && (r[n].generation == 1 || (end == 0 && !announced)) -> spoilt = NOBODY
@@ -229,7 +231,7 @@ inline rebuild(n) {
 #define believes(n, p) \
   (FLAW == ANY_REPORT || FLAW == LOSS_UNSEEN || \
    (rebuilding(n) -> !rebuilding(p) && (!blank(p) || believesEmpty(n)) : \
-    !blank(n) || !rebuilding(p) || FLAW == EMPTY_TRUSTS_ANY))
+    !(blank(n) && r[n].refilling) || !rebuilding(p) || FLAW == EMPTY_TRUSTS_ANY))
 
 inline takeReport(n, p) {
   r[n].floor = max(r[n].floor, (r[p].away > 0 -> lastTerm(p) : r[p].term));
@@ -381,6 +383,7 @@ inline changeSet(n, p) {
 inline restart(n) {
   restarts++;
   r[n].marked = r[n].marked && FLAW != MARK_NOT_SAVED;
+  r[n].refilling = r[n].refilling && FLAW != REFILL_NOT_SAVED;
   r[n].match = 0;
   r[n].founder = r[n].founder && FLAW == ANY_FOUNDER;
 #ifdef SPLIT
@@ -527,7 +530,8 @@ end_:
        :: truncate(n, 0); r[n].term = 0; r[n].voted = 0
        fi;
        spoilt = n;
-       restart(n)
+       restart(n);
+       r[n].refilling = blank(n)
      }
 #endif
 #else

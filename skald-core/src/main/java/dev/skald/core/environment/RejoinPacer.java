@@ -1,6 +1,7 @@
 package dev.skald.core.environment;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paces a node's return to full work: its replicas take snapshots one at a time, and only once all
@@ -24,7 +25,7 @@ public final class RejoinPacer {
   private long nextClaim = Long.MIN_VALUE;
   private long claimGap = FIRST_CLAIM_GAP_MILLIS;
   private boolean hasClaimed;
-  private volatile boolean refilling;
+  private volatile @Nullable Runnable onRefilled;
   private volatile boolean cold;
 
   /** Says whether the node's code is still being compiled. Call it first before any loop runs. */
@@ -87,12 +88,22 @@ public final class RejoinPacer {
     }
   }
 
-  /** Whether the node started with an empty disk, and has not been whole since. */
+  /** Whether the node once started without its log or its map, and has not been whole since. */
   public boolean refilling() {
-    return refilling;
+    return onRefilled != null;
   }
 
-  public void setRefilling(boolean refilling) {
-    this.refilling = refilling;
+  /** Call it before any loop runs. */
+  public void beginRefilling(Runnable onRefilled) {
+    this.onRefilled = onRefilled;
+  }
+
+  /** The node is whole. Only the first loop calls it. */
+  public void endRefilling() {
+    Runnable listener = onRefilled;
+    onRefilled = null;
+    if (listener != null) {
+      listener.run();
+    }
   }
 }

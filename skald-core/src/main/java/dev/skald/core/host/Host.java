@@ -100,7 +100,9 @@ public final class Host {
     heartbeater =
         new Heartbeater(
             env, routedLoops.getFirst(), new HeartbeatersOwner(() -> map.vouchedFor(knownNodes)));
-    env.rejoinPacer().setRefilling(!map.found());
+    if (storage.refilling() || !map.found()) {
+      env.rejoinPacer().beginRefilling(storage::refilled);
+    }
     health = new NodeHealth(node, clusterMap, loops, map.found(), heartbeater::vouched);
     // An empty disk has nothing to lose, and its configuration may name no node that is left.
     Strangers strangers =

@@ -258,7 +258,7 @@ public final class Worker {
     }
     health.report(index, shards.tick(willingness()), loop.millis(), gateway());
     if (index == 0 && env.rejoinPacer().refilling() && health.whole()) {
-      env.rejoinPacer().setRefilling(false);
+      env.rejoinPacer().endRefilling();
     }
   }
 

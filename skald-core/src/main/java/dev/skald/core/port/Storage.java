@@ -23,6 +23,15 @@ public interface Storage {
   /** The shards that had a store, or anything in the log, when the disk was opened. */
   List<Integer> found();
 
+  /**
+   * Whether the disk has been opened without a log, by this process or an earlier one, and has not
+   * been {@link #refilled} since. A replica with nothing may then have lost what it acknowledged.
+   */
+  boolean refilling();
+
+  /** Says that the node holds all that it should. A crash soon afterwards may undo that. */
+  void refilled();
+
   /** Closes and deletes an open store, once its work is done. It may be opened after that. */
   void dropStore(int shard, Loop loop, Runnable done);
 

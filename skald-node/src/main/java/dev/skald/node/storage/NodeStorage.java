@@ -46,6 +46,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   final Reserve reserve;
   final Scrubber scrubber;
   final Eraser eraser;
+  private volatile boolean refilling;
   private boolean closed;
 
   private NodeStorage(
@@ -54,9 +55,14 @@ public final class NodeStorage implements Storage, AutoCloseable {
     this.folder = folder;
     this.onlyCopy = onlyCopy;
     List<Integer> shards = folder.shards();
-    if (onlyCopy && !shards.isEmpty() && !WriteAheadLog.exists(new FileDisk(folder.log()))) {
+    boolean hasLog = WriteAheadLog.exists(new FileDisk(folder.log()));
+    if (onlyCopy && !shards.isEmpty() && !hasLog) {
       throw new DamagedException("it has stores, but its log is gone", null);
     }
+    if (!hasLog) {
+      folder.markRefilling(); // Before a new log hides that there was none.
+    }
+    refilling = folder.has(folder.refilling());
     threads = new StorageThreads(fatal);
     files = new WholeFiles(folder, threads);
     reserve = new Reserve(folder.reserve());
@@ -183,6 +189,17 @@ public final class NodeStorage implements Storage, AutoCloseable {
   @Override
   public List<Integer> found() {
     return log.found();
+  }
+
+  @Override
+  public boolean refilling() {
+    return refilling;
+  }
+
+  @Override
+  public void refilled() {
+    refilling = false;
+    files.delete(folder.refilling());
   }
 
   @Override

@@ -53,6 +53,21 @@ final class WholeFiles {
         });
   }
 
+  /** For a file that may safely stay until the next start. */
+  void delete(Path path) {
+    writer.execute(
+        () -> {
+          try {
+            if (folder.has(path)) {
+              Files.delete(path);
+              Folders.sync(path.resolveSibling("."));
+            }
+          } catch (IOException e) {
+            LOG.warn("{} can't be deleted: {}", path, e.toString());
+          }
+        });
+  }
+
   private static boolean write(Path path, byte[] bytes, boolean report) {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     try {

@@ -244,6 +244,27 @@ class NodeStorageTest {
   }
 
   @Test
+  void aStartWithoutALogIsRememberedUntilTheNodeIsRefilled() throws IOException {
+    try (NodeStorage storage = open(false)) {
+      assertThat(storage.refilling()).isFalse();
+    }
+    Folders.delete(data.resolve("log"));
+    try (NodeStorage storage = open(false)) {
+      append(storage.openLog(0, loop.loop), 2, 10);
+    }
+    try (NodeStorage storage = open(false)) {
+      assertThat(storage.refilling()).isTrue();
+      storage.refilled();
+      CompletableFuture<Void> saved = new CompletableFuture<>();
+      storage.saveMap(new byte[1], () -> saved.complete(null)); // Small files keep their order.
+      saved.join();
+    }
+    try (NodeStorage storage = open(false)) {
+      assertThat(storage.refilling()).isFalse();
+    }
+  }
+
+  @Test
   void otherUsersCantReadTheData() throws IOException {
     for (String name : List.of("log", "stores", "scratch")) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data.resolve(name))))

@@ -34,6 +34,7 @@ public final class SimStorage {
     private MemoryDisk log;
     private final Map<Integer, StoreContents> stores = new TreeMap<>();
 
+    private boolean refilling;
     private byte @Nullable [] map;
     private byte @Nullable [] history;
 
@@ -49,6 +50,7 @@ public final class SimStorage {
     private Image copy() {
       Image copy = new Image(log.copy());
       stores.forEach((shard, contents) -> copy.stores.put(shard, contents.copy()));
+      copy.refilling = refilling;
       copy.map = map;
       copy.history = history;
       copy.nextHistory = nextHistory;
@@ -114,6 +116,7 @@ public final class SimStorage {
     try {
       // Recovery needs no new room.
       disk.log.full = false;
+      disk.refilling |= !WriteAheadLog.exists(disk.log);
       log =
           new WriteAheadLog(
               disk.log, limits, started, random, onlyCopy, List.copyOf(disk.stores.keySet()));
@@ -369,6 +372,16 @@ public final class SimStorage {
     @Override
     public List<Integer> found() {
       return log.found();
+    }
+
+    @Override
+    public boolean refilling() {
+      return disk.refilling;
+    }
+
+    @Override
+    public void refilled() {
+      disk.refilling = false;
     }
 
     @Override

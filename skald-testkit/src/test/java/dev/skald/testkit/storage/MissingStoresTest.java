@@ -1,5 +1,6 @@
 package dev.skald.testkit.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
@@ -18,6 +19,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -187,6 +189,42 @@ class MissingStoresTest {
     } else {
       first.disk().restore(before);
     }
+    first.start();
+    assertAllIsThere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfTheEmptyDiskHasAMapOfSplitShards(boolean keepsMap) {
+    cluster.nodes().forEach(Node::start);
+    assertAllIsThere();
+    new Reshaper(cluster).split(cluster.topology().shardOf(0));
+    cluster.time().runFor(20_000);
+    assertThat(cluster.leaders()).hasSize(2);
+    cluster.node(2).crash();
+    add(1, "");
+    Node first = cluster.node(0);
+    Node second = cluster.node(1);
+    first.crash();
+    second.crash();
+    SimStorage.Image before = first.disk().copy();
+    loseLog(first);
+    byte[] map = requireNonNull(second.disk().map());
+    second.disk().wipe();
+    if (keepsMap) {
+      second.disk().putMap(map);
+    }
+
+    cluster.nodes().forEach(Node::start);
+    for (int start = 0; start < 3; start++) {
+      cluster.time().runFor(20_000);
+      assertThat(cluster.leaders()).isEmpty();
+      second.crash();
+      second.start();
+    }
+
+    first.crash();
+    first.disk().restore(before);
     first.start();
     assertAllIsThere();
   }

@@ -94,6 +94,17 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("map");
   }
 
+  /** An empty file, which exists from a start without a log until the node has caught up. */
+  public Path refilling() {
+    return root.resolve("refilling");
+  }
+
+  /** Makes {@link #refilling} exist, durably. */
+  public void markRefilling() throws IOException {
+    Folders.sync(Files.write(refilling(), new byte[0]));
+    Folders.sync(root);
+  }
+
   /** Names the history of the data, unless that is the cluster's first. */
   public Path history() {
     return root.resolve(HISTORY);
@@ -151,7 +162,9 @@ public final class DataFolder implements AutoCloseable {
     if (!isEmpty()) {
       throw refusal("already holds a node's data. Choose another");
     }
-    for (Path own : List.of(map(), history(), nextHistory(), erasure(), reserve(), runningWork())) {
+    for (Path own :
+        List.of(
+            map(), refilling(), history(), nextHistory(), erasure(), reserve(), runningWork())) {
       if (Folders.exists(own)) {
         throw inTheWay(own);
       }
@@ -166,6 +179,7 @@ public final class DataFolder implements AutoCloseable {
             log(),
             scratch(),
             map(),
+            refilling(),
             erasure(),
             reserve(),
             runningWork(),
