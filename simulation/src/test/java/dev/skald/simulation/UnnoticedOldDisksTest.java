@@ -1,0 +1,121 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.load.Client;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.storage.SimStorage;
+import dev.skald.testsupport.OpenBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Disks from the past that nothing left in the cluster can tell from current ones. */
+class UnnoticedOldDisksTest {
+  private static final Settings SETTINGS = new Settings(Stage.RETENTION, 4 << 10, 8);
+  private static final Layout TRIO = new Layout(3, 1, 1, SETTINGS);
+
+  @Test
+  void aNodeThatWasGivenUpBringsNoHistoryBackBesideAnOldDisk() {
+    Stage.play(
+        TRIO,
+        1,
+        stage -> {
+          Node witness = stage.cluster.node(2);
+          stage.append("t", 1, 3);
+          stage.time.runFor(500);
+          SimStorage.Image old = witness.disk().copy();
+          Node lost = HistoriesTest.lose(stage, () -> stage.append("t", 4, 6));
+          stage.append("t", 7, 8);
+          assertThat(stage.marks("t")).containsExactly(1, 2, 3, 7, 8);
+          stage.others(lost).forEach(Node::crash);
+
+          witness.disk().restore(old);
+          witness.start();
+          lost.start();
+          stage.time.runFor(30_000);
+
+          OpenBug.expect(
+              "a node that was given up and an old disk serve the history that was abandoned",
+              () -> assertThat(stage.cluster.leaders()).isEmpty(),
+              () -> assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6)));
+        });
+  }
+
+  @Test
+  void theLastWriteSurvivesALostStoreBesideAnOldDisk() {
+    Stage.play(
+        TRIO,
+        1,
+        stage -> {
+          stage.append("t", 1, 20);
+          stage.time.runFor(5000);
+          Node leader = stage.leader(0);
+          Node follower = stage.others(leader).getFirst();
+          stage.others(leader).getLast().crash();
+          SimStorage.Image old = follower.disk().copy();
+          Request last = stage.client.call("tape", "t", new Tape.Append(21, false, Flaw.NONE, ""));
+          assertThat(stage.cluster.ask(leader, last).status()).isEqualTo(200);
+          leader.crash();
+          follower.crash();
+
+          leader.disk().loseStore(0);
+          follower.disk().restore(old);
+          stage.cluster.nodes().forEach(Node::start);
+          stage.time.runFor(30_000);
+
+          OpenBug.expect(
+              "a replica that lost its store gives up a write that it does not know to be committed",
+              () ->
+                  assertThat(stage.cluster.leaders().isEmpty() || stage.marks("t").contains(21))
+                      .isTrue(),
+              () -> assertThat(stage.marks("t")).isEqualTo(Stage.upTo(20)));
+        });
+  }
+
+  @Test
+  void disksOfTwoStopsAreRefusedThoughNoMessageWasSentBetweenThem() {
+    Stage.play(
+        new Layout(6, 1, 2, SETTINGS),
+        1,
+        stage -> {
+          assertThat(new Reshaper(stage.cluster).settle(120_000)).isTrue();
+          List<String> tapes = List.of(stage.keyOn(1, "tape"), stage.keyOn(0, "tape"));
+          tapes.forEach(tape -> stage.append(tape, 1, 1));
+          List<Node> older =
+              stage.cluster.topology().shardOf(stage.id(1)).nodes().stream()
+                  .map(stage.cluster::node)
+                  .toList();
+          List<SimStorage.Image> earlier = older.stream().map(node -> node.disk().copy()).toList();
+          tapes.forEach(tape -> stage.append(tape, 2, 2));
+          stage.cluster.nodes().forEach(Node::crash);
+
+          older.forEach(node -> node.disk().restore(earlier.get(older.indexOf(node))));
+
+          OpenBug.expect(
+              "a copy of two stops restores a later write without an earlier one",
+              () ->
+                  assertThatThrownBy(() -> StoppedCopyTest.copyOf(stage))
+                      .hasMessageContaining("not from one stop"),
+              () -> {
+                Cluster restored =
+                    new Cluster(
+                        stage.cluster.app(),
+                        new Layout(1, 1, 2, SETTINGS),
+                        1,
+                        null,
+                        StoppedCopyTest.copyOf(stage));
+                assertThat(new Client(restored).states("tape", tapes, Tape.class))
+                    .extracting(Tape::marks)
+                    .containsExactly(List.of(1), List.of(1, 2));
+              });
+        });
+  }
+}

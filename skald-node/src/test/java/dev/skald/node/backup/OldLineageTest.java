@@ -1,0 +1,79 @@
+package dev.skald.node.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.skald.core.backup.ShardCut;
+import dev.skald.testsupport.OpenBug;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Backups whose lists are too old to name the founding of their cluster. */
+class OldLineageTest {
+  private record Refounded(int format, String founding, long latestCut)
+      implements Lineage.Cluster {}
+
+  @Test
+  void aRefoundedClusterIsRefusedHoweverManyCutsItHasMade() throws IOException {
+    var origin = new BackupStore.Origin("c", 1, 1, Map.of(), Map.of(), null, List.of(), Map.of());
+    var shard = new BackupStore.Shard(new ShardCut(1, 0, 1, 0, 1000, List.of()), List.of());
+    try (Lists store = new Lists()) {
+      store.write(Instant.EPOCH, new BackupStore.Contents(4, origin, List.of(shard)));
+      assertThat(objection(store, 0)).hasMessageContaining("founded again");
+
+      Throwable objection = objection(store, 1);
+      OpenBug.expect(
+          "beside lists of format 4, a new founding passes once it has made as many cuts",
+          () -> assertThat(objection).hasMessageContaining("founded again"),
+          () -> assertThat(objection).isNull());
+    }
+  }
+
+  private static @Nullable Throwable objection(BackupStore store, long cuts) {
+    return catchThrowable(() -> Lineage.requireContinued(store, new Refounded(5, "new", cuts)));
+  }
+
+  private static final class Lists extends BackupStore {
+    private final Map<String, String> lists = new LinkedHashMap<>();
+
+    @Override
+    protected List<String> list(String folder) {
+      return lists.keySet().stream()
+          .filter(path -> path.startsWith(folder))
+          .map(path -> path.substring(folder.length()))
+          .toList();
+    }
+
+    @Override
+    protected InputStream open(String path) {
+      return new ByteArrayInputStream(
+          lists.getOrDefault(path, "").getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    protected void writeList(String path, String json) {
+      lists.put(path, json);
+    }
+
+    @Override
+    protected void delete(String path) {
+      lists.remove(path);
+    }
+
+    @Override
+    public String describe(String path) {
+      return path;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

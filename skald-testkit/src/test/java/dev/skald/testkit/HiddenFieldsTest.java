@@ -1,0 +1,93 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.skald.api.App;
+import dev.skald.api.Callback;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Outcome;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.Json;
+import dev.skald.testsupport.OpenBug;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Fields that annotations keep out of answers. */
+class HiddenFieldsTest {
+  record Card(String picture, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) int pin) {}
+
+  private static final Saga<Integer, Card> ISSUE =
+      Saga.of(
+          "issue",
+          Integer.class,
+          plan ->
+              plan.awaitSignal("size", Integer.class, Duration.ofMinutes(1))
+                  .map(size -> new Card("x".repeat(size), 1234)));
+
+  /** The same saga, for a client that reads its result as plain JSON. */
+  private static final Saga<Integer, JsonNode> AS_JSON =
+      Saga.of(
+          "issue",
+          Integer.class,
+          plan -> plan.awaitSignal("size", JsonNode.class, Duration.ofMinutes(1)));
+
+  record Holder() {
+    @Exposed
+    record Apply() implements Event<Holder> {
+      @Override
+      public Holder apply(Holder holder, Turn<Holder> turn) {
+        turn.start(ISSUE, turn.key(), 0, new Issued());
+        return holder;
+      }
+    }
+
+    record Issued() implements Callback<Holder, Card> {
+      @Override
+      public Holder apply(Holder holder, Outcome<Card> outcome, Turn<Holder> turn) {
+        return holder;
+      }
+    }
+  }
+
+  @Test
+  void oneStaysHiddenInALargeResultThatACallbackAlsoGets() throws Refusal {
+    assertThat(fieldsShown(10)).containsExactly("picture");
+
+    List<String> fields = fieldsShown(600_000);
+    OpenBug.expect(
+        "clients get a result's stored form if both forms together pass 1 MiB",
+        () -> assertThat(fields).containsExactly("picture"),
+        () -> assertThat(fields).containsExactlyInAnyOrder("picture", "pin"));
+  }
+
+  @Test
+  void aClientMakesUpNoValueForOne() {
+    JsonNode answer = Json.tree(Json.writeAnswer(new Card("x", 1234)));
+
+    OpenBug.expect(
+        "a field that answers hide is read as zero",
+        () -> assertThatThrownBy(() -> read(answer)).hasMessageContaining("pin"),
+        () -> assertThat(read(answer)).isEqualTo(new Card("x", 0)));
+  }
+
+  private static Card read(JsonNode answer) {
+    return AnswerJson.value(answer, Card.class);
+  }
+
+  private static List<String> fieldsShown(int size) throws Refusal {
+    Sim sim = Sim.of(App.named("bank").object("holder", new Holder()).saga(ISSUE));
+    sim.send(new Holder.Apply(), "ada");
+    sim.advance(Duration.ofSeconds(1));
+    SagaRun<Card> run = sim.saga(ISSUE, "ada");
+    run.signal("size", size);
+    return List.copyOf(sim.saga(AS_JSON, "ada").result(JsonNode.class).propertyNames());
+  }
+}
