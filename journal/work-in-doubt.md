@@ -5,12 +5,12 @@ A restore loses what the old cluster did, and the services remember it. Each bug
 > Work in doubt goes on by itself only where every course that the lost cluster could have taken leads to the same keys and the same end.
 > Otherwise it waits, and is listed with the keys of those courses.
 
-The shard decides it when the work runs. `Restores` holds the facts about losses and builds, and `SagasInDoubt` adds what a saga's plans allow.
+The shard decides it when the work runs. `Restores` holds the facts about losses and builds, and `SagasInDoubt` adds what a saga's plans declare. Neither runs the application's code.
 
 | the lost cluster may have had | so |
 | --- | --- |
 | Another build, or a sibling from an older backup | Every call waits. |
-| Another plan that does other work | The saga's calls wait, with its children's and its steps'. |
+| Another version of the plan | The saga's calls wait, with its children's and its steps'. |
 | A later try | The saga waits once the earlier try is applied. |
 | Another answer to a look-up, a key of the code's own, or all of a limited number of attempts | The call waits. |
 | Another end, or an operator's new key | The saga goes on, and is listed once it has ended. |
@@ -34,5 +34,7 @@ them apart, and they remain assumptions. A restore by 0.3.0 runs none of this co
   still reads past them, 1,024 rows a request. A table of their own would spare that, but could not be written in a cluster's first seconds, at format 4.
 - **Holding a saga before its first try.** An operator would refund the fallback, the first try might then be refused, and the saga would complete on the
   provider's record of the refunded charge.
+- **Comparing plans by running their functions.** It [ran steps that no saga had reached](bugs/recovery-runs-unreached-steps.md), and
+  [took unknown work for equal](bugs/plans-that-use-results-look-alike.md).
 - **One key for a step in every plan.** That needs a guess at which steps are the same.
 - **Listing children's keys with their parent.** Each shard has its own secret. The parent's entry names the children instead.

@@ -35,6 +35,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -276,11 +277,71 @@ class RestoredCoursesTest {
   }
 
   @Test
-  void itGoesOnIfEveryPlanDoesTheSame() throws IOException {
-    payUnderPlanOneAndRestore(bill(1, "pay"), bill(2, "pay"));
+  void aCallWaitsThoughAnotherPlanDeclaresTheSameSteps() throws IOException {
+    payUnderPlanOneAndRestore(pricedBill(1), pricedBill(2));
 
-    assertThat(pay("a")).isEqualTo("completed");
-    assertThat(ledger).hasSize(1);
+    assertThat(pay("a")).isEqualTo("running");
+    assertThat(stalled().at("/0/otherKeys").findValuesAsString("key")).containsAll(ledger);
+  }
+
+  private static Saga<Boolean, String> pricedBill(int version) {
+    return Saga.of(
+        "bill",
+        version,
+        Boolean.class,
+        plan -> {
+          var price = plan.step("price", (in, done) -> new Cards.Charge());
+          return plan.step(
+              "pay",
+              (in, done) -> {
+                assertThat(done.get(price)).isEqualTo("ok");
+                return new Cards.Charge();
+              });
+        });
+  }
+
+  @Test
+  void noFunctionOfAStepThatIsNotReachedRuns() throws IOException {
+    Set<Integer> ran = new LinkedHashSet<>();
+    Saga<Boolean, String> child =
+        Saga.of("part", Boolean.class, plan -> plan.step("pay", (in, done) -> new Cards.Charge()));
+    IntFunction<Saga<Boolean, Void>> bill =
+        version ->
+            Saga.of(
+                "bill",
+                version,
+                Boolean.class,
+                plan -> {
+                  var debit = plan.step("wallet", (in, done) -> new Wallet.Debit().to("ada"));
+                  plan.require("check", (in, done) -> done.get(debit) != null, "no");
+                  return plan.children(
+                      "parts", child, (in, done) -> List.of(ran.add(version)), String::valueOf);
+                });
+    restore(backUpNew(child, bill.apply(1), bill.apply(2)));
+
+    assertThat(pay("a")).isEqualTo("compensated");
+    endRecovery();
+
+    assertThat(ran).isEmpty();
+    assertThat(stalled().findValuesAsString("child")).containsExactly("part/a~bill.parts.*");
+  }
+
+  @Test
+  void anEntrySaysWhichCallsStandOnlyOnceItsSagaHasEnded() throws IOException {
+    backUpNew(CONFIRMED);
+    pay("a");
+    cluster = start(cluster.app(), new Snapshot.Taker(cluster).take());
+    ask(Request.cancel("bill", "a"));
+    ask(Request.signal("bill", "a", "go", Json.write(true)));
+    assertThat(stalled().findValuesAsString("what")).contains("reconcile-repeat");
+    assertThat(stalled().findValues("stands")).isEmpty();
+
+    cluster.time().skip(600_000);
+    ask(new Request.ReleaseCalls(0));
+
+    assertThat(pay("a")).isEqualTo("compensated");
+    assertThat(stalled().at("/0/body/calls"))
+        .containsExactly(call("card", ledger.getFirst(), false));
   }
 
   @Test
@@ -369,7 +430,8 @@ class RestoredCoursesTest {
     assertThat(stalled())
         .hasSize(2)
         .filteredOn(row -> row.path("key").asString().equals("a"))
-        .map(row -> row.at("/body/calls/0"))
+        .flatMap(row -> row.at("/body/calls").values())
+        .filteredOn(entry -> entry.path("step").asString().equals("card"))
         .containsExactly(call("card", ledger.getFirst(), false));
   }
 }

@@ -10,6 +10,7 @@ import dev.skald.testkit.cluster.SecondLook;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** An operator after a restore, who looks up at the services what is listed, and nothing else. */
@@ -107,9 +108,15 @@ public final class Reconciler {
     String key = provider.keys(reference).iterator().next();
     boolean stands =
         corrections.getOrDefault(
-            key, corrections.getOrDefault(reference, charges.getFirst().stands()));
+            key, correctionOfChild(reference).orElse(charges.getFirst().stands()));
     Invariant.SAGAS_ARE_ATOMIC.requireEqual(
         "After reconciling, whether " + charges + " stands", stands, isDue(reference));
+  }
+
+  /** A listed id has a star in place of the name of any child of a step. */
+  private Optional<Boolean> correctionOfChild(String id) {
+    String anyItem = id.replaceAll("(~[^.~]+\\.[^.~]+\\.)[^~]+", "$1*");
+    return Optional.ofNullable(corrections.get(anyItem));
   }
 
   /** Whether a saga has completed that was paid for by that charge. */

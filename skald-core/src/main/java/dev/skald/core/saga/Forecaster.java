@@ -104,7 +104,7 @@ final class Forecaster {
   }
 
   /** It has no stack trace, since it is thrown for each start while the cluster is overloaded. */
-  static final class NoResultYet extends RuntimeException {
+  private static final class NoResultYet extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     NoResultYet() {

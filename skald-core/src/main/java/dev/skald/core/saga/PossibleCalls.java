@@ -1,5 +1,8 @@
 package dev.skald.core.saga;
 
+import dev.skald.api.Children;
+import dev.skald.api.Plan;
+import dev.skald.api.Saga;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.identity.Names;
 import dev.skald.core.request.JsonObject;
@@ -9,6 +12,7 @@ import dev.skald.model.wire.Bytes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The calls that any cluster may have made for one saga, as an operator is shown them. A call's key
@@ -18,43 +22,59 @@ final class PossibleCalls {
   /** Keeps the pages of the list small. */
   private static final int MOST = 200;
 
+  /** Stands in an id for the name of any of a step's children. */
+  private static final String ANY_ITEM = "*";
+
   private final Names names;
   private final Address saga;
+  private final boolean settled;
   private final Map<String, JsonObject> calls = new LinkedHashMap<>();
   private boolean incomplete;
 
-  PossibleCalls(Names names, Address saga) {
+  /** It says which calls stand only if that is {@code settled}, since an operator acts on it. */
+  PossibleCalls(Names names, Address saga, boolean settled) {
     this.names = names;
+    this.settled = settled;
     this.saga = saga;
   }
 
   /** Adds a call that this cluster has seen applied. Those must come first. */
   void addMade(String label, CallKey key, boolean stands) {
-    put(saga, label, key.text(), stands);
+    put("", label, key.text(), stands);
   }
 
-  void add(Courses.Piece piece) {
-    if (piece.mayBeCall()) {
-      put(piece.saga(), piece.label(), keyOf(piece), false);
+  /** Adds the only call that a step, a fallback or a round may have. */
+  void addTry(String label) {
+    put("", label, names.ofOnlyCall(saga, label).text(), false);
+  }
+
+  /** Adds all that a step and its children may call. No plan declares that a step makes no call. */
+  void addStep(Saga<?, ?> plan, Plan.Entry<?> step) {
+    addStep(plan, saga.key(), step);
+  }
+
+  private void addStep(Saga<?, ?> plan, String id, Plan.Entry<?> step) {
+    if (step.kind().waits() || isFull()) {
+      return;
     }
-  }
-
-  /** Empty if it is random, or is made from what is not known here. */
-  private String keyOf(Courses.Piece piece) {
-    if (!piece.saga().equals(saga)) {
-      return ""; // A child's shard has a secret of its own.
-    } else if (piece.alone()) {
-      return names.ofOnlyCall(saga, piece.label()).text();
+    if (step.work() instanceof Children<?> children) {
+      String childId =
+          plan.childId(id, step.name(), step.kind() == Plan.Kind.CHILD ? "" : ANY_ITEM);
+      children.saga().steps().forEach(inner -> addStep(children.saga(), childId, inner));
+      return;
     }
-    return piece.target() instanceof Courses.OnService call && call.callName() != null
-        ? names
-            .ofCallInStep(saga, piece.label(), call.service(), call.action(), call.callName())
-            .text()
-        : "";
+    // A child's shard has a secret of its own, and the names in a group come from the plan's code.
+    String child = id.equals(saga.key()) ? "" : plan.name() + "/" + id;
+    Consumer<String> add =
+        child.isEmpty() && step.kind() != Plan.Kind.EACH
+            ? this::addTry
+            : label -> put(child, label, "", false);
+    add.accept(step.name());
+    step.options().laterTries().forEach(later -> add.accept(later.label()));
   }
 
-  private void put(Address owner, String label, String key, boolean stands) {
-    String identity = key.isEmpty() ? owner + " " + label : key;
+  private void put(String child, String label, String key, boolean stands) {
+    String identity = key.isEmpty() ? child + " " + label : key;
     if (calls.containsKey(identity)) {
       return;
     } else if (calls.size() == MOST) {
@@ -64,10 +84,11 @@ final class PossibleCalls {
     calls.put(
         identity,
         new JsonObject()
-            .text("child", owner.equals(saga) ? "" : owner.toString())
+            .text("child", child)
             .text("step", label)
             .text("key", key)
-            .json("stands", Json.write(stands)));
+            .json("others", key.isEmpty() ? Json.write(true) : Bytes.EMPTY)
+            .json("stands", settled ? Json.write(stands) : Bytes.EMPTY));
   }
 
   void leaveIncomplete() {

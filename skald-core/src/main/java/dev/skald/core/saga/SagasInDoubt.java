@@ -1,5 +1,7 @@
 package dev.skald.core.saga;
 
+import dev.skald.api.Children;
+import dev.skald.api.Plan;
 import dev.skald.api.StepOptions;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.context.TurnContext;
@@ -8,38 +10,34 @@ import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.wire.Bytes;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a saga that {@link Restores} doubts against every course that the lost cluster could have
- * taken with it. See journal/work-in-doubt.md.
+ * taken with it. It goes by what is stored and what plans declare, and runs none of their
+ * functions. See journal/work-in-doubt.md.
  *
  * <ul>
- *   <li>If another plan would have done other work, all its calls wait for an operator.
+ *   <li>If it may have had another version of its plan, all its calls wait for an operator.
  *   <li>If a step is applied before its last try, the saga waits: a later try may stand too.
  *   <li>Any saga may have ended otherwise, which nothing here can show. So each that ends is listed
  *       with the keys of every course.
  * </ul>
  */
 record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
-  /** Plans with more pieces than this are not compared, and count as different. */
-  private static final int MOST_COMPARED = 20_000;
-
   /** Nodes of an earlier format can't read a message whose epoch is {@link Restores#RENAMED}. */
   private static final int RENAMES_FROM_FORMAT = 5;
 
   private static final String COMPARE =
-      ": see that just the calls which stand here are in effect at their services, and dismiss this";
+      ": once it has ended, see that just the calls which stand here are in effect at their services, and dismiss this";
 
   /** Call it before a saga's first step. A child's plan is its parent's choice. */
   void begin(SagaRow saga, SagaModel plan) throws Failure {
     if (!applies(saga)
         || !context.restores.keepsNames(saga.epoch)
         || saga.parent != null
-        || plansAgree(saga, plan)) {
+        || context.catalog.plansOf(plan.saga().name()).size() == 1) {
       return;
     }
     if (context.rows.format() < RENAMES_FROM_FORMAT) {
@@ -54,44 +52,20 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
     return context.restores.doubts(saga.epoch) && !context.catalog.services().isEmpty();
   }
 
-  private boolean plansAgree(SagaRow saga, SagaModel own) {
-    List<SagaModel> plans = context.catalog.plansOf(own.saga().name());
-    if (plans.size() == 1) {
-      return true;
-    }
-    Set<Set<Courses.Piece>> distinct = new HashSet<>();
-    try {
-      for (SagaModel plan : plans) {
-        List<Courses.Piece> pieces = new Courses(context, store).of(saga, plan, MOST_COMPARED);
-        if (pieces.size() >= MOST_COMPARED) {
-          return false;
-        }
-        // The names of several unknown pieces come from the plan's own code.
-        if (pieces.stream().anyMatch(piece -> piece.target() == null && !piece.alone())) {
-          return false;
-        }
-        distinct.add(new HashSet<>(pieces));
-      }
-    } catch (Failure unknown) {
-      return false;
-    }
-    return distinct.size() == 1;
-  }
-
   /** Call it when a branch has been applied. */
   void applied(SagaRow saga, Branch branch) {
     if (!hasLaterTries(branch) || saga.status == SagaRow.Status.COMPENSATING || !applies(saga)) {
       return;
     }
     SagaModel plan = planner.planOf(saga);
-    PossibleCalls later = new PossibleCalls(context.names, saga.address);
+    PossibleCalls later = new PossibleCalls(context.names, saga.address, true);
     if (plan != null) {
       List<StepOptions.Try<Object>> tries = plan.step(branch.step).options().laterTries();
       int number = branch.tryNumber();
       String name = number == 0 ? plan.step(branch.step).name() : tries.get(number - 1).name();
       for (StepOptions.Try<Object> next : tries.subList(number, tries.size())) {
         if (branch.kind == Branch.Kind.CALL || !next.name().equals(name)) {
-          later.add(new Courses.Piece(saga.address, next.label(), true, null));
+          later.addTry(next.label());
         }
       }
     }
@@ -128,10 +102,17 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
 
   /** Call it when a saga has ended, while it still has its input and its branches. */
   void ended(SagaRow saga) {
-    PossibleCalls calls = applies(saga) ? callsOf(saga) : null;
-    if (calls != null && !calls.isEmpty()) {
+    if (context.restores.latest() == 0 && !applies(saga)) {
+      return;
+    }
+    StalledWork.Item late = Reconciliation.LATE_REPEAT.find(context.stalledWork, saga.address);
+    byte[] calls = late != null || applies(saga) ? callsOf(saga).toJson() : Bytes.EMPTY;
+    if (late != null) {
+      Reconciliation.LATE_REPEAT.list(context.stalledWork, saga.address, late.reason(), calls);
+    }
+    if (applies(saga) && calls.length > 0) {
       String reason = "it may have taken another course before the restore" + COMPARE;
-      Reconciliation.ENDED_SAGA.list(context.stalledWork, saga.address, reason, calls.toJson());
+      Reconciliation.ENDED_SAGA.list(context.stalledWork, saga.address, reason, calls);
     }
   }
 
@@ -159,7 +140,7 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
   }
 
   private PossibleCalls callsOf(SagaRow saga) {
-    PossibleCalls calls = new PossibleCalls(context.names, saga.address);
+    PossibleCalls calls = new PossibleCalls(context.names, saga.address, saga.ended());
     for (int i = 0; i < saga.branches.size() && !calls.isFull(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.CALL && branch.hasDetail) {
@@ -170,20 +151,18 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
         .filter(done -> done.branch().kind == Branch.Kind.CALL)
         .takeWhile(unused -> !calls.isFull())
         .forEach(done -> addMade(saga, done.branch(), done.detail(context.rows, saga), calls));
-    // Children that complete list themselves. Those of a saga that is undone may never have begun.
-    int most = saga.status == SagaRow.Status.COMPENSATED ? MOST_COMPARED : 0;
-    if (planner.planOf(saga) == null) {
+    SagaModel own = planner.planOf(saga);
+    if (own == null) {
       calls.leaveIncomplete();
     }
     for (SagaModel plan : context.catalog.plansOf(saga.address.type())) {
-      try {
-        List<Courses.Piece> pieces = new Courses(context, store).of(saga, plan, most);
-        pieces.forEach(calls::add);
-        if (pieces.size() >= MOST_COMPARED) {
+      for (Plan.Entry<?> step : plan.saga().steps()) {
+        if (!(step.work() instanceof Children) || saga.status == SagaRow.Status.COMPENSATED) {
+          calls.addStep(plan.saga(), step);
+        } else if (step.kind() == Plan.Kind.CHILDREN || !plan.equals(own)) {
+          // The children that it has here list themselves, but it may have had others.
           calls.leaveIncomplete();
         }
-      } catch (Failure unknown) {
-        calls.leaveIncomplete();
       }
     }
     return calls;
