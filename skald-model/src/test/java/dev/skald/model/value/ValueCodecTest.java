@@ -20,6 +20,7 @@ import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
+import dev.skald.testsupport.OpenBug;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -396,6 +397,29 @@ class ValueCodecTest {
 
     assertRefused(new Till(new ArrayDeque<>(List.of(5L)), null), "\"copied\"");
     assertRefused(new Till(null, new Object()), "\"kept\"");
+  }
+
+  private static final class Cents {
+    final long cents;
+
+    Cents(long cents) {
+      this.cents = cents;
+    }
+  }
+
+  @Test
+  void dataThatNothingCanCompareIsRefusedToo() {
+    record Till(@JsonIgnore Cents tally) {
+      Till {
+        tally = new Cents(tally == null ? 0 : tally.cents);
+      }
+    }
+    Till till = new Till(new Cents(5));
+
+    OpenBug.expect(
+        "A copy that has neither equals nor toString looks like a derived value",
+        () -> assertRefused(till, "\"tally\""),
+        () -> assertThat(roundTrip(till).tally.cents).isZero());
   }
 
   @Test
