@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ import tools.jackson.databind.JsonNode;
 public final class KeptResults {
   /** How many more migrations a newer build is supposed to know of, at most. */
   private static final int MOST_AHEAD = 16;
+
+  /** The hash of a type that has neither migrations nor customized classes. */
+  private static final long PLAIN = 0;
 
   private final AnswerTypes types;
   private final Map<Class<?>, Codec<Object>> migrated = new HashMap<>();
@@ -84,7 +88,9 @@ public final class KeptResults {
   }
 
   /**
-   * Whether the type has migrations, and a result with that hash is not known to have had them all.
+   * Whether that hash shows that a result has missed a migration of the type. The hash of a
+   * customized class also changes with its fields, so there it must be one that an earlier version
+   * is known to have had.
    */
   public boolean isOutdated(JavaType type, long hash) {
     if (migrated.isEmpty()
@@ -93,6 +99,12 @@ public final class KeptResults {
       return false;
     }
     Codec<Object> codec = migrated.get(itemOf(type).getRawClass());
+    long unmigrated = AnswerTypes.UNMIGRATED.hashOf(type);
+    if (unmigrated != PLAIN) {
+      return hash == PLAIN
+          || hash == unmigrated
+          || (codec != null && earlierVersion(codec, hash).isPresent());
+    }
     return codec == null
         || IntStream.rangeClosed(1, MOST_AHEAD)
             .noneMatch(ahead -> hash == types.hashAt(codec.type(), codec.version() + ahead));
@@ -108,9 +120,7 @@ public final class KeptResults {
       throw new UnreadableException("a migrated record lies inside it");
     }
     int version =
-        IntStream.range(0, codec.version())
-            .filter(old -> hash == types.hashAt(codec.earlier(old).type(), old))
-            .findFirst()
+        earlierVersion(codec, hash)
             .orElseThrow(
                 () -> new UnreadableException("no migration's old type is declared as it was"));
     return Json.writeAnswer(migrate(type, requireNonNull(AnswerJson.tree(json)), codec, version));
@@ -128,6 +138,12 @@ public final class KeptResults {
       return Json.writeAnswer(codec.fromStore(stored));
     }
     return ofCall(Json.type(json[0] == '[' ? type.arrayType() : type), json, hash);
+  }
+
+  private OptionalInt earlierVersion(Codec<Object> codec, long hash) {
+    return IntStream.range(0, codec.version())
+        .filter(old -> hash == types.hashAt(codec.earlier(old).type(), old))
+        .findFirst();
   }
 
   private static JavaType itemOf(JavaType type) {
