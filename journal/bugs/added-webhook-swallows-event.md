@@ -6,6 +6,8 @@
 
 **Fix.** Under another route's name, only the very same delivery is a repeat. Any other gets 409, and goes through once the provider's retry meets the new build.
 
+**What failed.** My first fix gave that 409 without asking whether anyone had taken the event. A second tester renamed a route and a handler while an event was still undelivered, and it was barred for good (`renamed-route-bars-untaken-event`). The round is now withdrawn first, and the next belongs to the route that begins it.
+
 **Cost.** A repeat across a deploy that renames both the route and the handler gets 409. Two providers that give one object the same message under the same id, in mid-roll, still count as one.
 
 **Test.** `WebhookRepeatsTest.aNodeThatLacksANewWebhookSwallowsNoEventWithOneOfItsIds`.

@@ -4,8 +4,10 @@
 
 **Cause.** That fix guessed from a record's constructors whether the application spelt the key itself. It could not see a reader on the map's field, and took any constructor from a string for one.
 
-**Fix.** The writer decides. A record that declares `toString()` is left to Jackson, as in 0.4.0. Any other is its JSON.
+**Fix.** A record that declares `toString()` is left to Jackson too, as in 0.4.0.
 
-**Left.** A record whose own `toString()` its string constructor does not undo is still misread by the Java client. So is one whose `toString()` is declared `final`, beside a reader on the field.
+**What failed.** I first had every other record spelt as its JSON, even one that Jackson can make from a string. A second tester showed that clients who send such a key as `A:12` then got 400 (`key-with-parser-is-refused`), so that is undone.
+
+**Still open.** A record whose `toString()` its creator from a string does not undo is misread by the Java client: `key-with-creator-is-misread` and `key-with-own-text-is-lost`. Three guesses at the spelling have now failed. The next design should read each key back as it is written, and refuse if it differs. The same goes for one whose `toString()` is declared `final`, beside a reader on the field.
 
 **Test.** `CompositeKeysTest`.

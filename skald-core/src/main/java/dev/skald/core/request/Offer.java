@@ -6,7 +6,7 @@ import dev.skald.model.wire.Output;
 /**
  * One receiver's one chance to take a webhook's event. Its shard keeps the verdict for ever.
  *
- * @param route the webhook through which the event first came
+ * @param route the webhook that began its round
  * @param number counts the event's offers. Each is made only once no earlier one can be taken.
  */
 public record Offer(String route, String eventId, int number) {

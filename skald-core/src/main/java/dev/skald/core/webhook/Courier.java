@@ -79,20 +79,16 @@ public final class Courier {
   /** Looks for what became of these calls while the cluster had no ledger. */
   private void recall(List<ToObject> calls) {
     if (calls.isEmpty()) {
-      open(0);
-      return;
-    }
-    ToObject stop = calls.getFirst();
-    if (agreement.keys().mayHaveForgotten(stop.created(), now)) {
       // A saga that still waits, with no condition, can't have turned the event down before.
-      tooOld = true;
-      if (event.stops().getFirst() instanceof ToSaga first && !first.conditional()) {
+      if (!tooOld || (event.stops().getFirst() instanceof ToSaga first && !first.conditional())) {
         open(0);
       } else {
         done.accept(TOO_OLD);
       }
       return;
     }
+    ToObject stop = calls.getFirst();
+    tooOld |= agreement.keys().mayHaveForgotten(stop.created(), now);
     Address object = stop.call().address();
     ask(
         new Request.RecallEvent(object, stop.eventId(), event.others()),
@@ -118,12 +114,7 @@ public final class Courier {
         response -> {
           Round round = requireNonNull(Json.read(response.body(), Round.class));
           Itinerary stored = round.itinerary();
-          if (!round.route().equals(event.route()) && stored.messages() != own.messages()) {
-            String why =
-                "The webhook %s, which this build lacks, has had that id for another message"
-                    .formatted(round.route());
-            done.accept(Response.problem(ResultCode.CONFLICT, why));
-          } else if (stored.receivers().equals(own.receivers()) && !stored.contradicts(own)) {
+          if (stored.receivers().equals(own.receivers()) && !mayBeAnotherEvents(round)) {
             visit(round, 0);
           } else {
             withdraw(round, 0);
@@ -203,10 +194,19 @@ public final class Courier {
         });
   }
 
+  /** A webhook that this build lacks may be a new one, and not this one by its former name. */
+  private boolean mayBeAnotherEvents(Round round) {
+    Itinerary own = event.itinerary();
+    return round.route().equals(event.route())
+        ? round.itinerary().contradicts(own)
+        : round.itinerary().messages() != own.messages();
+  }
+
   private Response takenBefore(Round round, int receiver) {
-    if (round.itinerary().contradicts(event.itinerary())) {
+    if (mayBeAnotherEvents(round)) {
       return Response.problem(
-          ResultCode.CONFLICT, "An event with that id has been delivered, as another message");
+          ResultCode.CONFLICT,
+          "The webhook " + round.route() + " has delivered that id as another message");
     }
     return receiver == event.home() ? IGNORED : DELIVERED;
   }

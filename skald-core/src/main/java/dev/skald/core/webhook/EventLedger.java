@@ -81,10 +81,7 @@ public final class EventLedger {
             .orElse(null);
     if (round == null || round.end() == request.settledBelow()) {
       rounds.remove(round);
-      round =
-          round == null
-              ? new Round(request.route(), 0, request.itinerary())
-              : new Round(round.route(), round.end(), request.itinerary());
+      round = new Round(request.route(), round == null ? 0 : round.end(), request.itinerary());
       rounds.add(round);
       context.rows.put(key, new Rounds(rounds));
     }

@@ -8,7 +8,7 @@ import dev.skald.model.wire.Output;
 /**
  * An event's offers to the receivers of one itinerary. No offer of an earlier round was taken.
  *
- * @param route the webhook through which the event first came
+ * @param route the webhook that began it
  * @param first the number of its first offer
  */
 public record Round(String route, int first, Itinerary itinerary) {

@@ -2,10 +2,13 @@ package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Modifier;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -56,9 +59,21 @@ final class CompositeKeys {
     boolean choice =
         raw.isInterface() && (raw.isSealed() || raw.isAnnotationPresent(JsonSubTypes.class));
     return (raw.isRecord() || choice)
-        && !isOneString(raw)
+        && !isMadeFromText(raw)
         && !spellsItself(raw)
         && !declaresKeyForm(raw);
+  }
+
+  /** Whether it has one of the creators by which Jackson reads a key. */
+  private static boolean isMadeFromText(Class<?> type) {
+    return Stream.<Executable>concat(
+            Stream.of(type.getDeclaredConstructors()),
+            Stream.of(type.getDeclaredMethods())
+                .filter(
+                    method ->
+                        List.of("valueOf", "fromString").contains(method.getName())
+                            || method.isAnnotationPresent(JsonCreator.class)))
+        .anyMatch(creator -> List.of(creator.getParameterTypes()).equals(List.of(String.class)));
   }
 
   /** The compiler's own is final. */

@@ -24,11 +24,7 @@ class CompositeKeysTest {
     }
   }
 
-  record Ticket(String code, int persons) {
-    public Ticket(String code) {
-      this(code, 1);
-    }
-  }
+  record Ticket(String code, int persons) {}
 
   record Guest(@JsonPropertyDescription("In full.") String name) {}
 

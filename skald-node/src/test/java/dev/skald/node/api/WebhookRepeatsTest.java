@@ -111,6 +111,21 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void anEventThatNobodyHasTakenIsDeliveredUnderNewNames() throws IOException {
+    begin("psp");
+    core = r -> r instanceof Request.Call ? Response.problem(ResultCode.UNKNOWN, "lost") : send(r);
+    assertThat(post("psp", add("t1", 5))).isEqualTo(503);
+    core = this::send;
+
+    serve(shop(0).object("purse", new Purse(0)), "provider");
+    assertThat(post("provider", credit("t1", 5))).isEqualTo(200);
+
+    serve(shop(0), "psp");
+    assertThat(post("psp", add("t1", 5))).isEqualTo(409);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
   void anEventThatIsTooOldForItsFallbackStillReachesItsWait() throws IOException {
     begin("psp");
     agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
@@ -279,6 +294,7 @@ class WebhookRepeatsTest extends ApiFixture {
         .isEqualTo(200);
     created = created.minusMillis(DAY);
     assertThat(post("provider", add("t3", 1))).as("its key may have expired").isEqualTo(410);
+    assertThat(post("provider", add("t1", 5))).as("its key is still there").isEqualTo(200);
 
     assertThat(cents("t1")).isEqualTo(16);
     assertThat(cents("t2") + cents("t3")).isZero();
