@@ -104,7 +104,9 @@ final class LossDrill {
 
     List<JsonNode> listed = endRecovery();
     checkouts.audit(listed);
-    client.stalled().forEach(client::dismiss);
+    client.stalled().stream()
+        .filter(row -> row.path("what").asString().matches("reconcile|reconcile-loss-\\d+"))
+        .forEach(client::dismiss);
     finishWork();
     FinalState.check(cluster);
     later.audit();
