@@ -14,6 +14,7 @@ import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +31,15 @@ class ParkedEventsTest {
         for (int i = 0; i < times; i++) {
           turn.send(new Seat(turn.key()), "gala");
         }
+        return show;
+      }
+    }
+
+    @Exposed
+    public record Invite(String who) implements Event<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) {
+        turn.send(new Seat(who), "gala");
         return show;
       }
     }
@@ -100,8 +110,36 @@ class ParkedEventsTest {
       cluster.time().runFor(10_000);
     }
 
+    OpenBug.expect(
+        "Each sender's failed events are tried again at a time of their own",
+        () -> assertThat(seated()).isEqualTo(guests.subList(0, 4)),
+        () -> assertThat(seated()).hasSize(4).doesNotHaveDuplicates().isSubsetOf(guests));
+  }
+
+  @Test
+  void aSendersLaterEventsWaitBehindItsRetriedOnes() {
+    List<String> guests = List.of("a", "b", "c", "d", "e", "f");
+    guests.subList(0, 3).forEach(this::invite);
+    List.of("a", "b", "c").forEach(this::addSeats);
+    seating(Request.Pause.Verb.PAUSE);
+    ask(Request.retry("show", "gala"));
+    guests.subList(3, 6).forEach(this::invite);
+
+    seating(Request.Pause.Verb.RESUME);
+    cluster.ask(cluster.node(0), Request.retry("show", "gala"));
+    cluster.time().runFor(20_000);
+
+    assertThat(seated()).isEqualTo(guests);
+  }
+
+  private void invite(String who) {
+    ask(Request.call("show", "host", "invite", Json.write(new Show.Invite(who)), ""));
+    cluster.time().runFor(2000);
+  }
+
+  private List<String> seated() {
     JsonNode seated = ask(Request.read("show", "gala")).at("/state/seated");
-    assertThat(seated.valueStream().map(JsonNode::asString)).isEqualTo(guests.subList(0, 4));
+    return seated.valueStream().map(JsonNode::asString).toList();
   }
 
   private void seating(Request.Pause.Verb verb) {

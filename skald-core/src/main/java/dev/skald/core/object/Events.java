@@ -31,12 +31,6 @@ final class Events {
   /** Beyond this many parked messages, those who add to an object's are throttled. */
   static final int QUOTA = 10_000;
 
-  /** Refused events that are retried share this sender's queue, which keeps their order. */
-  private static final Address RETRIED = new Address("skald", "retry");
-
-  /** Earlier formats take a parked event's queue to be its sender's. */
-  private static final int SHARED_QUEUE_FORMAT = 5;
-
   private final TurnContext context;
   private final Turns turns;
   private final Outbox outbox;
@@ -46,6 +40,11 @@ final class Events {
   private final Cascades cascades = new Cascades();
   private final Parking parking;
   private final Steps steps;
+
+  /** The object whose retried event last began a queue, and when that queue was made due. */
+  private @Nullable Address retriedAt;
+
+  private long retriedDue;
 
   Events(
       TurnContext context,
@@ -67,31 +66,39 @@ final class Events {
   }
 
   void deliver(Envelope.Event event) {
-    deliver(event, event.from());
+    deliver(event, false);
   }
 
   void deliverAgain(Envelope.Event event) {
-    deliver(event, context.rows.format() < SHARED_QUEUE_FORMAT ? event.from() : RETRIED);
+    deliver(event, true);
   }
 
-  private void deliver(Envelope.Event event, Address from) {
+  private void deliver(Envelope.Event event, boolean retried) {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
-    Parking.Queue queue = parking.find(object, from);
+    Parking.Queue queue = parking.find(object, event.from());
     CodeName code = codeOf(event);
     if (queue != null) {
       parking.append(object, queue, event);
     } else if (cascades.isDemoted(code) || slow.mustQueue(event.to(), code)) {
-      parking.begin(object, from, event, dueTime(code), 0);
+      long due = dueTime(code);
+      parking.begin(object, event, retried ? afterOtherRetries(event.to(), due) : due, 0);
     } else {
       Failure failure = handle(object, event);
       if (failure == null) {
         return;
       }
-      parking.begin(object, from, event, reportFailure(from, event, failure, 1), 1);
+      parking.begin(object, event, reportFailure(event, failure, 1), 1);
     }
     if (object.parkedEvents > QUOTA) {
       outbox.post(new Envelope.Congested(event.from().hash(), event.to()));
     }
+  }
+
+  /** Queues that are due together would run by their senders' addresses, and not as retried. */
+  private long afterOtherRetries(Address object, long due) {
+    retriedDue = object.equals(retriedAt) ? Math.max(due, retriedDue + 1) : due;
+    retriedAt = object;
+    return retriedDue;
   }
 
   private static CodeName codeOf(Envelope.ForHandler event) {
@@ -160,14 +167,14 @@ final class Events {
   }
 
   /** Lists the event as stalled, and gives the time of its next try. */
-  private long reportFailure(Address from, Envelope.Event event, Failure failure, int failures) {
+  private long reportFailure(Envelope.Event event, Failure failure, int failures) {
     context.stalledWork.report(
         event.to(),
         StalledWork.Kind.EVENTS,
-        from.toString(),
+        event.from().toString(),
         event.handler() + ": " + failure.reason(),
         failures,
-        from.writeTo(new Output(32)).toBytes());
+        event.from().writeTo(new Output(32)).toBytes());
     return spacing.next(codeOf(event), context.passed(), context.time.retryTime(failures));
   }
 
@@ -197,8 +204,7 @@ final class Events {
         Failure failure = handle(object, event);
         if (failure != null) {
           int failures = queue.failures() + 1;
-          parking.reschedule(
-              queue, reportFailure(queue.from(), event, failure, failures), failures);
+          parking.reschedule(queue, reportFailure(event, failure, failures), failures);
           return;
         }
         next = queue.head() + 1 < queue.tail() ? dueTime(codeOf(event)) : next;

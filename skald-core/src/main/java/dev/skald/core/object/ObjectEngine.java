@@ -135,7 +135,7 @@ public final class ObjectEngine {
     events.deliver(event);
   }
 
-  /** Delivers an event that was refused, after any others that are being retried. */
+  /** Delivers an event that was refused, behind any that its sender has parked. */
   public void deliverAgain(Envelope.Event event) {
     events.deliverAgain(event);
   }

@@ -46,8 +46,8 @@ final class Parking {
   }
 
   /** Parks the first message of a sender that has no queue at the object. */
-  void begin(ObjectRow object, Address from, ForHandler message, long due, int failures) {
-    Queue empty = new Queue(message.to(), from, 0, 0, due, failures);
+  void begin(ObjectRow object, ForHandler message, long due, int failures) {
+    Queue empty = new Queue(message.to(), message.from(), 0, 0, due, failures);
     timers.add(timerKey(empty), Row.Raw.EMPTY);
     append(object, empty, message);
   }

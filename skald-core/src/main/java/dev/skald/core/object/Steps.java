@@ -54,7 +54,7 @@ final class Steps {
     if (earlier != null) {
       parking.append(object, earlier, step);
     } else if (isSlow(step)) {
-      parking.begin(object, step.saga(), step, context.passed(), 0);
+      parking.begin(object, step, context.passed(), 0);
     } else {
       take(object, step, key);
       return;
