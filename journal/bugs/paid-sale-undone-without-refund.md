@@ -4,7 +4,7 @@
 
 **Cause.** Taking a signal and applying the next step are two commits. Between them nobody answered for the payment: the provider had its 200, and the undo overtook the step.
 
-**Fix.** The runtime answers for the payment until the first step after the wait is applied (`UnusedSignals`). The signal's request carries its fallback, which the saga keeps and sends if it is undone with nothing after the wait applied.
+**Fix.** The runtime answers for the payment until all the work right after the wait is applied (`UnusedSignals`). The signal's request carries its fallback, which the saga keeps and sends if it is undone with nothing to undo ([the first rule was wider, and wrong](kept-fallback-refunds-twice.md)).
 To know that, the undo of a step right after a signal waits for the step's reply. That wait needs no new format, so it also holds during an upgrade, and for clients' signals. It ends after 30 s, since a message can be lost with a node that is given up. Whatever is then unclear is listed,
 and so is an early webhook's signal whose wait never began.
 

@@ -729,12 +729,19 @@ final class SagaMachine {
     int openStage = -1;
     int awaitedStage = unusedSignals.beforeUndos(saga);
     Set<Address> awaited = awaitedStage < 0 ? Set.of() : new HashSet<>();
+    // That stage is judged whole, so its applied steps wait too.
+    boolean replyIsDue =
+        awaitedStage >= 0
+            && saga.branches.stream().anyMatch(b -> b.stage == awaitedStage && b.awaitsReply());
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
       Branch branch = saga.branches.get(i);
       if (branch.stage < openStage && !saga.terms.independentUndos()) {
         break;
       }
-      if (branch.stage == awaitedStage && branch.awaitsReply()) {
+      if (replyIsDue
+          && branch.stage == awaitedStage
+          && branch.kind == Branch.Kind.OBJECT
+          && (branch.awaitsReply() || branch.state == Branch.State.APPLIED)) {
         awaited.add(branch.target);
       } else if (branch.state == Branch.State.PENDING
           || branch.state == Branch.State.APPLIED

@@ -22,13 +22,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers for a webhook's signal from when it is acknowledged until the plan does. The plan takes
- * over when the first step after the wait is applied, or the saga completes having passed the wait.
- * See journal/bugs/paid-sale-undone-without-refund.md.
+ * Answers for a webhook's signal from when it is acknowledged until the saga has used it: until all
+ * the work of the stage after the wait is applied, or the saga completes having passed the wait.
+ *
+ * <p>Any undo may give a payment back, and nothing says which does. So a saga that is undone sooner
+ * sends the fallback only if it had nothing to undo, and otherwise lists the signal. See
+ * journal/bugs/kept-fallback-refunds-twice.md.
  */
 record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
   static final String REASON =
-      "its webhook was acknowledged, but the saga may have ended without using it";
+      "its webhook was acknowledged, but the saga may have ended without using it; see what any undos gave back before you settle it";
 
   /** How long an undo waits for the reply of a step that follows a signal. */
   static final long REPLY_MILLIS = 30_000;
@@ -43,19 +46,18 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     /** It needs no fallback. Formats before 5 took that for granted. */
     SETTLED,
     NONE,
-    /** Some later work may have been applied, but the first is not known to have been. */
+    /** It was not used, but an undo or a callback may have made up for it. */
     UNCLEAR
   }
 
-  /** {@code early} if it has no fallback of its own, and only needs its wait to begin. */
-  private record Kept(Fallback fallback, boolean early, int version, byte[] value) implements Row {
+  private record Kept(Fallback fallback, int version, byte[] value) implements Row {
     static Kept read(Input in) {
-      return new Kept(Fallback.read(in), in.bool(), in.varint(), in.bytes());
+      return new Kept(Fallback.read(in), in.varint(), in.bytes());
     }
 
     @Override
     public void writeTo(Output out) {
-      fallback.writeTo(out).bool(early).varint(version).bytes(value);
+      fallback.writeTo(out).varint(version).bytes(value);
     }
   }
 
@@ -76,9 +78,6 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
   void acknowledge(SagaRow saga, Request.Signal request) throws Failure {
     Signal signal = requireNonNull(saga.signal(request.name()));
     boolean early = !saga.ended() && waitOf(saga, signal) == null;
-    if (request.mayBeEarly() && !early) {
-      return;
-    }
     if (!request.mayBeEarly() && (early || (saga.ended() && signal.use() == Use.NONE))) {
       boolean mayYetWait =
           early
@@ -92,7 +91,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     if (fallback == null || signal.use() == Use.SETTLED) {
       return;
     }
-    Kept kept = new Kept(fallback, early, request.planVersion(), request.body());
+    Kept kept = new Kept(fallback, request.planVersion(), request.body());
     if (saga.ended()) {
       passOn(saga, signal, kept);
       store.saveProgress(saga);
@@ -113,36 +112,50 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     int awaitedStage = -1;
     for (Signal signal : saga.signals) {
       Branch first = firstWorkAfter(saga, signal);
-      if (first == null) {
+      if (first != null && context.passed() < saga.phaseAt + REPLY_MILLIS) {
+        awaitedStage = Math.max(awaitedStage, first.stage);
+      }
+    }
+    for (Signal signal : saga.signals) {
+      if (signal.use() == Use.SETTLED || waitOf(saga, signal) == null) {
         continue;
       }
-      boolean waits = context.passed() < saga.phaseAt + REPLY_MILLIS;
-      awaitedStage = waits ? Math.max(awaitedStage, first.stage) : -1;
-      if (signal.use() != Use.SETTLED) {
-        set(saga, signal, useOf(saga, signal, first, waits));
+      if (isUsed(saga, signal)) {
+        set(saga, signal, Use.SETTLED);
+      } else if (mayCompensate(saga, awaitedStage)) {
+        set(saga, signal, Use.UNCLEAR);
       }
     }
     return awaitedStage;
   }
 
-  private static Use useOf(SagaRow saga, Signal signal, Branch first, boolean waits) {
-    Use use = signal.use();
-    for (Branch branch : saga.branches) {
-      if (branch.stage < first.stage || branch.isWait()) {
-        continue;
-      }
-      boolean applied = branch.state == Branch.State.APPLIED;
-      if (applied && branch.step == first.step) {
-        return Use.SETTLED;
-      }
-      // The reply to an undo does not say whether there was anything to undo.
-      boolean undoneUnseen =
-          branch.state == Branch.State.PENDING
-              && (branch.kind == Branch.Kind.CHILDREN
-                  || (branch.kind == Branch.Kind.OBJECT && !waits));
-      use = applied || undoneUnseen ? Use.UNCLEAR : use;
-    }
-    return use;
+  private static boolean isUsed(SagaRow saga, Signal signal) {
+    Branch first = firstWorkAfter(saga, signal);
+    return first != null
+        && (saga.branches.stream().anyMatch(branch -> branch.stage > first.stage)
+            || saga.branches.stream()
+                .filter(branch -> branch.stage == first.stage && !branch.isWait())
+                .allMatch(branch -> branch.state == Branch.State.APPLIED));
+  }
+
+  /** Whether the saga's undoing may run any of the application's code, in it or outside it. */
+  private static boolean mayCompensate(SagaRow saga, int awaitedStage) {
+    return saga.parent != null
+        || saga.hasCallback
+        || saga.branches.stream().anyMatch(branch -> mayRunUndo(branch, awaitedStage));
+  }
+
+  /** Work whose outcome is still to come is judged when it does. */
+  private static boolean mayRunUndo(Branch branch, int awaitedStage) {
+    return switch (branch.kind) {
+      case SIGNAL, OPTIONAL_SIGNAL -> false;
+      case CHILDREN -> true; // Even one that refuses may have undone steps of its own.
+      case OBJECT, CALL ->
+          branch.state == Branch.State.APPLIED
+              || branch.state == Branch.State.UNDOING
+              // The reply to an undo does not say whether there was anything to undo.
+              || (branch.awaitsReply() && branch.stage != awaitedStage);
+    };
   }
 
   /** Call it when a saga has ended, while it still has its branches. */
@@ -152,7 +165,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
       boolean awaited = waitOf(saga, signal) != null;
       if (awaited && saga.status == SagaRow.Status.COMPLETED) {
         set(saga, signal, Use.SETTLED);
-      } else if (kept != null && signal.use() != Use.SETTLED && !(kept.early && awaited)) {
+      } else if (kept != null && signal.use() != Use.SETTLED) {
         passOn(saga, signal, kept);
       }
       if (kept != null) {
@@ -183,10 +196,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     for (Signal signal : saga.signals) {
       Kept kept = rows.get(key(saga, signal), Kept::read);
       Address to = kept == null ? null : kept.fallback.object();
-      Branch first = firstWorkAfter(saga, signal);
-      if (kept != null
-          && to != null
-          && (first == null || useOf(saga, signal, first, true) != Use.SETTLED)) {
+      if (kept != null && to != null && signal.use() == Use.NONE && !isUsed(saga, signal)) {
         needed.accept(Parts.handler(to.type(), kept.fallback.handler()));
       }
     }

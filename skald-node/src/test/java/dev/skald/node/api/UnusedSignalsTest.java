@@ -69,13 +69,57 @@ class UnusedSignalsTest extends ApiFixture {
             return plan.awaitSignal("fetched", Long.class, ofHours(1));
           });
 
-  private static final App SHOP = App.named("shop").object("wallet", new Wallet(0)).saga(SALE);
+  private static final Saga<String, Long> PAYMENT =
+      Saga.of("payment", String.class, plan -> plan.awaitSignal("paid", Long.class, ofHours(1)));
+
+  private static final Saga<String, Long> TREE =
+      Saga.of(
+          "tree",
+          String.class,
+          plan -> {
+            plan.deadline(ofHours(2)).child("pay", PAYMENT, (in, done) -> in);
+            plan.step("keep", (in, done) -> new Wallet.Keep(100, false).to("ann"));
+            return plan.awaitSignal("fetched", Long.class, ofHours(1));
+          });
+
+  private static final Saga<String, Void> REFUND_FIRST =
+      Saga.of(
+          "refund-first",
+          String.class,
+          plan -> {
+            plan.step("keep", (in, done) -> new Wallet.Keep(100, false).to("ann"));
+            plan.awaitSignal("paid", Long.class, ofHours(1));
+            return plan.step("pack", (in, done) -> new Wallet.Keep(0, true).to("shop"));
+          });
+
+  private static final Saga<String, Long> HALVES =
+      Saga.of(
+          "halves",
+          String.class,
+          plan -> {
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            plan.each(
+                "keep",
+                in -> List.of("ann", "shop"),
+                key -> new Wallet.Keep(50, key.equals("shop")).to(key));
+            return paid;
+          });
+
+  private static final App SHOP =
+      App.named("shop")
+          .object("wallet", new Wallet(0))
+          .saga(SALE)
+          .saga(PAYMENT)
+          .saga(TREE)
+          .saga(REFUND_FIRST)
+          .saga(HALVES);
   private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
   private static final Request CANCEL = Request.cancel("sale", "s");
 
   private final Cluster cluster = new Cluster(SHOP, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
-  private volatile Delivery delivery =
-      PAID.orElse(Delivery.call(new Wallet.Deposit(100), "ann", "e1", Instant.now()));
+  private final Delivery refund =
+      Delivery.call(new Wallet.Deposit(100), "ann", "e1", Instant.now());
+  private volatile Delivery delivery = PAID.orElse(refund);
 
   @Test
   void aCancelDoesNotOvertakeTheStepThatRefunds() throws IOException {
@@ -141,6 +185,40 @@ class UnusedSignalsTest extends ApiFixture {
   }
 
   @Test
+  void oneWithNoFallbackIsListedIfTheStepsAfterItsWaitRefuse() throws IOException {
+    delivery = PAID;
+    beginApproved("keep pack");
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertListedOnce();
+  }
+
+  @Test
+  void aChildSendsNoFallbackSinceItsParentMayRefund() throws IOException {
+    startAndPay("tree", PAYMENT, "s~tree.pay");
+    assertThat(cents()).isZero();
+
+    send(Request.cancel("tree", "s"));
+
+    assertListedOnce("payment", "s~tree.pay", 100);
+  }
+
+  @Test
+  void noFallbackFollowsTheUndoOfAStepBeforeTheWait() throws IOException {
+    startAndPay("refund-first", REFUND_FIRST, "s");
+
+    assertListedOnce("refund-first", "s", 100);
+  }
+
+  @Test
+  void itIsListedIfOnlyPartOfAStepWasApplied() throws IOException {
+    startAndPay("halves", HALVES, "s");
+
+    assertListedOnce("halves", "s", 50);
+  }
+
+  @Test
   void aClusterOfFormat4RefundsAndPutsOffAnEarlyRepeat() {
     cluster.network().trap(frame -> frame.kind() == Frames.Kind.HEARTBEAT); // No node reports.
     cluster.time().runFor(5000);
@@ -162,11 +240,23 @@ class UnusedSignalsTest extends ApiFixture {
   }
 
   private void assertListedOnce() throws IOException {
-    assertThat(cents()).isZero();
+    assertListedOnce("sale", "s", 0);
+  }
+
+  private void assertListedOnce(String type, String id, long refunded) throws IOException {
+    assertThat(cents()).isEqualTo(refunded);
     assertThat(pay()).isEqualTo(200);
-    send(Request.retry("sale", "s"));
-    assertThat(cents()).isZero();
+    send(Request.retry(type, id));
+    assertThat(cents()).isEqualTo(refunded);
     assertThat(stalled()).singleElement().asString().contains("signal paid");
+  }
+
+  private void startAndPay(String root, Saga<String, ?> waiter, String id) throws IOException {
+    delivery = Delivery.signal(waiter, id, "paid", 100L).orElse(refund);
+    begin("");
+    send(Request.start(root, "s", Json.write(""), 0));
+    cluster.time().runFor(2000);
+    assertThat(pay()).isEqualTo(200);
   }
 
   private void begin(String refusing) throws IOException {
