@@ -1,6 +1,7 @@
 """Deposits go in through the sink and their changes out through the source, while a shard splits, and a node and the
 worker are killed. Some are refused, some don't fit their type and some are no JSON. Fails unless each good one is applied
-once and in order, each bad one is a dead letter, the feed has no gap, and its numbers keep their digits."""
+once and in order, each bad one is a dead letter, the feed has no gap, and its numbers keep their digits.
+Each change of the busiest wallet costs the source a round trip, as docs/kafka.md says, so it may lag but not stall."""
 import json
 import random
 
@@ -42,6 +43,13 @@ def unfed():
     return {value for _, value in records} - bad - fed
 
 
+def await_feed():
+    """Waits until every change is in the topic, or no new one has come for 30 s."""
+    while left := len(unfed()):
+        if not until(lambda: len(unfed()) < left, 30):
+            return
+
+
 reach(0.05)
 cluster.kill(0)
 reach(0.2)
@@ -57,9 +65,11 @@ kafka.source("changes")
 reach(0.5)
 cluster.kill(1)
 reach(1)
-until(lambda: not wrong() and not unfed(), 30)
+until(lambda: not wrong(), 30)
+late = wrong()
+await_feed()
 faults = {
-    "wrong wallets": len(wrong()),
+    "wrong wallets": len({*late, *wrong()}),
     "missing changes": len(unfed()),
     "wrong dead letters": len(bad ^ {value for _, value in kafka.read("deposits-dead")}),
     "changed numbers": [value for key, value in kafka.read("changes") if key == "exact" and DIGITS not in value],
