@@ -15,6 +15,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's record of webhooks' events: each one's latest round, and the verdicts on offers. */
 public final class EventLedger {
@@ -70,15 +71,7 @@ public final class EventLedger {
     Key key = keyOf(request.hash(), new Output(64).bool(false).string(request.eventId()));
     Rounds stored = context.rows.get(key, Rounds::read);
     List<Round> rounds = new ArrayList<>(stored == null ? List.of() : stored.all());
-    // A webhook that the asker's build no longer has may be this one under an earlier name.
-    Round round =
-        rounds.stream()
-            .filter(each -> each.route().equals(request.route()))
-            .findFirst()
-            .or(
-                () ->
-                    rounds.stream().filter(r -> !request.others().contains(r.route())).findFirst())
-            .orElse(null);
+    Round round = roundOf(request, rounds);
     if (round == null || round.end() == request.settledBelow()) {
       rounds.remove(round);
       round = new Round(request.route(), round == null ? 0 : round.end(), request.itinerary());
@@ -113,6 +106,20 @@ public final class EventLedger {
       context.rows.put(key, Verdict.TURNED_DOWN);
     }
     return response;
+  }
+
+  /** A webhook that the asker's build lacks may be this one under an earlier name. */
+  private static @Nullable Round roundOf(Request.OpenEvent request, List<Round> rounds)
+      throws Failure {
+    List<Round> possible = rounds.stream().filter(r -> r.route().equals(request.route())).toList();
+    if (possible.isEmpty()) {
+      possible = rounds.stream().filter(r -> !request.others().contains(r.route())).toList();
+    }
+    if (possible.size() > 1) {
+      throw new Failure(
+          ResultCode.CONFLICT, "several webhooks that this build lacks have had that id");
+    }
+    return possible.isEmpty() ? null : possible.getFirst();
   }
 
   public Response settle(Request.SettleOffer request) throws Failure {

@@ -17,7 +17,6 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
@@ -48,7 +47,7 @@ final class CompositeKeys {
         && type.getRecordComponents().length == 1
         && type.getRecordComponents()[0].getType() == String.class
         && !spellsItself(type)
-        && !declaresKeyForm(type);
+        && !Annotations.customize(type);
   }
 
   private static boolean isComposite(JavaType type) {
@@ -98,10 +97,6 @@ final class CompositeKeys {
                 });
   }
 
-  private static String onlyText(JsonNode form) {
-    return form.valueStream().findFirst().orElse(form).asString();
-  }
-
   private static final class Writers extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
 
@@ -120,7 +115,8 @@ final class CompositeKeys {
         @Override
         public void serialize(Object key, JsonGenerator out, SerializationContext context) {
           byte[] json = form.write(key);
-          out.writeName(oneString ? onlyText(Json.tree(json)) : new String(json, UTF_8));
+          out.writeName(
+              oneString ? Json.tree(json).iterator().next().asString() : new String(json, UTF_8));
         }
       };
     }

@@ -2,7 +2,7 @@ package dev.skald.model.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.DeserializationContext;
@@ -26,12 +26,20 @@ class CompositeKeysTest {
 
   record Ticket(String code, int persons) {}
 
-  record Guest(@JsonPropertyDescription("In full.") String name) {}
+  record Guest(String name) {}
 
   record Hall(
       @JsonDeserialize(keyUsing = SeatKey.class) Map<Seat, Integer> seats,
       Map<Ticket, Integer> tickets,
       Map<Guest, Integer> guests) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  record Card(String number) {}
+
+  @Test
+  void aTaggedRecordOfOneStringIsNotSpeltAsItsTag() {
+    assertThat(Json.write(Map.of(new Card("4242"), 1))).asString().contains("4242");
+  }
 
   @Test
   void keysThatJacksonCouldMakeFromTextComeBackAsTheyWere() {

@@ -126,6 +126,18 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void anIdThatTwoFormerWebhooksHaveHadIsRefused() throws IOException {
+    begin("bank", "psp");
+    assertThat(post("bank", credit("t1", -1))).isEqualTo(422);
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+
+    serve(shop(0), "provider");
+
+    assertThat(post("provider", add("t1", 5))).isEqualTo(409);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
   void anEventThatIsTooOldForItsFallbackStillReachesItsWait() throws IOException {
     begin("psp");
     agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
