@@ -47,6 +47,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
+| [Webhooks' events](event-ledger.md) | Numbered offers with kept verdicts survive any deploy. Guessing that a route was renamed did not. |
+| [Work in doubt](work-in-doubt.md) | After a restore, only stored and declared facts can say which work may go on. |
 
 ## Replication and membership
 
@@ -84,6 +86,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Admission by quotas](admission.md) | A collapse that a fast machine hides shows on one that is slowed on purpose. These rules were replaced. |
 | [Pacing by modes](pacing-by-modes.md) | Guessing at stalls took about forty constants. This design was replaced. |
 | [Leasing permits](leasing-permits.md) | Few frames, no waits and a full limit can't all be had, so bound the frames. |
+| [Budgets of memory](memory-budgets.md) | A bound for each shard is no bound for a node. |
 
 ## Storage
 
@@ -160,3 +163,4 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A stranger's reading](a-strangers-reading.md) | The manual stated every rule, but never followed one request through them. |
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
 | [Packages, and the search for code to delete](packages.md) | Large packages could be cut along layers, but almost no code was dead or copied. |
+| [Fixing the bugs of 0.4.0](fixing-0.4.0.md) | Fresh testers broke fixes in every area, most often by a program that had worked before. |

@@ -30,6 +30,15 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A shard that moved away while its store was lost kept its node's whole log](moved-shard-of-lost-store-pins-log.md)
 - [A later RocksDB's manifest could have passed for damage](manifest-of-later-rocksdb-condemned.md)
 - [A cleared log kept its old commit index](cleared-log-keeps-commit-index.md)
+- [One bad byte in the file `founding` kept a node from starting](bad-byte-in-founding-stops-start.md)
+- [A crash hid that a log had been cut](crash-hides-cut-log.md)
+- [Erasure deleted the entries after every snapshot](erasure-outruns-every-snapshot.md)
+- [Two failed syncs in one erasure ruined a store](failed-syncs-in-erasure-destroy-store.md)
+- [A replica cleared the last copy of its commits, beside an empty disk](lost-store-beside-empty-disk.md)
+- [Restarting an empty disk ended the wait that protects the last copy](restarted-empty-disk-clears-last-copy.md)
+- [A slow disk could never send a snapshot](slow-disk-sends-no-snapshot.md)
+- [A split's sweep passed over the indexes' tables](sweep-skips-tables-declared-late.md)
+- [Two replicas that had cleared their logs waited for each other](two-cleared-logs-wait.md)
 
 ## Outside calls
 
@@ -78,6 +87,23 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A batch on a thread pool stalls after a few failures](thread-pool-batch-stalls-for-good.md) (open)
 - [An operator's finding was older than the attempt that charged the card](finding-older-than-attempt.md)
 - [An action handed over past blocking work that was in doubt](hand-over-leaves-blocking-work.md)
+- [An action that stopped waiting for one card charged a second](abandoned-request-charges-both-cards.md)
+- [A repeat with another merchant in its query charged again](changed-query-charges-again.md)
+- [A refusal left the last request's charge standing](last-unread-charge-outlives-refusal.md)
+- [A new key after a 500 charged twice](new-key-after-500-charges-twice.md)
+- [Bodies to and from services had values that nobody gave](outside-bodies-misread.md)
+- [A call that was passed over was never made](passed-over-call-is-never-made.md)
+- [The PayPal recipe read only an order's first capture](paypal-recipe-keeps-other-captures.md)
+- [A quarantine threw away the answer to its object's call](quarantine-discards-answer-of-call.md)
+- [The recipes stalled on final declines, and took a pending refund for done](recipes-stall-on-final-declines.md)
+- [A refund that was answered 503 counted as done](refund-answered-503-counts-as-undone.md)
+- [A refused final step was repeated under its key with another body](refused-final-step-changes-body.md)
+- [A refused successor left its predecessor's charge standing](refused-successor-leaves-card-charged.md)
+- [A slow action could never hand over after a failure](slow-action-never-hands-over.md)
+- [A split or a planned hand-over threw away the answers to calls](split-discards-answers-of-calls.md)
+- [A finding from before a hand-over was recorded after it](stale-finding-passes-hand-over.md)
+- [A callback heard twice that its call's outcome was unknown](unknown-callback-runs-twice.md)
+- [An upgrade took away an action's undo](upgrade-accepts-action-without-undo.md)
 
 ## Limits and pacing
 
@@ -130,6 +156,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A result declared as a view showed every field of the record behind it](view-result-shows-whole-record.md)
 - [A query that returned an `Iterator`, a lazy `Iterable` or a large `Stream` got 500](one-shot-result-gets-500.md)
 - [A null in a list of `Optional`s got 400](null-optional-item-refused.md)
+- [A derived component blocked an undo](derived-component-blocks-undo.md)
+- [A component with `@JsonIgnore` was acknowledged and lost](ignored-component-is-lost.md)
+- [A value of 0.1.0 with a tag beside its field could not be read](old-external-tag-is-unreadable.md)
+- [A quarantined object was shown in its stored form](quarantine-shows-stored-values.md)
 
 ## Migrations and added fields
 
@@ -172,6 +202,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A new record got the added field of the one that it displaced](own-reader-moved-record-lends-field.md)
 - [On Spring Boot's Jackson, a rollback erased the added field of a record that is stored as an array](spring-jackson-drops-field-of-array-record.md)
 - [A turn that read an entry twice gave a new record another's added field](entry-read-twice-lends-field.md)
+- [A repeat for a newer plan got 410](added-field-hides-late-repeat.md)
+- [An added field lost a kept result](added-field-loses-kept-result.md)
+- [A kept result skipped its migration](repeat-gives-unmigrated-result.md)
+- [An upgrade made an optional field a required one](upgrade-accepts-dropped-optional.md)
 
 ## Sagas and deploys
 
@@ -210,6 +244,23 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A failed upgrade left its copy of the code](failed-upgrade-leaves-its-code.md)
 - [`skald upgrade` took a build that could not read a command's result in a running saga](upgrade-misses-command-results.md)
 - [A wait that a saga would skip kept its stock held for days](unreached-wait-holds-stock.md)
+- [A cancel of an undone child got 200](child-cancel-gets-200.md)
+- [A child undid its tree for a deadline that had stopped](child-keeps-a-stopped-deadline.md)
+- [An undo that deleted ran another saga's undo out of order](deleting-undo-breaks-order-of-undos.md)
+- [An internal version shut out the signals of older sagas](internal-version-shuts-out-signals.md)
+- [A wait that had run out still took its signal](late-signal-completes-expired-wait.md)
+- [A slow roll undid sagas that waited for it](migration-times-out-waiting-sagas.md)
+- [An outage undid a saga at an optional wait](outage-undoes-optional-wait.md)
+- [Parked events undid sound sagas](parked-events-undo-sound-sagas.md)
+- [A rehearsed undo threw, and stalled its saga for good](rehearsed-undo-stalls-saga.md)
+- [A resting step held up a wide stage beside it](resting-step-blocks-wide-stage.md)
+- [A step's second rule for rounds was never asked](second-retry-rule-is-skipped.md)
+- [An undo was given a result that no step had returned](undo-gets-made-up-result.md)
+- [An undo's deletion was dropped, and its object went on billing](undone-subscription-goes-on-billing.md)
+- [An upgrade made a scheduled event a step](upgrade-accepts-unschedulable-handler.md)
+- [An upgrade and a tree of sagas waited for each other](upgrade-and-tree-wait-for-each-other.md)
+- [An upgrade waited for work that it never stopped](upgrade-never-drains-replaced-step.md)
+- [A final stage of over 4 MiB never ended](wide-final-stage-never-ends.md)
 
 ## Schedules and time
 
@@ -251,6 +302,15 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One damaged or stray file in `backups/` failed every later backup](stray-list-fails-every-backup.md)
 - [A node that was added after a copy overwrote the copy's later writes](node-of-later-history-overwrites-copy.md)
 - [A backup that was renamed without `.json` lost its files](renamed-backup-loses-its-files.md)
+- [A backup took the older of two running builds for the newer](backup-takes-older-build-for-newer.md)
+- [Backups held a build that no node had ever run](backups-keep-abandoned-build.md)
+- [Folders from different stops were restored as one copy](copy-of-two-stops-is-restored.md)
+- [`restore --from-copy` took a data folder that its node had left](copy-restore-takes-stale-folder.md)
+- [One damaged object spoiled every later backup](damaged-file-spoils-later-backups.md)
+- [A restore that failed deleted another's cluster](failed-restore-deletes-another.md)
+- [A cluster that was founded again deleted its real backups](refounded-cluster-prunes-real-backups.md)
+- [`restore` misread two answers that HTTP allows](restore-misreads-lawful-bucket-answers.md)
+- [One stalled upload stopped all backups](stalled-upload-stops-all-backups.md)
 
 ## Restores
 
@@ -293,6 +353,21 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A repeat got new keys if the old cluster had replaced a secret of format 2](restore-misses-replaced-secret.md)
 - [A restored cluster that had split filled its heap](restore-of-split-cluster-fills-heap.md)
 - [Released calls stayed held for two minutes after a change of leader](release-dies-with-its-leader.md)
+- [Sagas were torn apart by `assume-lost`, with nothing listed](assume-lost-breaks-sagas.md)
+- [A backup after a partial deploy charged repeats twice](backup-after-partial-deploy-charges-twice.md)
+- [An entry for a late cancel or signal said that the wrong calls stood](late-repeat-lists-stale-calls.md)
+- [A call that had been given a new key is charged again after a restore](new-key-charged-again-after-restore.md)
+- [Restoring a newer backup after an older one paid twice](newer-backup-after-older-pays-twice.md)
+- [Plans whose steps use results were taken to do the same work](plans-that-use-results-look-alike.md)
+- [A recovery ran steps that a saga never reached](recovery-runs-unreached-steps.md)
+- [A restore took code that lacked the routed plan](restore-accepts-code-lacking-routed-plan.md)
+- [A restored bill was paid by both its wallet and its fallback](restore-charges-card-and-fallback.md)
+- [A restored checkout completed on a refunded charge](restore-completes-refunded-checkout.md)
+- [A restored call could have its effect again, though it kept its name](restored-call-takes-another-way.md)
+- [A schedule set during a recovery blocked other objects' events](restored-schedule-blocks-all-events.md)
+- [A schedule set during a recovery halted every node](restored-schedule-halts-every-node.md)
+- [A route that changed after the backup charged repeats twice](route-change-then-restore-charges-twice.md)
+- [A deploy during a recovery charged repeats twice](upgrade-in-recovery-charges-twice.md)
 
 ## Repeats and order
 
@@ -318,6 +393,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A repeat whose added field was an empty string got 409 once the first body had gone](repeat-with-added-empty-string-conflicts.md)
 - [A retry whose leader died half-way was never finished](cut-retry-never-finished.md)
 - [A handler's start that waited for the directory stalled and reordered other messages](waiting-start-stalls-other-work.md)
+- [A sender's later events passed its retried ones](later-event-passes-retried-one.md)
+- [A node that was paused through a raise of the retention forgot keys](paused-node-misses-retention-raise.md)
+- [A cut of the retention took back an earlier raise](retention-cut-forgets-extended-keys.md)
+- [A retry delivered parked events in their senders' order](slow-handler-reorders-retried-events.md)
 
 ## The Java client
 
@@ -340,6 +419,47 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The Java client took a result with its own serializer for a rename](client-takes-own-serializer-for-rename.md)
 - [The Java client read a null `Long` or `Boolean` as 0 or false](client-reads-null-as-zero.md)
 - [The Java client can't send a number that is annotated to be written as a string](client-cannot-send-quoted-numbers.md)
+- [The Java client sent a masked field masked](java-client-sends-masked-field.md)
+- [The Java client read a read-only field as zero](java-client-zeroes-read-only-field.md)
+- [The Java client's query saw a later write](java-query-sees-later-write.md)
+- [Records as keys were written one way and read another](map-keys-are-misread.md)
+- [A map keyed by records could be stored but not read](record-keyed-map-is-unreadable.md)
+- [Another process's payment was said to have had no effect](reused-key-reported-as-no-effect.md)
+
+## Other clients and Kafka
+
+- [`callAll` let a call pass one that had failed](call-all-passes-failed-call.md)
+- [A query in `callAll` saw a later write](call-all-query-sees-later-write.md)
+- [A saga's dead letter started it after a deploy](dead-letter-saga-starts-later.md)
+- [Many dead letters killed the sink](dead-letters-kill-sink.md)
+- [A node's death during an upgrade killed the sink](death-during-upgrade-kills-sink.md)
+- [Behind a proxy that decodes paths, a key reached another object](decoded-path-reaches-other-key.md)
+- [A filter made the exactly-once source repeat changes](filtered-source-repeats-changes.md)
+- [A Python call from an exit hook failed](python-call-at-exit-fails.md)
+- [A sink that renamed its topic lost records](renamed-topic-loses-records.md)
+- [The sink blamed a sound record for the size of its batch](sink-blames-sound-record.md)
+- [The sink ran on after Skald had lost its records](sink-ignores-lost-records.md)
+- [The sink committed past a dead letter that was never written](sink-loses-unwritten-dead-letter.md)
+- [The sink made dead letters of Connect's times and maps](sink-refuses-connect-values.md)
+- [The sink made dead letters of times that it used to deliver](sink-refuses-times-it-took.md)
+- [The source wrote past a change that the broker refused](source-writes-past-refused-change.md)
+- [A tolerant sink with no dead-letter topic dropped records](tolerant-sink-drops-records.md)
+
+## Webhooks
+
+- [In mid-roll, an old node took a new webhook's id for its own](added-webhook-swallows-event.md)
+- [The client token could make up a payment](client-token-forges-webhook-signal.md)
+- [A client's early signal hid a payment](early-client-signal-hides-payment.md)
+- [A kept fallback refunded a payment that an undo had refunded](kept-fallback-refunds-twice.md)
+- [A paid sale was undone, and nothing gave the money back](paid-sale-undone-without-refund.md)
+- [Half of a payment was lost in a half-applied step](payment-lost-in-half-applied-step.md)
+- [A renamed handler applied a webhook's event twice](renamed-webhook-applies-event-twice.md)
+- [The Stripe recipe credited one payment twice](second-stripe-event-credits-twice.md)
+- [A guest's payment failed on a fallback that it did not need](unneeded-fallback-blocks-payment.md)
+- [After the upgrade, a day-old payment no longer reached its waiting sale](upgrade-refuses-awaited-payment.md)
+- [A fallback to the same handler and object got 409 for ever](webhook-fallback-meets-own-key.md)
+- [A payment went to the wallet, and its repeat completed the sale](webhook-repeat-applied-after-deploy.md)
+- [A webhook's message skipped its migration during an upgrade](webhook-skips-migration-in-upgrade.md)
 
 ## Listings and the feed
 
@@ -352,6 +472,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A listing ignored a filter's second value](repeated-filter-ignored.md)
 - [The feed skips expired entries with no 410, if a fast clock stamped earlier ones](feed-skips-after-fast-clock.md)
 - [The feed still trusted the dates that 0.2.0 had written](feed-trusts-old-dates.md)
+- [An index took an empty `OptionalLong` for present](empty-optional-long-counts-as-present.md)
+- [A mended migration left an index wrong](mended-migration-leaves-index-wrong.md)
+- [Renaming a constant in Java emptied its index](renamed-constant-empties-index.md)
+- [Retiring a plan took its sagas out of an index](retired-plan-empties-saga-index.md)
+- [An upgrade took an index of sagas away](upgrade-takes-saga-index-away.md)
 
 ## Tokens and certificates
 
@@ -370,6 +495,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A repeated `add-node` kept a token that had been revoked](repeated-add-node-keeps-revoked-token.md)
 - [`renew` passed over an absent node, and exited with 0](renew-passes-over-absent-node.md)
 - [`skald renew` could leave a new key beside an old or a cut certificate](renew-parts-key-from-certificate.md)
+- [An embedded node could not start after five years](embedded-node-cannot-be-renewed.md)
+- [Nothing said that the certificate for clients had ended](expired-https-certificate-goes-unseen.md)
+- [A renewal that was killed left a key and a certificate that did not match](killed-renew-cuts-node-off.md)
+- [A node started with the key of another certificate](mismatched-key-passes-start-up.md)
 
 ## Erasure
 
@@ -381,6 +510,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A restart could reuse a log file that erasure had closed](old-log-file-reused-after-erasure.md)
 - [Files that expired during a compaction waited for the time to move on](expiry-skips-busy-files.md)
 - [After a restart, a replica kept all later keys, answers and ended sagas for years](restart-keeps-expired-keys-for-years.md)
+- [A killed backup kept deleted data on the nodes](killed-backup-keeps-deleted-data.md)
+- [A purge missed the copies that splits had made of an ended saga](purge-misses-ended-saga-after-split.md)
+- [After a restart, relocated entries were reported as erased](restart-forgets-relocation.md)
+- [Data that had been set aside was reported as erased](set-aside-data-reported-erased.md)
 
 ## Halts and memory
 
@@ -399,6 +532,17 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A callback that ended the process on one outcome held up its object's sound callbacks](fatal-callback-holds-up-sound-ones.md)
 - [What a node holds for its peers can exceed its share of `memory`](peers-outside-memory.md) (open)
 - [Waits outlived their clients, and a stop cut waiting clients off](abandoned-waits-fill-node.md)
+- [Sound blocking calls made a node forget its fatal messages](blocking-calls-hide-fatal-messages.md)
+- [Blocking code that ended the process did so for ever](blocking-code-ends-every-node.md)
+- [A node that caught up filled its heap](catching-up-fills-the-heap.md)
+- [A final stage's results halted every node](final-results-halt-every-node.md)
+- [A service that hung slowed the calls to another](hung-service-slows-others.md)
+- [Large batches outgrew their budget](large-batches-outgrow-their-budget.md)
+- [Large events filled the heap](large-events-fill-the-heap.md)
+- [Clean restarts put off a sound call](restarts-put-off-sound-calls.md)
+- [Adding up a wide stage's results stalled its saga](summed-results-stall-saga.md)
+- [One unreadable row halted every node](unreadable-row-halts-every-node.md)
+- [A wide saga took nodes past their memory](wide-saga-passes-memory-bound.md)
 
 ## Stalls
 
@@ -469,6 +613,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A node closed idle connections before its load balancer did](idle-close-races-balancer.md)
 - [Five wrong assumptions about pods](wrong-assumptions-about-pods.md)
 - [Stopping all nodes together closed waiting clients' connections with no answer](stop-of-all-cuts-waiting-clients.md)
+- [Folders that were put back halted each leader of the directory](put-back-copy-halts-nodes.md)
+- [Adding a node put all three copies in one zone](three-copies-in-one-zone.md)
+- [Two waits that are the price of surviving an old disk](two-sound-replicas-wait.md)
 
 ## Commands and the console
 
@@ -494,6 +641,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`skald down` reported success, and left a renamed cluster's nodes running](down-misses-renamed-cluster.md)
 - [After an interrupted `remove-node`, `up` and `upgrade` timed out](interrupted-remove-node-breaks-up.md)
 - [`skald nodes` showed a dead node as leading shards](dead-node-shown-as-leading.md)
+- [The console misled on fallbacks, children, stopped calls and drains](console-misleads-on-children-and-drains.md)
+- [A failover counted some outcomes twice](failover-counts-outcomes-twice.md)
+- [`--resume` finished the upgrade that was being rolled back](resume-deploys-abandoned-build.md)
+- [A resumed export forgot what it could not read](resumed-export-hides-unreadable-objects.md)
 
 ## The test kit and the simulation
 
@@ -511,3 +662,4 @@ an entry says so if its bug is still open. The independent testers are models.
 - [After one death, rebalancing emptied a live node and did not end](rebalancing-empties-a-node.md)
 - [Slow steps and schedules wait for spare time](slow-step-waits-for-bulk.md)
 - [A filling dropped an ended saga from its indexes](refill-drops-ended-saga.md)
+- [The audit of indexes counted entries after some had expired](index-audit-counts-after-expiry.md)

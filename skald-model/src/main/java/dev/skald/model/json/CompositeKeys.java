@@ -17,6 +17,7 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
@@ -115,8 +116,11 @@ final class CompositeKeys {
         @Override
         public void serialize(Object key, JsonGenerator out, SerializationContext context) {
           byte[] json = form.write(key);
+          JsonNode fields = oneString ? Json.tree(json) : null; // A variant also has its tag.
           out.writeName(
-              oneString ? Json.tree(json).iterator().next().asString() : new String(json, UTF_8));
+              fields != null && fields.size() == 1
+                  ? fields.iterator().next().asString()
+                  : new String(json, UTF_8));
         }
       };
     }

@@ -2,7 +2,6 @@ package dev.skald.model.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.DeserializationContext;
@@ -33,8 +32,9 @@ class CompositeKeysTest {
       Map<Ticket, Integer> tickets,
       Map<Guest, Integer> guests) {}
 
-  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
-  record Card(String number) {}
+  sealed interface Pay {}
+
+  record Card(String number) implements Pay {}
 
   @Test
   void aTaggedRecordOfOneStringIsNotSpeltAsItsTag() {
