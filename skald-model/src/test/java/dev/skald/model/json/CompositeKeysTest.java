@@ -42,7 +42,7 @@ class CompositeKeysTest {
   }
 
   @Test
-  void keysThatJacksonCouldMakeFromTextComeBackAsTheyWere() {
+  void aKeyWithItsOwnSpellingAndReaderComesBackBesidePlainOnes() {
     Hall hall =
         new Hall(
             Map.of(new Seat("A", "12"), 1),
