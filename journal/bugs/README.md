@@ -517,6 +517,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 ## Halts and memory
 
+- [A look-up of large states stopped every shard for good](large-answers-wedge-shard.md)
 - [A committed batch that no replica could read](stalled-sagas-overfill-batch.md)
 - [One listing halted node after node](listing-halts-every-node.md)
 - [An odd host name halted every node, after every restart](webhook-host-halts-every-node.md)

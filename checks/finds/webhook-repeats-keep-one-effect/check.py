@@ -66,6 +66,7 @@ for order, balance in balances.items():
     repeat(order, "at first", balance)
 c.ask("POST", "/v1/sagas/sale/packed/signals/packed", "box")
 c.ask("POST", "/v1/sagas/sale/undone/cancel")
+balances["undone"] = 100  # It has applied no step, so its fallback is sent.
 need(until(lambda: all(c.saga("sale/" + order)["status"].endswith("ed") for order in payments), 20), "no end")
 for order, balance in balances.items():
     repeat(order, "after its end", balance)

@@ -117,7 +117,8 @@ public final class OpenBatch {
    * work left that a client is waiting for.
    */
   public boolean due(boolean turnsWait) {
-    if (!hasRoomFor(WorkClass.NEW)) {
+    // A group's first answers await nothing, yet only a commit frees the room for its others.
+    if (!hasRoomFor(WorkClass.NEW) || (answerBytes > 0 && !memory.hasRoom())) {
       return true;
     }
     return (awaited || (stale && !isEmpty()) || !hasRoomFor(WorkClass.BULK))
