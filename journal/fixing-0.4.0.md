@@ -42,3 +42,5 @@ Some rules that remain are still of the first kind, and should be the first to b
 - Setting a cron again while its occurrence is late drops that occurrence.
 - A respelt repeat got 500, "nothing was done", while its handler was paused. That was seen once.
 - A PKCS#8 key that is labelled `RSA PRIVATE KEY` worked on 0.4.0, and now stops a start. That was seen once.
+- `WideStages` frees a draft's memory only by storing it, and a split holds its replica's budget until the copy ends. Either might starve the node's other shards.
+- A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
