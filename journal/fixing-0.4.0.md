@@ -44,3 +44,4 @@ Some rules that remain are still of the first kind, and should be the first to b
 - A PKCS#8 key that is labelled `RSA PRIVATE KEY` worked on 0.4.0, and now stops a start. That was seen once.
 - `WideStages` frees a draft's memory only by storing it, and a split holds its replica's budget until the copy ends. Either might starve the node's other shards.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
+- Seed 8000877 fails `INDEXES_AGREE`: an index is 66% filled at the audit. The 2,896 other fresh seeds that ran on that code passed.
