@@ -1,5 +1,5 @@
 """Schedules repeat twice a second while all nodes, and then two, are down for 15 s. It fails if an occurrence fires
-early, twice or out of phase, if those of an outage don't fire as one, or if one is skipped while all is calm."""
+early, twice or out of phase, or if any is missing."""
 import itertools
 import time
 from harness import Cluster, javac, need, verdict
@@ -22,8 +22,8 @@ for meter in METERS:
     firings = c.state(meter)["firings"]
     dues = [firing["due"] for firing in firings]
     wrong += [f"{meter} fired early: {firing}" for firing in firings if firing["at"] < firing["due"]]
-    wrong += [f"{meter} fired {b} after {a}" for a, b in itertools.pairwise(dues) if b <= a or (b - a) % 500]
-    for what, periods, allowed in ("an outage", outages, range(2)), ("a calm", calms, range(9, 12)):
+    wrong += [f"{meter} fired {b} after {a}" for a, b in itertools.pairwise(dues) if b - a != 500]
+    for what, periods, allowed in ("an outage", outages, range(21, 24)), ("a calm", calms, range(9, 12)):
         for began, ended in periods:
             if (count := sum(began < due / 1000 < ended for due in dues)) not in allowed:
                 wrong.append(f"{meter} fired {count} occurrences of {what}")

@@ -3,7 +3,7 @@ package dev.skald.api;
 import java.time.Duration;
 import java.time.ZoneId;
 
-/** When a repeating schedule falls due. Occurrences missed in an outage fire as one. */
+/** When a repeating schedule falls due. Every occurrence fires once and in order, however late. */
 public sealed interface Recurrence {
   /**
    * At a fixed rate, counted from when the schedule is set. The period is in whole milliseconds.

@@ -21,7 +21,10 @@ public interface Turn<S> extends View {
   /** Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. */
   void schedule(String name, Instant at, Event<S> event);
 
-  /** Handles {@code event} at each occurrence after now. Replaces any schedule of that name. */
+  /**
+   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name. If that
+   * has the same cron and zone, its late occurrences still fire, with this event.
+   */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 
   /**

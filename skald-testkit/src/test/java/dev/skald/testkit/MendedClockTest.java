@@ -26,7 +26,7 @@ class MendedClockTest {
 
   @ParameterizedTest
   @CsvSource({"0, 5", "1, 5", "1, 20"})
-  void onlyTheOccurrencesOfTheRestartFireAsOne(int slowIndex, int downSeconds) {
+  void everyOccurrenceFires(int slowIndex, int downSeconds) {
     Node slow = cluster.node(slowIndex);
     cluster.time().runUntil(cluster::healthy, 60_000);
     byte[] every = Json.write(new Meter.Every(Duration.ofSeconds(1), Duration.ZERO));
@@ -45,6 +45,6 @@ class MendedClockTest {
 
     cluster.time().runFor(start + 70_500 - cluster.time().trueMillis());
     byte[] meter = cluster.ask(slow, Request.read("meter", "m")).body();
-    assertThat(Json.tree(meter).at("/state/ticks").asInt() + downSeconds).isBetween(69, 71);
+    assertThat(Json.tree(meter).at("/state/ticks").asInt()).isEqualTo(70);
   }
 }

@@ -21,7 +21,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 
-/** Every occurrence of a recurring schedule fires once, unless an outage has merged it. */
+/** Every occurrence of a recurring schedule fires once, however late. */
 class SchedulesTest {
   record Meter(int ticks, Instant failsUntil) {
     @Exposed
@@ -77,7 +77,7 @@ class SchedulesTest {
   }
 
   private Response send(String handler, Event<Meter> event) {
-    return ask(Request.call("meter", "m", handler, Json.write(event), handler));
+    return ask(Request.call("meter", "m", handler, Json.write(event), ""));
   }
 
   /** Returns when the schedule was set. */
@@ -107,7 +107,7 @@ class SchedulesTest {
   }
 
   @Test
-  void occurrencesThatWaitedAreNotMergedByALaterOutage() {
+  void occurrencesThatWaitedFireWithThoseOfALaterOutage() {
     long start = every(Duration.ofSeconds(10), Duration.ofSeconds(45));
     assertThat(ticksAt(start + 41_000)).isZero();
 
@@ -115,12 +115,11 @@ class SchedulesTest {
     cluster.time().runFor(86_400_000);
     cluster.nodes().forEach(Node::start);
 
-    // The four that waited, and one for the day. The retry's own time may let one more pass.
-    assertThat(ticksAt(start + 86_449_500)).isBetween(5, 7);
+    assertThat(ticksAt(start + 86_449_500)).isEqualTo(8644);
   }
 
   @Test
-  void anOutageIsRememberedWhileTheHandlerGoesOnFailing() {
+  void anOutageLosesNoOccurrenceWhileTheHandlerGoesOnFailing() {
     long start = every(Duration.ofSeconds(10), Duration.ofSeconds(86_445));
     assertThat(ticksAt(start + 5_000)).isZero();
 
@@ -131,12 +130,11 @@ class SchedulesTest {
     cluster.nodes().forEach(Node::losePower);
     cluster.nodes().forEach(Node::start);
 
-    // One for the day, and each of the twenty since.
-    assertThat(ticksAt(start + 86_605_000)).isEqualTo(21);
+    assertThat(ticksAt(start + 86_605_000)).isEqualTo(8660);
   }
 
   @Test
-  void occurrencesMissedInAnOutageFireAsOne() {
+  void occurrencesMissedInAnOutageAllFire() {
     long start = every(Duration.ofSeconds(10), Duration.ZERO);
     assertThat(ticksAt(start + 15_000)).isEqualTo(1);
 
@@ -144,8 +142,25 @@ class SchedulesTest {
     cluster.time().runFor(86_400_000);
     cluster.nodes().forEach(Node::start);
 
-    assertThat(ticksAt(start + 86_419_500)).isEqualTo(2);
-    assertThat(ticksAt(start + 86_421_000)).isEqualTo(3);
+    assertThat(ticksAt(start + 86_419_500)).isEqualTo(8641);
+    assertThat(ticksAt(start + 86_421_000)).isEqualTo(8642);
+  }
+
+  @Test
+  void catchingUpHoldsUpNeitherCallsNorOtherSchedules() {
+    every(Duration.ofMillis(1), Duration.ZERO);
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+    cluster.time().skip(86_400_000);
+    cluster.time().runFor(3000);
+
+    long sentAt = cluster.time().trueMillis();
+    byte[] burst = Json.write(new Meter.Burst(Instant.ofEpochMilli(sentAt + 200)));
+    assertThat(ask(Request.call("meter", "other", "burst", burst, "")).status()).isEqualTo(200);
+    assertThat(cluster.time().trueMillis() - sentAt).isLessThan(100);
+
+    assertThat(ticksAt(sentAt + 600)).isBetween(1000, 10_000);
+    byte[] other = ask(Request.read("meter", "other")).body();
+    assertThat(Json.tree(other).at("/state/ticks").asInt()).isEqualTo(100);
   }
 
   /** Makes work for ten seconds fall due at that time. */
@@ -182,7 +197,7 @@ class SchedulesTest {
   }
 
   @Test
-  void anOutageDuringABacklogMergesOnlyItsOwnOccurrencesThoughTheLeaderChangesAgain() {
+  void anOutageDuringABacklogLosesNoOccurrenceThoughTheLeaderChangesAgain() {
     long start = every(Duration.ofSeconds(1), Duration.ZERO);
     burstAt(start + 10_000);
     runUntil(start + 15_500);
@@ -191,7 +206,6 @@ class SchedulesTest {
     cluster.time().runFor(100_000);
     cluster.nodes().forEach(Node::start);
     cluster.time().runUntil(() -> !cluster.leaders().isEmpty(), 10_000);
-    long missed = (cluster.time().trueMillis() - start) / 1000 - 15;
     cluster.time().runFor(1000);
     Node leader = leader();
     leader.crash();
@@ -199,7 +213,7 @@ class SchedulesTest {
     cluster.time().runFor(2000);
     leader.start();
 
-    assertThat(ticksAt(start + 160_500) + missed - 1).isBetween(159L, 161L);
+    assertThat(ticksAt(start + 160_500)).isEqualTo(160);
   }
 
   @Test
@@ -253,18 +267,39 @@ class SchedulesTest {
     leader.start();
     stopped.start();
 
-    // The change itself may take over two seconds, which is an outage.
-    assertThat(ticksAt(start + 60_500)).isBetween(55, 60);
+    assertThat(ticksAt(start + 60_500)).isEqualTo(60);
   }
 
   @Test
-  void occurrencesMissedWhileEveryNodeSleptFireAsOne() {
+  void occurrencesMissedWhileEveryNodeSleptAllFire() {
     long start = every(Duration.ofSeconds(10), Duration.ZERO);
     assertThat(ticksAt(start + 15_000)).isEqualTo(1);
 
     cluster.time().skip(86_400_000);
 
-    assertThat(ticksAt(start + 86_419_500)).isEqualTo(2);
+    assertThat(ticksAt(start + 86_419_500)).isEqualTo(8641);
+  }
+
+  /** Sets a cron for every minute, and then another while three occurrences wait. */
+  private int ticksOfFiveMinutesIfSetAgainAs(String expression) {
+    long start = every(Duration.ofDays(1), Duration.ZERO) / 60_000 * 60_000 + 60_000;
+    runUntil(start + 1000);
+    send("every", new Meter.Every(Duration.ofDays(1), Duration.ofSeconds(200)));
+    send("cron", new Meter.Cron("* * * * *"));
+    assertThat(ticksAt(start + 190_000)).isZero();
+
+    assertThat(send("cron", new Meter.Cron(expression)).status()).isEqualTo(200);
+    return ticksAt(start + 310_000);
+  }
+
+  @Test
+  void aCronThatIsSetAgainKeepsItsLateOccurrences() {
+    assertThat(ticksOfFiveMinutesIfSetAgainAs("* * * * *")).isEqualTo(5);
+  }
+
+  @Test
+  void anotherCronBeginsWhenItIsSet() {
+    assertThat(ticksOfFiveMinutesIfSetAgainAs("* * * 1-11 *")).isEqualTo(2);
   }
 
   @Test

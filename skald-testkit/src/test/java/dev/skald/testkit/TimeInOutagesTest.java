@@ -63,11 +63,7 @@ class TimeInOutagesTest {
     cluster.nodes().forEach(Node::start);
     time.runFor(12_000);
 
-    long ticks = read("ticks");
-    OpenBug.expect(
-        "the five occurrences of an outage fire as one",
-        () -> assertThat(ticks).isEqualTo(7),
-        () -> assertThat(ticks).isEqualTo(3));
+    assertThat(read("ticks")).isEqualTo(7);
   }
 
   @Test

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Knows which schedules it has set, and notes any that fires early, twice or after its removal. */
+/**
+ * Knows which schedules it has set, and notes any that fires early, twice or after its removal, or
+ * skips an occurrence.
+ */
 public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
   /**
    * A schedule, told from others of its name by {@code token}, that must not ring before {@code
@@ -71,6 +74,10 @@ public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
       }
       long early = set.due - Lab.time().trueMillis();
       Alarm next = early > 0 ? alarm.blame(name + " rang " + early + " ms early") : alarm;
+      long skipped = turn.dueAt().toEpochMilli() - set.due;
+      if (set.period > 0 && skipped != 0) {
+        next = next.blame(name + " rang for a time " + skipped + " ms after its next occurrence");
+      }
       Armed rest = new Armed(token, set.due + set.period, set.period, set.ringsLeft - 1);
       if (rest.ringsLeft == 0 && set.period > 0) {
         turn.cancel(name);

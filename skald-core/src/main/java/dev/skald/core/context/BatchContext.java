@@ -101,7 +101,7 @@ public sealed class BatchContext permits TurnContext {
     shard = Placement.get(rows, replica.shard());
     sweep = new Sweep(rows, state, shard);
     lastSeen = new LastSeen(rows);
-    time = new ShardTime(replica.clock(), loop, state.time(), lastSeen.time());
+    time = new ShardTime(replica.clock(), loop, state.time());
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
     stalledWork = new StalledWork(rows, time::now);

@@ -9,11 +9,9 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.object.schedule.Occurrences;
-import dev.skald.core.object.schedule.Outages;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.state.Rows;
-import dev.skald.core.time.Outage;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
@@ -30,7 +28,6 @@ final class Alarms {
   private final ScheduleBook schedules;
   private final SlowTurns slow;
   private final Spacing spacing;
-  private final Outages outages;
 
   /** How many more firings have had their objects read. */
   private int readAhead;
@@ -42,11 +39,6 @@ final class Alarms {
     this.context = context;
     this.turns = turns;
     this.schedules = schedules;
-    outages = new Outages(context);
-  }
-
-  void tick() {
-    outages.update();
   }
 
   void run() {
@@ -61,13 +53,7 @@ final class Alarms {
     }
   }
 
-  private Schedule withAnyOutage(Schedule schedule) {
-    Outage outage = outages.longestSince(schedule.due());
-    return outage == null ? schedule : schedule.after(outage);
-  }
-
-  private void fire(ScheduleBook.Timer timer, Schedule stored) {
-    Schedule schedule = withAnyOutage(stored);
+  private void fire(ScheduleBook.Timer timer, Schedule schedule) {
     ObjectRow object = ObjectRow.load(context.rows, timer.object());
     if (object.life != timer.life()) {
       schedules.replace(timer, schedule, null);
@@ -145,15 +131,8 @@ final class Alarms {
     context.count(Counters.Count.SCHEDULES_FIRED);
   }
 
-  /**
-   * Occurrences that fell due in an outage fire as one. Each that only waited, behind other work or
-   * a failing handler, fires by itself.
-   */
   private @Nullable Schedule following(Schedule schedule, Recurrence recurrence, long occurrence) {
-    Outage outage = schedule.outage();
-    long after =
-        outage != null && schedule.occurrence() >= outage.from() ? outage.until() : occurrence;
-    long next = Occurrences.next(recurrence, occurrence, after);
+    long next = Occurrences.next(recurrence, occurrence);
     return next == Occurrences.NEVER
         ? null
         : schedule.forOccurrence(recurrence, next, context.passed());
@@ -176,8 +155,7 @@ final class Alarms {
         new ScheduleBook.Timer(object, ObjectRow.load(context.rows, object).life, name);
     Schedule schedule = schedules.get(timer);
     if (schedule != null && schedule.failures() > 0) {
-      schedules.replace(
-          timer, schedule, withAnyOutage(schedule).dueAt(context.passed(), schedule.failures()));
+      schedules.replace(timer, schedule, schedule.dueAt(context.passed(), schedule.failures()));
     }
   }
 }

@@ -108,7 +108,6 @@ public final class ObjectEngine {
 
   public void tick(boolean inboxCongested) {
     events.tick(inboxCongested);
-    alarms.tick();
     stepKeys.tick();
   }
 

@@ -7,8 +7,8 @@ import dev.skald.core.state.Table;
 import dev.skald.model.wire.Output;
 
 /**
- * When a shard last ran, while a slow clock may be holding the time of its batches back. The next
- * leader would otherwise take the difference for an outage.
+ * When a shard last ran, while a slow clock may be holding the time of its batches back. It dates
+ * the start of what is lost if the shard goes on from one replica.
  */
 public final class LastSeen {
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(25));
@@ -36,7 +36,7 @@ public final class LastSeen {
   }
 
   public void note(ShardTime clocks) {
-    if (clocks.now() - clocks.passed() <= Outage.LEAST_MILLIS) {
+    if (clocks.now() - clocks.passed() <= ShardTime.HELD_BACK_MILLIS) {
       if (time != 0) {
         time = 0;
         rows.delete(KEY);

@@ -22,7 +22,7 @@ public final class ShardTime {
   private static final long WARNING_MILLIS = 2000;
 
   /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
-  private static final long HELD_BACK_MILLIS = 2000;
+  static final long HELD_BACK_MILLIS = 2000;
 
   private static final long NONE = Long.MAX_VALUE;
 
@@ -31,11 +31,6 @@ public final class ShardTime {
   private final long idleMillis;
   private long now;
   private long passed;
-  private @Nullable Outage lastOutage;
-
-  // The true time at the last round, as well as it is known, and the monotonic time then.
-  private long ranUntil;
-  private long ranAt;
 
   /** How far {@link #now} was ahead of the monotonic clock when it was read. */
   private long offset;
@@ -48,33 +43,17 @@ public final class ShardTime {
   private long doubtedAt;
   private boolean warned;
 
-  /** {@code committed} is the time of the shard's last batch, and see {@link LastSeen}. */
-  public ShardTime(ShardClock clock, Loop loop, long committed, long lastSeen) {
+  /** {@code committed} is the time of the shard's last batch. */
+  public ShardTime(ShardClock clock, Loop loop, long committed) {
     this.clock = clock;
     this.loop = loop;
     passed = committed;
-    estimate();
-    ranUntil = now;
-    ranAt = loop.millis();
-    Outage gap = new Outage(Math.max(committed, lastSeen), passed);
-    lastOutage = committed != 0 && gap.counts() ? gap : null;
+    readClocks();
     idleMillis = now - committed;
   }
 
   /** Called at the start of each round of work. */
   public void readClocks() {
-    estimate();
-    // A leap of passed shows no outage, since a slow clock can hold it back while the shard runs.
-    long at = loop.millis();
-    ranUntil += at - ranAt <= Outage.LEAST_MILLIS ? at - ranAt : 0;
-    ranAt = at;
-    if (earliest - ranUntil > Outage.LEAST_MILLIS) {
-      lastOutage = new Outage(ranUntil, earliest);
-    }
-    ranUntil = certain ? now : Math.max(ranUntil, earliest);
-  }
-
-  private void estimate() {
     passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
     now = Math.max(passed, time.now());
@@ -149,11 +128,6 @@ public final class ShardTime {
    */
   public long passedForCalls() {
     return earliest - passed > HELD_BACK_MILLIS ? earliest : passed;
-  }
-
-  /** The last gap that this leader has seen: a pause of its own, or since the batch before it. */
-  public @Nullable Outage lastOutage() {
-    return lastOutage;
   }
 
   /** Whether {@link #now} and {@link #passed} are close. */

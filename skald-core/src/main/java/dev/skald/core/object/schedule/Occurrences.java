@@ -23,20 +23,17 @@ public final class Occurrences {
 
   private Occurrences() {}
 
-  /** The first occurrence after {@code time}. An interval counts from {@code previous}. */
-  public static long next(Recurrence recurrence, long previous, long time) {
+  /** The first occurrence after {@code time}, from which an interval counts. */
+  public static long next(Recurrence recurrence, long time) {
     return switch (recurrence) {
-      case Recurrence.Every every -> {
-        long period = every.period().toMillis();
-        yield previous + period * (Math.max(0, time - previous) / period + 1);
-      }
-      case Recurrence.Cron cron -> nextCron(cron, Math.max(previous, time));
+      case Recurrence.Every every -> time + every.period().toMillis();
+      case Recurrence.Cron cron -> nextCron(cron, time);
     };
   }
 
   /** The first occurrence of a schedule that is set at {@code now}. */
   public static long first(Recurrence recurrence, long now) {
-    long first = next(recurrence, now, now);
+    long first = next(recurrence, now);
     if (first == NEVER) {
       throw new InvalidRecurrenceException(recurrence + " never occurs");
     }

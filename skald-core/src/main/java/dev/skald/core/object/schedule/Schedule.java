@@ -4,7 +4,6 @@ import dev.skald.api.Recurrence;
 import dev.skald.core.legacy.cron.OldCron;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
-import dev.skald.core.time.Outage;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
@@ -13,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param occurrence the time that it is firing for
  * @param due when to try it, which is later after a failure or behind another occurrence
  * @param offset a cron's offset from UTC at that occurrence, from format 3 on
- * @param outage one whose occurrences have yet to fire, from format 3 on
  * @param epoch that of its firings, or null if each goes by the time at which it was due
  */
 public record Schedule(
@@ -33,7 +32,6 @@ public record Schedule(
     long due,
     int failures,
     @Nullable ZoneOffset offset,
-    @Nullable Outage outage,
     @Nullable Integer epoch)
     implements Row {
   private static final int ONCE = 0;
@@ -60,7 +58,6 @@ public record Schedule(
         first,
         0,
         Occurrences.offsetAt(recurrence, first),
-        null,
         null);
   }
 
@@ -70,16 +67,21 @@ public record Schedule(
       in.skip(1);
       epoch = (int) in.varlong();
     }
-    return new Schedule(
-        in.string(),
-        in.bytes(),
-        readRule(in),
-        in.varlong(),
-        in.varlong(),
-        in.varint(),
-        in.remaining() > 0 && in.bool() ? readOffset(in) : null,
-        in.remaining() > 0 ? new Outage(in.varlong(), in.varlong()) : null,
-        epoch);
+    Schedule schedule =
+        new Schedule(
+            in.string(),
+            in.bytes(),
+            readRule(in),
+            in.varlong(),
+            in.varlong(),
+            in.varint(),
+            in.remaining() > 0 && in.bool() ? readOffset(in) : null,
+            epoch);
+    if (in.remaining() > 0) { // Formats 3 and 4 may add the start and end of an outage.
+      in.varlong();
+      in.varlong();
+    }
+    return schedule;
   }
 
   private static ZoneOffset readOffset(Input in) {
@@ -139,32 +141,40 @@ public record Schedule(
       out.u8(HAS_EPOCH).varint(epoch);
     }
     out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
-    if (offset != null || outage != null) {
-      out.bool(offset != null);
-      if (offset != null) {
-        out.i32(offset.getTotalSeconds());
-      }
-      if (outage != null) {
-        out.varint(outage.from()).varint(outage.until());
-      }
+    if (offset != null) {
+      out.bool(true).i32(offset.getTotalSeconds());
     }
   }
 
   public Schedule inEpoch(int ofItsSetter) {
-    return new Schedule(
-        handler, body, rule, occurrence, due, failures, offset, outage, ofItsSetter);
+    return new Schedule(handler, body, rule, occurrence, due, failures, offset, ofItsSetter);
   }
 
   /** The same occurrence, to be tried at another time. */
   public Schedule dueAt(long time, int failures) {
-    return new Schedule(handler, body, rule, occurrence, time, failures, offset, outage, epoch);
+    return new Schedule(handler, body, rule, occurrence, time, failures, offset, epoch);
   }
 
-  /** Notes that its shard was down while it was due. Of two outages, the longer is kept. */
-  public Schedule after(Outage down) {
-    return outage != null && outage.millis() >= down.millis()
-        ? this
-        : new Schedule(handler, body, rule, occurrence, due, failures, offset, down, epoch);
+  /**
+   * What to store when this is set under the name of {@code old}. A cron's times don't depend on
+   * when it is set, so the same cron goes on from the occurrence that is still owed.
+   */
+  public Schedule inPlaceOf(@Nullable Schedule old) {
+    if (old == null
+        || rule[0] != CRON
+        || !Arrays.equals(rule, old.rule)
+        || old.occurrence >= occurrence) {
+      return this;
+    }
+    return new Schedule(
+        handler,
+        body,
+        rule,
+        old.occurrence,
+        old.due,
+        old.failures,
+        old.offset,
+        old.epoch == null ? epoch : old.epoch);
   }
 
   /** Another occurrence. One that has passed queues behind the schedules that are due already. */
@@ -177,7 +187,6 @@ public record Schedule(
         Math.max(next, passed),
         0,
         Occurrences.offsetAt(recurrence, next),
-        outage != null && next <= outage.until() ? outage : null,
         epoch);
   }
 }

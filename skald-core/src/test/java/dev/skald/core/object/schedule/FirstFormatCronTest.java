@@ -100,7 +100,7 @@ class FirstFormatCronTest {
     ZonedDateTime time = START;
     for (int i = 0; i < 12 && next.isPresent(); i++) {
       long after = time.toInstant().toEpochMilli();
-      if (Occurrences.next(stored(text), after, after) != next.get().toInstant().toEpochMilli()) {
+      if (Occurrences.next(stored(text), after) != next.get().toInstant().toEpochMilli()) {
         differing.add(text + " after " + time + " is " + next.get());
         return;
       }

@@ -24,8 +24,7 @@ class OccurrencesTest {
 
   private static String next(String cron, String after) {
     long time = Instant.parse(after).toEpochMilli();
-    return Instant.ofEpochMilli(Occurrences.next(Recurrence.cron(cron, LONDON), time, time))
-        .toString();
+    return Instant.ofEpochMilli(Occurrences.next(Recurrence.cron(cron, LONDON), time)).toString();
   }
 
   @Test
@@ -47,15 +46,14 @@ class OccurrencesTest {
   }
 
   @Test
-  void anIntervalKeepsItsPhaseAndMergesMissedOccurrences() {
+  void anIntervalKeepsItsPhase() {
     Recurrence tenSeconds = Recurrence.every(Duration.ofSeconds(10));
-    assertThat(Occurrences.next(tenSeconds, 3_000, 3_040)).isEqualTo(13_000);
-    assertThat(Occurrences.next(tenSeconds, 3_000, 95_000)).isEqualTo(103_000);
+    assertThat(Occurrences.next(tenSeconds, 3_000)).isEqualTo(13_000);
   }
 
   @Test
   void aDateThatDoesNotExistNeverOccurs() {
-    assertThat(Occurrences.next(Recurrence.cron("0 0 30 2 *", LONDON), 0, 0))
+    assertThat(Occurrences.next(Recurrence.cron("0 0 30 2 *", LONDON), 0))
         .isEqualTo(Occurrences.NEVER);
   }
 
@@ -130,7 +128,7 @@ class OccurrencesTest {
         change = ZoneId.of(zone).getRules().nextTransition(change).getInstant();
         long start = change.toEpochMilli() - 3 * 3_600_000;
         for (long time = start; time < start + 6 * 3_600_000; time += minutes * 60_000) {
-          assertThat(Occurrences.next(recurrence, time, time)).isEqualTo(time + minutes * 60_000);
+          assertThat(Occurrences.next(recurrence, time)).isEqualTo(time + minutes * 60_000);
         }
       }
     }
@@ -206,7 +204,7 @@ class OccurrencesTest {
   void aRandomRangeIsAWholeItem(String minute) {
     Recurrence random = Recurrence.cron(minute + " * * * *", LONDON);
 
-    assertThatThrownBy(() -> Occurrences.next(Occurrences.settled(random, Math::min), 0, 0))
+    assertThatThrownBy(() -> Occurrences.next(Occurrences.settled(random, Math::min), 0))
         .hasMessageContaining("minute");
   }
 
