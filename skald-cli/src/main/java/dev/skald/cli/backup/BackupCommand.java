@@ -55,6 +55,8 @@ public final class BackupCommand extends FolderCommand {
 
   @Mixin private BucketOptions bucketOptions = new BucketOptions();
 
+  @Mixin private SettingsKey settingsKey = new SettingsKey();
+
   @Option(
       names = "--rate",
       paramLabel = "MB/S",
@@ -192,6 +194,12 @@ public final class BackupCommand extends FolderCommand {
               .formatted(dir.resolve("lib")));
     }
     BackupStore.Origin origin = Origins.save(cluster, code, folder);
+    if (format >= SettingsKey.FORMAT) {
+      origin = settingsKey.seal(origin, this::say, this::warn);
+    } else if (!origin.app().isEmpty()) {
+      say(
+          "The application's settings are saved in plain text, as the cluster's release reads them.");
+    }
     return new Copied(
         cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));
   }

@@ -100,6 +100,8 @@ public final class RestoreCommand extends FolderCommand {
 
   @Mixin private BucketOptions bucketOptions = new BucketOptions();
 
+  @Mixin private SettingsKey settingsKey = new SettingsKey();
+
   @Mixin private ClusterOptions options = new ClusterOptions();
 
   /** The data folders that this run has made its own. They may lie outside {@code dir}. */
@@ -300,7 +302,7 @@ public final class RestoreCommand extends FolderCommand {
 
   /** Writes all of the new cluster but its data and {@code cluster.json}. */
   private ClusterFile prepare(BackupStore.Contents backup, BackupStore store) throws IOException {
-    BackupStore.Origin origin = backup.origin();
+    BackupStore.Origin origin = settingsKey.open(backup.origin(), options.givenApp().keySet());
     Path code = claimDir().toRealPath().resolve("code-from-backup");
     if (!sameHosts && options.changesAppOf(origin)) {
       changes.add(Restores.Change.HOSTS);

@@ -126,12 +126,22 @@ public final class ClusterOptions {
     return application.classpath != null;
   }
 
-  /** Whether an option gives the application a setting that the backup's cluster did not have. */
-  public boolean changesAppOf(BackupStore.Origin origin) {
+  /** The application's settings that options give. */
+  public Map<String, String> givenApp() {
     Map<String, String> given = new LinkedHashMap<>(app);
-    // A backup names no provider if that was simulated, and so holds no charge to repeat.
-    if (provider != null && origin.app().containsKey("provider")) {
+    if (provider != null) {
       given.put("provider", provider.toString());
+    }
+    return given;
+  }
+
+  /** Whether an option gives a setting that the backup's cluster is not known to have had. */
+  public boolean changesAppOf(BackupStore.Origin origin) {
+    Map<String, String> given = givenApp();
+    boolean sealed = origin.sealed() != null && origin.sealed().names().contains("provider");
+    // A backup names no provider if that was simulated, and so holds no charge to repeat.
+    if (!app.containsKey("provider") && !origin.app().containsKey("provider") && !sealed) {
+      given.remove("provider");
     }
     return !origin.app().entrySet().containsAll(given.entrySet());
   }

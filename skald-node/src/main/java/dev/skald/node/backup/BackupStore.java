@@ -91,6 +91,7 @@ public abstract class BackupStore implements AutoCloseable {
    * @param mainClass may be null for the built-in example
    * @param classpath the application's entries, in order, or none if the backup lacks them
    * @param code the name in {@code files} of each file of those entries, by its relative path
+   * @param sealed the rest of {@code app}, in a folder's lists from format 5 on
    */
   public record Origin(
       String cluster,
@@ -100,7 +101,27 @@ public abstract class BackupStore implements AutoCloseable {
       Map<String, String> app,
       @Nullable String mainClass,
       List<String> classpath,
-      Map<String, String> code) {}
+      Map<String, String> code,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sealed sealed) {
+    public Origin(
+        String cluster,
+        int nodes,
+        int shards,
+        Map<String, String> settings,
+        Map<String, String> app,
+        @Nullable String mainClass,
+        List<String> classpath,
+        Map<String, String> code) {
+      this(cluster, nodes, shards, settings, app, mainClass, classpath, code, null);
+    }
+
+    public Origin withApp(Map<String, String> plain, @Nullable Sealed rest) {
+      return new Origin(cluster, nodes, shards, settings, plain, mainClass, classpath, code, rest);
+    }
+  }
+
+  /** Settings of the application whose values are encrypted, together. */
+  public record Sealed(List<String> names, String values) {}
 
   /** The backups that are too old to keep, and the files that none of the others needs. */
   protected record Unneeded(List<String> backups, List<String> files) {}

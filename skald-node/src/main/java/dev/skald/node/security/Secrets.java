@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
@@ -43,6 +44,20 @@ public final class Secrets {
     } finally {
       Files.deleteIfExists(fresh);
     }
+  }
+
+  /** As {@link #write}, but of several processes that make the file at once, only one does. */
+  public static void writeIfAbsent(Path file, String text) throws IOException {
+    Path fresh = Files.createTempFile(file.toAbsolutePath().getParent(), "new", null);
+    try {
+      write(fresh, text);
+      Files.createLink(file, fresh);
+    } catch (FileAlreadyExistsException madeMeanwhile) {
+      // That one counts.
+    } finally {
+      Files.delete(fresh);
+    }
+    Folders.sync(fresh.resolveSibling("."));
   }
 
   private static void giveAccess(Path file, PosixFileAttributes like) throws IOException {
