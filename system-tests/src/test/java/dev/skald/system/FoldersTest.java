@@ -105,6 +105,26 @@ class FoldersTest {
     }
   }
 
+  @Test
+  void anAddNodeThatWasRefusedOrInterruptedDoesNotStopTheNext() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("live"))) {
+      Path dir = cluster.dir();
+      assertThat(Cli.run("add-node", "--dir", dir, "--no-start", "--zone", "eu:a").err())
+          .contains("zone");
+      assertThat(Cli.succeed("nodes", "--dir", dir).out()).doesNotContain("n4");
+
+      String before = Files.readString(dir.resolve("cluster.json"));
+      assertThat(Cli.succeed("add-node", "--dir", dir, "--no-start", "--zone", "a").out())
+          .contains("n4");
+      Files.writeString(dir.resolve("cluster.json"), before);
+      Folders.delete(dir.resolve("n4"));
+
+      Cli other = Cli.succeed("add-node", "--dir", dir, "--no-start", "--zone", "b");
+      assertThat(other.out()).contains("n5");
+      assertThat(other.err()).contains("remove-node n4");
+    }
+  }
+
   /** A file that stays the same file needs no room, so this holds on a full disk too. */
   @Test
   void startingAgainMakesNoNewFileOutsideTheNodes() throws Exception {

@@ -152,6 +152,33 @@ class TokenCommandsTest {
     assertThat(Cli.run("renew", "--dir", dir).err()).contains("n1, n2, n3: not renewed");
   }
 
+  @Test
+  void anAddedNodeHasTheFirstOnesSettingsAndTheFilesThatTheyName() throws IOException {
+    Path model = dir.resolve("n1/node.toml");
+    String backup =
+        """
+        [backup]
+        to = "s3://backups/shop"
+        endpoint = "http://127.0.0.1:1"
+        every = "30m"
+        key = "shop.key"
+        credentials = "only-on-its-machine"
+        [app]
+        """;
+    Files.writeString(
+        model,
+        Files.readString(model)
+            .replace("[http]\n", "[http]\nidleTimeout = '3h'\n")
+            .replace("[app]\n", backup));
+    Files.writeString(dir.resolve("n1/shop.key"), "ab".repeat(32));
+
+    NodeConfig added = NodeConfig.load(writeFourthNode());
+
+    assertThat(added.http().idleTimeout()).hasHours(3);
+    assertThat(added.backup().key()).hasParent(dir.resolve("n4")).hasContent("ab".repeat(32));
+    assertThat(added.backup().credentials()).hasFileName("only-on-its-machine");
+  }
+
   /** Has the first node name that file of tokens, and gives the configuration of a fourth. */
   private Path addNode(String shared) throws IOException {
     Path model = dir.resolve("n1/node.toml");

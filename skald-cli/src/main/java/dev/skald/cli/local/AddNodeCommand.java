@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,13 +92,41 @@ public final class AddNodeCommand extends FolderCommand {
   }
 
   /** A node with no label would count as apart from all others, though it may be beside them. */
-  private static void label(
-      Map<String, String> details, String key, @Nullable String given, List<String> ofOthers) {
-    if (given != null) {
-      details.put(key, given);
-    } else if (!ofOthers.contains("")) {
+  private static String label(String key, @Nullable String given, List<String> ofOthers) {
+    if (given != null && given.isEmpty()) {
+      throw new ConfigException("--" + key + " needs a name");
+    } else if (given == null && !ofOthers.contains("")) {
       throw new ConfigException("Every other node has a %s, so give --%s".formatted(key, key));
     }
+    return given == null ? "" : given;
+  }
+
+  /** The node that the options describe, if it gets that id. */
+  private Overview.Node describe(int id, List<Overview.Node> listed, NodeSetup setup) {
+    int firstPort = Endpoint.parse(listed.getFirst().peer()).port();
+    boolean containers =
+        listed.size() > 1 && Endpoint.parse(listed.get(1).peer()).port() == firstPort;
+    int port = firstPort - 1 + (containers ? 0 : PORTS_A_NODE * id);
+    Endpoint http = Endpoint.parse((host == null ? "127.0.0.1" : host) + ":" + port);
+    return Overview.Node.joining(
+        id,
+        "n" + (id + 1),
+        new Endpoint(http.host(), port + 1).toString(),
+        setup.url(http).toString(),
+        machine == null ? http.host() : machine,
+        label("zone", zone, listed.stream().map(Overview.Node::zone).toList()),
+        label("rack", rack, listed.stream().map(Overview.Node::rack).toList()));
+  }
+
+  private static Map<String, String> detailsOf(Overview.Node node) {
+    Map<String, String> details = new LinkedHashMap<>();
+    details.put("zone", node.zone());
+    details.put("rack", node.rack());
+    details.values().removeIf(String::isEmpty);
+    details.put("peer", node.peer());
+    details.put("http", node.http());
+    details.put("machine", node.machine());
+    return details;
   }
 
   private ClusterFile.Node add(ClusterFile cluster, DirectoryClient directory, NodeSetup setup)
@@ -105,29 +134,29 @@ public final class AddNodeCommand extends FolderCommand {
     List<Overview.Node> listed = directory.list().nodes();
     FoundedMark.leaveIn(dir);
     Overview.Node last = listed.getLast();
-    // An earlier run may have ended between listing its node and writing the folder.
-    boolean unfinished =
-        last.state().equals("joining")
-            && cluster.nodes().stream().noneMatch(node -> node.name().equals(last.name()));
-    int number = unfinished ? listed.size() : listed.size() + 1;
-    String name = "n" + number;
-    if (!unfinished) {
+    Overview.Node added = describe(listed.size(), listed, setup);
+    if (last.state().equals("joining")
+        && cluster.nodes().stream().noneMatch(node -> node.name().equals(last.name()))) {
+      // An earlier run may have ended between listing its node and writing the folder.
+      Overview.Node again = describe(last.id(), listed, setup);
+      if (detailsOf(again).equals(detailsOf(last))) {
+        added = again;
+      } else {
+        warn(
+            "%1$s was added with other options, and has not joined. If it never will, run: skald remove-node %1$s"
+                .formatted(last.name()));
+      }
+    }
+    String name = added.name();
+    if (added.id() == listed.size()) {
       setup.requireUnused(name);
     }
-    int firstPort = Endpoint.parse(listed.getFirst().peer()).port();
-    boolean containers =
-        listed.size() > 1 && Endpoint.parse(listed.get(1).peer()).port() == firstPort;
-    int port = firstPort - 1 + (containers ? 0 : PORTS_A_NODE * (number - 1));
-    Endpoint http = Endpoint.parse((host == null ? "127.0.0.1" : host) + ":" + port);
-    Map<String, String> details = new LinkedHashMap<>();
-    details.put("peer", new Endpoint(http.host(), port + 1).toString());
-    details.put("http", setup.url(http).toString());
-    details.put("machine", machine == null ? http.host() : machine);
-    label(details, "zone", zone, listed.stream().map(Overview.Node::zone).toList());
-    label(details, "rack", rack, listed.stream().map(Overview.Node::rack).toList());
-    List<Overview.Node> all = directory.add(name, details).nodes();
+    // A name is used up once it is listed.
+    setup.check(Stream.concat(listed.stream().limit(added.id()), Stream.of(added)).toList());
+    List<Overview.Node> all = directory.add(name, detailsOf(added)).nodes();
     int id = all.stream().map(Overview.Node::name).toList().indexOf(name);
     ClusterSetup.Node made = setup.write(all.subList(0, id + 1));
+    setup.leftToDo(added).forEach(this::warn);
     ClusterFile.Node model = cluster.model();
     String config = made.config().toString();
     return new ClusterFile.Node(

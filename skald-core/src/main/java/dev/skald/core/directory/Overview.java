@@ -57,7 +57,15 @@ public record Overview(
       boolean passedOver,
       double share,
       double load,
-      String waitsFor) {}
+      String waitsFor) {
+    /** One that is about to be added. */
+    public static Node joining(
+        int id, String name, String peer, String http, String machine, String zone, String rack) {
+      return new Node(
+          id, name, peer, http, machine, zone, rack, "joining", false, 0, 0, false, false, 0, 0,
+          "");
+    }
+  }
 
   private static final Set<State> EMPTYING = Set.of(State.DRAINING, State.LEAVING, State.ABSENT);
 

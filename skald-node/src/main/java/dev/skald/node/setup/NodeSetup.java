@@ -3,6 +3,7 @@ package dev.skald.node.setup;
 import static java.nio.file.FileVisitOption.FOLLOW_LINKS;
 
 import dev.skald.core.directory.Overview;
+import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,13 @@ public final class NodeSetup {
   /** What belongs to one node alone. */
   private static final Set<String> OWN =
       Set.of("data", "peer", "http", "nodes", "app", KNOWN_NODES);
+
+  /** Likewise, in {@code [http]}. The files that it names are in {@link #files}. */
+  private static final Set<String> OWN_HTTP =
+      Set.of("listen", "tls", "tlsByProxy", "certificate", "key", "clientTokens", "adminTokens");
+
+  /** A file that the model names at {@code table.key}. A new node's copy is called {@code copy}. */
+  private record NamedFile(String table, String key, Path path, String copy) {}
 
   private final Path root;
   private final Path modelFolder;
@@ -79,6 +88,29 @@ public final class NodeSetup {
     }
   }
 
+  /** Refuses a node whose folder {@link #write} would refuse, before the directory lists it. */
+  public void check(List<Overview.Node> nodes) throws IOException {
+    NodeConfig.parse(
+        text(nodes), root.resolve(nodes.getLast().name()).resolve(ClusterSetup.CONFIG));
+  }
+
+  /** What the operator must still see to, before that node starts. */
+  public List<String> leftToDo(Overview.Node added) throws IOException {
+    List<String> notes = new ArrayList<>();
+    for (NamedFile file : files(added)) {
+      if (!Files.exists(file.path())) {
+        notes.add(
+            "%s needs the file of %s.%s, which is not on this machine"
+                .formatted(added.name(), file.table(), file.key()));
+      } else if (file.key().equals("certificate")) {
+        notes.add(
+            "%s serves the certificate %s. Replace it if clients know the node by another name"
+                .formatted(added.name(), file.path()));
+      }
+    }
+    return notes;
+  }
+
   /** Writes the folder of the last of {@code nodes}, which are the directory's up to that one. */
   public ClusterSetup.Node write(List<Overview.Node> nodes) throws IOException {
     Overview.Node added = nodes.getLast();
@@ -87,8 +119,11 @@ public final class NodeSetup {
     NodeConfig config = NodeConfig.parse(text, file);
     Folders.createPrivate(root.resolve(added.name()));
     // Afresh even after an interrupted run, since tokens may have been revoked meanwhile.
-    copyUnlessShared(model.http().clientTokens(), config.http().clientTokens());
-    copyUnlessShared(model.http().adminTokens(), config.http().adminTokens());
+    for (NamedFile named : files(added)) {
+      if (Files.exists(named.path()) && sharedAs(named.path()) == null) {
+        Secrets.write(file.resolveSibling(named.copy()), TextFiles.read(named.path()));
+      }
+    }
     if (!Files.exists(file)) {
       Files.writeString(config.peer().authority(), TextFiles.read(model.peer().authority()));
       Folders.sync(config.peer().authority());
@@ -128,10 +163,29 @@ public final class NodeSetup {
     }
   }
 
-  private void copyUnlessShared(Path tokens, Path to) throws IOException {
-    if (sharedAs(tokens) == null) {
-      Secrets.write(to, TextFiles.read(tokens));
+  /** The model's files that a new node needs too. It gets a certificate for peers of its own. */
+  private List<NamedFile> files(Overview.Node added) {
+    List<NamedFile> files = new ArrayList<>();
+    files.add(new NamedFile("http", "clientTokens", model.http().clientTokens(), "client.tokens"));
+    files.add(new NamedFile("http", "adminTokens", model.http().adminTokens(), "admin.tokens"));
+    NodeConfig.Identity tls = model.http().tls();
+    if (tls != null
+        && added.http().startsWith("https:")
+        && settings.path("http").has("certificate")
+        && !tls.certificate()
+            .normalize()
+            .equals(model.peer().identity().certificate().normalize())) {
+      files.add(new NamedFile("http", "certificate", tls.certificate(), "http.crt"));
+      files.add(new NamedFile("http", "key", tls.key(), "http.key"));
     }
+    BackupSettings backup = model.backup();
+    if (backup != null && backup.key() != null) {
+      files.add(new NamedFile("backup", "key", backup.key(), "backup.key"));
+    }
+    if (backup != null && backup.credentials() != null) {
+      files.add(new NamedFile("backup", "credentials", backup.credentials(), "backup.credentials"));
+    }
+    return files;
   }
 
   /** Where a file of the model's lies, if that is outside its folder, as in a secret store. */
@@ -147,31 +201,30 @@ public final class NodeSetup {
         .normalize();
   }
 
-  private ObjectNode httpSettings(Overview.Node added) throws IOException {
-    ObjectNode http = settings.objectNode();
-    settings.path("http").optional("maxConnections").ifPresent(n -> http.set("maxConnections", n));
-    Map<String, Path> files = new TreeMap<>();
-    files.put("clientTokens", model.http().clientTokens());
-    files.put("adminTokens", model.http().adminTokens());
-    NodeConfig.Identity tls = model.http().tls();
+  /** Has a new node's settings name its own copy of a file, or the one that all nodes share. */
+  private void name(NamedFile file, ObjectNode table, String node) throws IOException {
+    if (!Files.exists(file.path())) {
+      // It lies only on the nodes' own machines.
+      settings.path(file.table()).optional(file.key()).ifPresent(as -> table.set(file.key(), as));
+      return;
+    }
+    Path shared = sharedAs(file.path());
+    Path cluster = root.toAbsolutePath().normalize();
+    if (shared != null) {
+      // A file of the cluster's folder must move with that folder.
+      Path path = shared.startsWith(cluster) ? cluster.resolve(node).relativize(shared) : shared;
+      table.put(file.key(), path.toString());
+    } else if (!file.copy().endsWith(".tokens")) { // Those have their default names.
+      table.put(file.key(), file.copy());
+    }
+  }
+
+  private ObjectNode httpSettings(Overview.Node added) {
+    ObjectNode http = settings.deepCopy().withObjectProperty("http").remove(OWN_HTTP);
     if (added.http().startsWith("https:")) {
       http.put("tls", true);
-      if (tls != null && sharedAs(tls.certificate()) != null && sharedAs(tls.key()) != null) {
-        files.put("certificate", tls.certificate());
-        files.put("key", tls.key());
-      }
     } else if (byProxy()) {
       http.put("tlsByProxy", true);
-    }
-    for (Map.Entry<String, Path> file : files.entrySet()) {
-      Path shared = sharedAs(file.getValue());
-      if (shared != null) {
-        // A file of the cluster's folder must move with that folder.
-        Path cluster = root.toAbsolutePath().normalize();
-        Path path =
-            shared.startsWith(cluster) ? cluster.resolve(added.name()).relativize(shared) : shared;
-        http.put(file.getKey(), path.toString());
-      }
     }
     return http;
   }
@@ -184,9 +237,13 @@ public final class NodeSetup {
     Overview.Node added = nodes.getLast();
     ObjectNode top = settings.deepCopy().remove(OWN);
     top.put("node", added.name()).put("founders", model.founders());
+    ObjectNode http = httpSettings(added);
+    for (NamedFile file : files(added)) {
+      ObjectNode table = file.table().equals("http") ? http : top.withObjectProperty(file.table());
+      name(file, table, added.name());
+    }
     StringBuilder text = new StringBuilder(ClusterSetup.HEADING);
     text.append(TomlMapper.shared().writeValueAsString(top));
-    ObjectNode http = httpSettings(added);
     if (!http.isEmpty()) {
       text.append("\n[http]\n").append(TomlMapper.shared().writeValueAsString(http));
     }
