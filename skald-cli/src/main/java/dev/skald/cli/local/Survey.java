@@ -80,8 +80,10 @@ public record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
         view.path("shards")
             .valueStream()
             .allMatch(s -> !s.at("/nodes/0").equals(self) || s.path("leader").equals(self));
-    // Leaders with a newer build keep an outdated node's shards from it.
-    return leads || view.path("outdated").asBoolean(false) ? Condition.LEADING : Condition.STEADY;
+    // Leaders with a newer build keep an outdated node's shards from it, and a slow one claims
+    // none.
+    boolean excused = view.path("outdated").asBoolean(false) || view.path("slow").asBoolean(false);
+    return leads || excused ? Condition.LEADING : Condition.STEADY;
   }
 
   public Node node(String name) {

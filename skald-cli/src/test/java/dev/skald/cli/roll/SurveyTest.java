@@ -16,21 +16,28 @@ class SurveyTest {
     return Json.tree(text.replace('\'', '"').getBytes(UTF_8));
   }
 
-  private static Survey withItsShardLedElsewhere(boolean outdated) {
+  private static Survey withItsShardLedElsewhere(String flag) {
     String view =
         """
-        {'nodes': [{'name': 'n1', 'node': 0, 'reachable': true, 'steady': true, 'outdated': %s,
+        {'nodes': [{'name': 'n1', 'node': 0, 'reachable': true, 'steady': true, '%s': true,
                     'shards': [{'nodes': [0, 1, 2], 'leader': 1}]}]}
         """
-            .formatted(outdated);
+            .formatted(flag);
     return Survey.of(json(view), json("{}"));
   }
 
   @Test
   void aRollWaitsForANodeToLeadItsShardsUnlessTheyAreKeptFromIt() {
-    assertThat(withItsShardLedElsewhere(false).describe("n1"))
+    assertThat(withItsShardLedElsewhere("healthy").describe("n1"))
         .isEqualTo("n1 does not lead all its shards");
-    assertThat(withItsShardLedElsewhere(true).node("n1").condition()).isEqualTo(Condition.LEADING);
+    assertThat(withItsShardLedElsewhere("outdated").node("n1").condition())
+        .isEqualTo(Condition.LEADING);
+  }
+
+  @Test
+  void aRollDoesNotWaitForASlowNodeToLead() {
+    assertThat(withItsShardLedElsewhere("slow").node("n1").condition())
+        .isEqualTo(Condition.LEADING);
   }
 
   @Test
