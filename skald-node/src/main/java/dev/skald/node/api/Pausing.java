@@ -25,12 +25,18 @@ final class Pausing {
   }
 
   Answer answer(List<Response> responses) {
+    // A refusal says that nothing has changed, so every shard must have given it.
+    if (responses.stream().allMatch(Pausing::refuses)) {
+      return Answer.of(responses.getFirst());
+    } else if (responses.stream().anyMatch(Pausing::refuses)) {
+      return Answer.problem(
+          503,
+          "Some nodes lack that handler, and it may be paused on the others' shards; repeat the"
+              + " request once the deploy has ended, or resume it");
+    }
     Map<String, ObjectNode> paused = new TreeMap<>();
     for (int i = 0; i < responses.size(); i++) {
       Response response = responses.get(i);
-      if (response.code() == ResultCode.NOT_FOUND || response.code() == ResultCode.INVALID) {
-        return Answer.of(response);
-      }
       JsonNode part = Json.tree(response.body());
       // A shard that ends early has split, and its upper half was not asked.
       if (response.code() != ResultCode.OK || part.path("end").asInt() != shards.get(i).end()) {
@@ -45,5 +51,9 @@ final class Pausing {
     ObjectNode page = Json.mapper().createObjectNode();
     paused.values().forEach(page.putArray("paused")::add);
     return Answer.json(page);
+  }
+
+  private static boolean refuses(Response response) {
+    return response.code() == ResultCode.NOT_FOUND || response.code() == ResultCode.INVALID;
   }
 }

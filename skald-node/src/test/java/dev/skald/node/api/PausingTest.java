@@ -37,6 +37,18 @@ class PausingTest {
         .isEqualTo(503);
   }
 
+  @Test
+  void aPauseIsRefusedOnlyIfNoShardCanHaveTakenIt() {
+    Response unknown = Response.problem(ResultCode.NOT_FOUND, "there is no handler");
+    Response silent = Response.problem(ResultCode.UNKNOWN, "no leader");
+
+    assertThat(pausing.answer(List.of(unknown, unknown)).status()).isEqualTo(404);
+    assertThat(pausing.answer(List.of(unknown, silent)).status()).isEqualTo(503);
+    assertThat(pausing.answer(List.of(unknown, pausedUpTo(Topology.HASHES))).status())
+        .isEqualTo(503);
+    assertThat(pausing.answer(List.of(pausedUpTo(middle), unknown)).status()).isEqualTo(503);
+  }
+
   private static Response pausedUpTo(int end) {
     String json = "{\"paused\":[{\"type\":\"pest\",\"handler\":\"breed\"}],\"end\":" + end + "}";
     return Response.ok(json.getBytes(UTF_8));
