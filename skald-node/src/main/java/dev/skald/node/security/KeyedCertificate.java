@@ -38,9 +38,16 @@ record KeyedCertificate(List<X509Certificate> chain, PrivateKey key) {
       throw new CertificateException("it is not a PEM certificate");
     }
     String text = TextFiles.readSecret(files.key());
-    List<byte[]> keys = blocks("PRIVATE KEY", text);
-    for (byte[] der : keys.isEmpty() ? List.of(Traditional.toPkcs8(text)) : keys) {
-      PrivateKey key = ifMatching(der, chain.getFirst().getPublicKey());
+    PublicKey certified = chain.getFirst().getPublicKey();
+    // Some tools write PKCS#8 under the labels of OpenSSL's traditional forms.
+    for (byte[] der : blocks("(?:RSA |EC )?PRIVATE KEY", text)) {
+      PrivateKey key = ifMatching(der, certified);
+      if (key != null) {
+        return new KeyedCertificate(chain, key);
+      }
+    }
+    if (blocks("PRIVATE KEY", text).isEmpty()) {
+      PrivateKey key = ifMatching(Traditional.toPkcs8(text), certified);
       if (key != null) {
         return new KeyedCertificate(chain, key);
       }

@@ -1,0 +1,24 @@
+package dev.skald.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.ClusterSetup;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyedCertificateTest {
+  @Test
+  void aPkcs8KeyIsReadUnderATraditionalLabel(@TempDir Path dir) throws Exception {
+    Path config = ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config();
+    NodeConfig.Identity files = NodeConfig.load(config).peer().identity();
+    PrivateKey key = KeyedCertificate.read(files).key();
+
+    Files.writeString(files.key(), Files.readString(files.key()).replace("PRIVATE", "EC PRIVATE"));
+
+    assertThat(KeyedCertificate.read(files).key()).isEqualTo(key);
+  }
+}
