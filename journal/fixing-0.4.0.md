@@ -19,6 +19,14 @@ Of later finds, `guard-misses-cut-between-followers`, `refused-pause-takes-effec
 
 [A drill](recovery-drill.diff) that takes the whole test application through a restore is unfinished. It fails on 0.4.0 at seeds 89 and 103. Five other seeds passed with the fixes, but two sweeps timed out, for no cause that we found.
 
+## What the fixes cost
+
+The highest rate of checkouts a second, on one machine of 32 cores, in runs that alternated with 0.4.0:
+
+| commit | its runs | µs of CPU each | 0.4.0's runs | µs each |
+| --- | --- | --- | --- | --- |
+| de5ceff7 | 45,367 three times | 201 to 202 | 47,376; 49,474; 47,376 | 187 to 197 |
+
 ## Fixes bred bugs
 
 Fresh testers found regressions in every area whose fixes they tried, within about 25 minutes each. The suite had caught none of them. Nearly all were of two kinds.
