@@ -10,6 +10,6 @@
 
 **Cost.** A write of such a record runs its constructor once or twice more for each such component.
 
-**Still open.** For a class with neither `equals` nor `toString`, a value that is derived only when it is null is refused, and data that the constructor copies passes for derived, and is lost as in 0.4.0. So is a difference that `toString` hides, in a class with no `equals`.
+**Still open.** For a class with neither `equals` nor `toString`, a value that is derived only when it is null is refused. Data that the constructor copies [passed for derived](copied-ignored-component-is-lost.md).
 
 **Test.** `ValueCodecTest.aDerivedComponentNeedsNoEquals` and `aFreshDefaultDoesNotPassForADerivedComponent`.

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 record IgnoredComponent(Struct struct, Field field, MethodHandle make) {
   /**
    * Whether it is not lost when {@code record} is read as {@code back}. A comparison can show a
-   * loss only if two reads pass it. Where none can, the constructor must replace what it is given.
+   * loss only if two reads pass it. Where none can, the constructor must replace what it is given,
+   * and keep no trace of it.
    */
   boolean same(Object record, Object back) {
     Object written = valueIn(record);
@@ -24,8 +25,10 @@ record IgnoredComponent(Struct struct, Field field, MethodHandle make) {
     if (Objects.deepEquals(written, read)) {
       return true;
     }
+    // Made between the two reads, so that a clock on which those agree shows no difference.
+    Object kept = remade(back, written);
     Object readAgain = remade(back, blankOf(field));
-    if (Objects.deepEquals(read, readAgain)) {
+    if (Objects.deepEquals(read, readAgain) || Traces.found(kept, read, readAgain)) {
       return false;
     }
     String text = textOf(read);

@@ -20,7 +20,6 @@ import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
-import dev.skald.testsupport.OpenBug;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -414,12 +413,48 @@ class ValueCodecTest {
         tally = new Cents(tally == null ? 0 : tally.cents);
       }
     }
-    Till till = new Till(new Cents(5));
 
-    OpenBug.expect(
-        "A copy that has neither equals nor toString looks like a derived value",
-        () -> assertRefused(till, "\"tally\""),
-        () -> assertThat(roundTrip(till).tally.cents).isZero());
+    assertRefused(new Till(new Cents(5)), "\"tally\"");
+    assertThat(roundTrip(new Till(new Cents(0))).tally.cents).isZero();
+  }
+
+  private static final class Tally {
+    final Object lock = new Object();
+    final Tally self = this;
+    final List<Cents> entries = new ArrayList<>();
+
+    @Override
+    public String toString() {
+      return "a tally";
+    }
+  }
+
+  @Test
+  void dataThatItsTextHidesIsRefused() {
+    record Till(@JsonIgnore Tally tally) {
+      Till {
+        tally = tally == null ? new Tally() : tally;
+      }
+    }
+    Till till = new Till(null);
+    assertThat(roundTrip(till).tally.self.lock).isNotNull();
+
+    till.tally.entries.add(new Cents(5));
+
+    assertRefused(till, "\"tally\"");
+  }
+
+  @Test
+  void aDerivedComponentMayChangeWithUse() {
+    record Till(long cents, @JsonIgnore Tally memo) {
+      Till {
+        memo = new Tally();
+      }
+    }
+    Till till = new Till(5, null);
+    till.memo.entries.add(new Cents(5));
+
+    assertThat(roundTrip(till).cents).isEqualTo(5);
   }
 
   @Test
