@@ -8,6 +8,6 @@
 
 **What failed.** I first had every other record spelt as its JSON, even one that Jackson can make from a string. A second tester showed that clients who send such a key as `A:12` then got 400 (`key-with-parser-is-refused`), so that is undone. `odd-values-come-back` then showed a sealed variant of one string spelt as its tag. I blamed my own change, and undoing that did nothing: the first fix had taken the first field of its JSON. Such a key is now its whole JSON.
 
-**Still open.** A record whose `toString()` its creator from a string does not undo is misread by the Java client: `key-with-creator-is-misread` and `key-with-own-text-is-lost`. Three guesses at the spelling have now failed. The next design should read each key back as it is written, and refuse if it differs. The same goes for one whose `toString()` is declared `final`, beside a reader on the field.
+The guess was [later replaced](key-with-creator-is-misread.md).
 
 **Test.** `CompositeKeysTest`.

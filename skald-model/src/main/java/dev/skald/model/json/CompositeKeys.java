@@ -1,126 +1,93 @@
 package dev.skald.model.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonKey;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.lang.reflect.Executable;
-import java.lang.reflect.Modifier;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.NopAnnotationIntrospector;
 import tools.jackson.databind.module.SimpleKeyDeserializers;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 
 /**
- * Spells a map's key that is a record or a container as the text of its JSON. Jackson would use
- * {@code toString()}, which it can't read, and which two keys may share. A record of one string is
- * spelt as that string, which is how Jackson reads it. One that declares a {@code toString()} is
- * left to Jackson.
+ * Lets records and containers be a map's keys, through {@link KeyWriter} and {@link KeyForm}.
+ * Jackson would write their {@code toString()}, which it may misread, and which two keys may share.
  */
-final class CompositeKeys {
-  private CompositeKeys() {}
+final class CompositeKeys extends SimpleModule {
+  private static final long serialVersionUID = 1;
+
+  private CompositeKeys() {
+    super("keys");
+  }
 
   static SimpleModule module() {
-    SimpleModule module = new SimpleModule("keys").setSerializerModifier(new Writers());
+    SimpleModule module = new CompositeKeys().setSerializerModifier(new Writers());
     module.setKeyDeserializers(new Readers());
     return module;
   }
 
-  private static boolean isOneString(Class<?> type) {
-    return type.isRecord()
-        && type.getRecordComponents().length == 1
-        && type.getRecordComponents()[0].getType() == String.class
-        && !spellsItself(type)
-        && !Annotations.customize(type);
-  }
-
-  private static boolean isComposite(JavaType type) {
-    Class<?> raw = type.getRawClass();
-    if (type.isContainerType() || type.isReferenceType()) {
-      return raw != byte[].class;
-    }
-    boolean choice =
-        raw.isInterface() && (raw.isSealed() || raw.isAnnotationPresent(JsonSubTypes.class));
-    return (raw.isRecord() || choice)
-        && !isMadeFromText(raw)
-        && !spellsItself(raw)
-        && !declaresKeyForm(raw);
-  }
-
-  /** Whether it has one of the creators by which Jackson reads a key. */
-  private static boolean isMadeFromText(Class<?> type) {
-    return Stream.<Executable>concat(
-            Stream.of(type.getDeclaredConstructors()),
-            Stream.of(type.getDeclaredMethods())
-                .filter(
-                    method ->
-                        List.of("valueOf", "fromString").contains(method.getName())
-                            || method.isAnnotationPresent(JsonCreator.class)))
-        .anyMatch(creator -> List.of(creator.getParameterTypes()).equals(List.of(String.class)));
-  }
-
-  /** The compiler's own is final. */
-  private static boolean spellsItself(Class<?> type) {
-    return Stream.of(type.getDeclaredMethods())
-        .anyMatch(
-            method ->
-                method.getName().equals("toString")
-                    && method.getParameterCount() == 0
-                    && !Modifier.isFinal(method.getModifiers()));
-  }
-
-  private static boolean declaresKeyForm(Class<?> type) {
-    return Annotations.elements(type)
-        .flatMap(Annotations::on)
-        .anyMatch(
-            annotation ->
-                switch (annotation) {
-                  case JsonSerialize write -> write.keyUsing() != ValueSerializer.None.class;
-                  case JsonDeserialize read -> read.keyUsing() != KeyDeserializer.None.class;
-                  default -> annotation instanceof JsonKey || annotation instanceof JsonValue;
-                });
+  @Override
+  public void setupModule(SetupContext context) {
+    super.setupModule(context);
+    context.insertAnnotationIntrospector(new FieldWriters());
   }
 
   private static final class Writers extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
 
     @Override
+    @SuppressWarnings("unchecked") // It is given only keys of its type.
     public ValueSerializer<?> modifyKeySerializer(
         SerializationConfig config,
         JavaType type,
         BeanDescription.Supplier bean,
         ValueSerializer<?> standard) {
-      boolean oneString = isOneString(type.getRawClass());
-      if (!oneString && !isComposite(type)) {
+      if (!KeyWriter.isChecked(type)) {
         return standard;
       }
-      ClientJson<Object> form = ClientJson.of(type);
+      boolean declared = !KeyForm.isComposite(type) || KeyForm.declaresText(type.getRawClass());
+      return new KeyWriter(type, (ValueSerializer<Object>) standard, declared, null);
+    }
+  }
+
+  /** Jackson does not offer a modifier the writer of keys that a field names. */
+  private static final class FieldWriters extends NopAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public @Nullable Object findKeySerializer(MapperConfig<?> config, Annotated annotated) {
+      JsonSerialize write = annotated.getAnnotation(JsonSerialize.class);
+      if (!(annotated instanceof AnnotatedMember)
+          || write == null
+          || write.keyUsing() == ValueSerializer.None.class
+          || !annotated.getType().isMapLikeType()) {
+        return null;
+      }
       return new ValueSerializer<Object>() {
         @Override
+        public KeyWriter createContextual(
+            SerializationContext context, @Nullable BeanProperty field) {
+          ValueSerializer<Object> own =
+              context.handleSecondaryContextualization(
+                  context.serializerInstance(annotated, write.keyUsing()), field);
+          return new KeyWriter(annotated.getType().getKeyType(), own, true, field);
+        }
+
+        @Override
         public void serialize(Object key, JsonGenerator out, SerializationContext context) {
-          byte[] json = form.write(key);
-          JsonNode fields = oneString ? Json.tree(json) : null; // A variant also has its tag.
-          out.writeName(
-              fields != null && fields.size() == 1
-                  ? fields.iterator().next().asString()
-                  : new String(json, UTF_8));
+          createContextual(context, null).serialize(key, out, context);
         }
       };
     }
@@ -132,12 +99,17 @@ final class CompositeKeys {
     @Override
     public @Nullable KeyDeserializer findKeyDeserializer(
         JavaType type, DeserializationConfig config, BeanDescription.Supplier bean) {
-      if (!isComposite(type)) {
+      if (!KeyForm.isComposite(type)) {
         return null;
       }
+      KeyForm form = KeyForm.of(type, null);
+      KeyDeserializer own = form.parser();
       return new KeyDeserializer() {
         @Override
         public Object deserializeKey(String text, DeserializationContext context) {
+          if (own != null && !form.readsAsJson(text)) {
+            return own.deserializeKey(text, context);
+          }
           try (JsonParser parser = context.tokenStreamFactory().createParser(context, text)) {
             Object key = parser.nextToken() == null ? null : context.readValue(parser, type);
             if (key == null || parser.nextToken() != null) {

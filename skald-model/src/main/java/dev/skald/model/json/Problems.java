@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.InputCoercionException;
@@ -55,6 +56,11 @@ final class Problems {
       super(parser, text);
       this.wholeSentence = wholeSentence;
     }
+
+    Worded(JsonGenerator out, String text) {
+      super(out, text);
+      wholeSentence = false;
+    }
   }
 
   private Problems() {}
@@ -62,6 +68,11 @@ final class Problems {
   /** {@code predicate} ends a sentence that starts with the field's name. */
   static JacksonException field(JsonParser parser, String predicate) {
     return new Worded(parser, predicate, false);
+  }
+
+  /** As {@link #field}, for a value that is being written. */
+  static JacksonException unwritable(JsonGenerator out, String predicate) {
+    return new Worded(out, predicate);
   }
 
   /** A constructor threw. */
@@ -76,7 +87,10 @@ final class Problems {
 
   static BadJsonException writing(JacksonException e) {
     String subject = e.getPath().isEmpty() ? "The value" : subject(e);
-    return new BadJsonException(subject + " can't be written as JSON");
+    return new BadJsonException(
+        subject
+            + " "
+            + (e instanceof Worded ? e.getOriginalMessage() : "can't be written as JSON"));
   }
 
   private static String describe(JacksonException e) {

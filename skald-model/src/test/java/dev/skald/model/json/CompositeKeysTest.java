@@ -1,12 +1,23 @@
 package dev.skald.model.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonKey;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 class CompositeKeysTest {
   record Seat(String row, String place) {
@@ -51,5 +62,122 @@ class CompositeKeysTest {
     ClientJson<Hall> form = ClientJson.of(Hall.class);
 
     assertThat(form.read(form.write(hall))).isEqualTo(hall);
+  }
+
+  record Account(String owner, String currency) {
+    @Override
+    public String toString() {
+      return owner;
+    }
+  }
+
+  record Party(String code, int persons) {
+    Party(String code) {
+      this(code, 1);
+    }
+  }
+
+  record Name(String text) {
+    @JsonCreator
+    Name {}
+
+    @Override
+    public String toString() {
+      return "Dear " + text;
+    }
+  }
+
+  record Path(String folder, String file) {
+    @JsonCreator
+    static Path valueOf(String text) {
+      String[] parts = text.split(":", 2);
+      return new Path(parts[0], parts[1]);
+    }
+
+    @Override
+    public String toString() {
+      return folder + ":" + file;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Tagged {}
+
+  record Gift(String code) implements Tagged {}
+
+  record Counts<K>(Map<K, Integer> counts) {}
+
+  @Test
+  void aTextThatNothingParsesIsNotUsed() {
+    assertThat(texts(Account.class, new Account("ann", "EUR"), new Account("ann", "USD")))
+        .containsExactly("{'owner':'ann','currency':'EUR'}", "{'owner':'ann','currency':'USD'}");
+  }
+
+  @Test
+  void aTextIsUsedOnlyIfItParsesBack() {
+    assertThat(texts(Party.class, new Party("t", 3))).containsExactly("{'code':'t','persons':3}");
+    assertThat(
+            texts(Path.class, new Path("a", "b:c"), new Path("a:b", "c"), new Path("{\"a\"", "1}")))
+        .startsWith("a:b:c", "{'folder':'a:b','file':'c'}");
+  }
+
+  @Test
+  void aRecordOfOneStringIsThatStringUnlessItHasATag() {
+    assertThat(texts(Name.class, new Name("ann"), new Name("{\"text\":\"ann\"}"), new Name("")))
+        .containsExactly("ann", "{'text':'ann'}", "");
+    assertThat(texts(Gift.class, new Gift("g"))).containsExactly("{'@type':'Gift','code':'g'}");
+    assertThat(texts(Tagged.class, new Gift("g"))).containsExactly("{'@type':'Gift','code':'g'}");
+  }
+
+  record Shown(@JsonKey String code, int size) {}
+
+  record Misread(@JsonKey String code, int size) {
+    Misread(String code) {
+      this(code, 1);
+    }
+  }
+
+  static class Initial extends ValueSerializer<Object> {
+    @Override
+    public void serialize(Object key, JsonGenerator out, SerializationContext context) {
+      out.writeName(key.toString().substring(0, 1));
+    }
+  }
+
+  record Initials(@JsonSerialize(keyUsing = Initial.class) Map<String, Integer> counts) {}
+
+  @Test
+  void aDeclaredTextStandsUnlessItCollidesOrIsMisread() {
+    Map<Shown, Integer> one = Map.of(new Shown("a", 1), 1);
+    assertThat(Json.writeAnswer(List.of(one, one))).asString().isEqualTo("[{\"a\":1},{\"a\":1}]");
+    assertThat(Json.writeAnswer(new Initials(Map.of("ann", 1)))).asString().contains("{\"a\":1}");
+
+    assertRefused(Map.of(new Shown("a", 1), 1, new Shown("a", 2), 2), "the same text");
+    assertRefused(new Initials(Map.of("ann", 1, "ada", 2)), "\"counts", "the same text");
+    assertRefused(Map.of(new Misread("a", 2), 1), "would not be read back");
+    assertRefused(new Hall(Map.of(new Seat("AA", "1"), 1), Map.of(), Map.of()), "\"seats");
+  }
+
+  private static void assertRefused(Object value, String... words) {
+    assertThatThrownBy(() -> Json.writeAnswer(value)).hasMessageContainingAll(words);
+    assertThatThrownBy(() -> Json.writeRequest(value)).hasMessageContainingAll(words);
+  }
+
+  /** The texts of keys, once both a node and a client have read them back. */
+  private static List<String> texts(Class<?> keyType, Object... keys) {
+    Counts<Object> value = new Counts<>(new LinkedHashMap<>());
+    for (Object key : keys) {
+      value.counts.put(key, value.counts.size());
+    }
+    JavaType type = Json.mapper().getTypeFactory().constructParametricType(Counts.class, keyType);
+    ClientJson<Object> form = ClientJson.of(type);
+    byte[] json = form.write(value);
+
+    assertThat(form.read(json)).isEqualTo(value);
+    assertThat(form.read(Json.writeRequest(value))).isEqualTo(value);
+    assertThat(AnswerJson.<Object>value(Json.tree(json), type)).isEqualTo(value);
+    return Json.tree(json).get("counts").propertyNames().stream()
+        .map(text -> text.replace('"', '\''))
+        .toList();
   }
 }

@@ -1,0 +1,131 @@
+package dev.skald.model.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * Writes a map's key as a text that its {@link KeyForm} reads back as that key. It fails if there
+ * is none, or if another key of the map has had the same text.
+ */
+final class KeyWriter extends ValueSerializer<Object> {
+  /** The texts so far of the map that the generator is in. */
+  private record Texts(Set<String> met) {}
+
+  private final JavaType type;
+
+  /** Writes what annotations declare, or else {@code toString()}. */
+  private final ValueSerializer<Object> standard;
+
+  /** A declared text is never replaced, since it may be there to hide something. */
+  private final boolean declared;
+
+  private final boolean oneString;
+  private final KeyForm form;
+  private final ClientJson<Object> json;
+
+  KeyWriter(
+      JavaType type,
+      ValueSerializer<Object> standard,
+      boolean declared,
+      @Nullable BeanProperty field) {
+    this.type = type;
+    this.standard = standard;
+    this.declared = declared;
+    oneString = KeyForm.isOneString(type.getRawClass());
+    form = isChecked(type) ? KeyForm.of(type, field) : new KeyForm(null, true);
+    json = ClientJson.of(type);
+  }
+
+  /** False for enums and the JDK's single values, which Jackson reads as it writes them. */
+  static boolean isChecked(JavaType type) {
+    return KeyForm.isComposite(type)
+        || !(type.isEnumType() || Annotations.isJdk(type.getRawClass()));
+  }
+
+  @Override
+  public ValueSerializer<?> createContextual(
+      SerializationContext context, @Nullable BeanProperty field) {
+    return new KeyWriter(
+        type, context.handleSecondaryContextualization(standard, field), declared, field);
+  }
+
+  @Override
+  public void serialize(Object key, JsonGenerator out, SerializationContext context) {
+    String text = declared ? declaredText(key, context) : chosenText(key, context);
+    if (text == null) {
+      throw Problems.unwritable(
+          out,
+          "has a key that would not be read back as it is. Make its text and its reader agree");
+    }
+    Texts texts = out.currentValue() instanceof Texts known ? known : new Texts(new HashSet<>());
+    out.assignCurrentValue(texts);
+    if (!texts.met.add(text)) {
+      throw Problems.unwritable(out, "has two keys that are written as the same text");
+    }
+    out.writeName(text);
+  }
+
+  /** A text that nothing parses is only shown, and can't be misread. */
+  private @Nullable String declaredText(Object key, SerializationContext context) {
+    String text = standardText(key, context);
+    return parsesBack(text, key) || form.parse(text) == null ? text : null;
+  }
+
+  private @Nullable String chosenText(Object key, SerializationContext context) {
+    if (form.parser() == null) {
+      return new String(json.write(key), UTF_8);
+    }
+    String own = standardText(key, context);
+    // This only orders the tries: a lenient parser may accept what the compiler's toString gives.
+    boolean generated = own.startsWith(key.getClass().getSimpleName() + "[");
+    if (!generated && parsesBack(own, key)) {
+      return own;
+    }
+    String plain = plainText(key);
+    if (form.readsAsJson(plain) || parsesBack(plain, key)) {
+      return plain;
+    }
+    return generated && parsesBack(own, key) ? own : null;
+  }
+
+  private String plainText(Object key) {
+    if (!oneString) {
+      return new String(json.write(key), UTF_8);
+    }
+    JsonNode shown = JsonMappers.TO_CLIENTS.valueToTree(key);
+    return (shown.size() == 1 ? shown.iterator().next() : shown).asString("");
+  }
+
+  /** Keys of a class without {@code equals} are compared by their JSON. */
+  private boolean parsesBack(String text, Object key) {
+    Object read = form.parse(text);
+    return read != null
+        && (key.equals(read)
+            || (key.getClass().isInstance(read)
+                && !read.equals(form.parse(text))
+                && Arrays.equals(json.write(key), json.write(read))));
+  }
+
+  private String standardText(Object key, SerializationContext context) {
+    try (TokenBuffer buffer = context.bufferForValueConversion()) {
+      buffer.writeStartObject();
+      standard.serialize(key, buffer, context);
+      try (JsonParser written = buffer.asParser()) {
+        written.nextToken();
+        return written.nextName();
+      }
+    }
+  }
+}
