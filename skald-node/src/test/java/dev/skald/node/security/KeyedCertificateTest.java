@@ -17,7 +17,7 @@ class KeyedCertificateTest {
     NodeConfig.Identity files = NodeConfig.load(config).peer().identity();
     PrivateKey key = KeyedCertificate.read(files).key();
 
-    Files.writeString(files.key(), Files.readString(files.key()).replace("PRIVATE", "EC PRIVATE"));
+    Files.writeString(files.key(), Files.readString(files.key()).replace("PRIVATE", "RSA PRIVATE"));
 
     assertThat(KeyedCertificate.read(files).key()).isEqualTo(key);
   }
