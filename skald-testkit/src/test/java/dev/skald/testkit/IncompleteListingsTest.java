@@ -96,9 +96,6 @@ class IncompleteListingsTest {
     sim.advance(Duration.ofMinutes(1));
 
     String entry = sim.refusedMessages().getFirst();
-    OpenBug.expect(
-        "erasure cuts a sender's key at its first colon and space",
-        () -> assertThat(entry).contains("desk/sales: ada: it was refused"),
-        () -> assertThat(entry).contains("desk/sales: it was refused"));
+    assertThat(entry).contains("desk/sales: ada: it was refused").doesNotContain("closed");
   }
 }

@@ -161,7 +161,8 @@ public final class RefusedMessages {
   private void eraseOne(Address receiver, String id) {
     StalledWork.Item item =
         requireNonNull(context.stalledWork.find(receiver, StalledWork.Kind.REFUSED, id));
-    String what = item.reason().substring(0, item.reason().indexOf(": "));
+    Row.Raw stored = requireNonNull(context.rows.get(key(receiver, id), Row.Raw::read));
+    String what = whatOf(item.reason(), Envelope.read(new Input(stored.bytes())));
     context.rows.delete(key(receiver, id));
     context.stalledWork.report(
         receiver,
@@ -170,6 +171,21 @@ public final class RefusedMessages {
         what + ": it was refused, and has been erased with its receiver",
         item.failures(),
         Bytes.EMPTY);
+  }
+
+  /** The start of an entry, as {@link #keep} was given it. A sender's key may hold any text. */
+  private static String whatOf(String entry, Envelope message) {
+    String sender =
+        switch (message) {
+          case Envelope.Event event -> " from " + event.from();
+          case Envelope.Signal signal -> " from " + signal.from();
+          case Envelope.Cancel cancel -> " from " + cancel.from();
+          case Envelope.Start start -> " from " + start.from();
+          default -> "";
+        };
+    int named = entry.indexOf(sender);
+    int colon = entry.indexOf(": ");
+    return entry.substring(0, named > 0 && named < colon ? named + sender.length() : colon);
   }
 
   private static Key key(Address receiver, String id) {
