@@ -3,6 +3,7 @@ package dev.skald.core.state;
 import dev.skald.core.port.Store;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Output;
+import java.util.List;
 
 /** Every kind of row, by the first byte of its key. These numbers are part of the stored format. */
 public enum Table {
@@ -105,6 +106,9 @@ public enum Table {
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;
+
+  /** The queues whose rows that are due at time 0 stand for deleted data that is still stored. */
+  public static final List<Table> REMOVALS = List.of(PURGE, REDACTION, REFUSAL_ERASURE);
 
   private final int id;
 

@@ -2,6 +2,7 @@ package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Sweep;
+import dev.skald.core.state.Table;
 import dev.skald.node.storage.rocks.Database;
 import dev.skald.node.storage.rocks.Expiry;
 import dev.skald.node.storage.rocks.ExpiryWindow;
@@ -91,6 +92,24 @@ final class Compactor {
     boolean[] swept = {false};
     run(database.rows, () -> swept[0] = database.rows.get(Sweep.KEY.bytes()) == null);
     return !swept[0];
+  }
+
+  /** Whether a deletion or a purge has left rows that the leader has still to remove. */
+  boolean hasRemovalsQueued(Database database) {
+    for (Table queue : Table.REMOVALS) {
+      byte[] from = queue.key().i64(0).toBytes();
+      byte[] to = queue.key().i64(1).toBytes();
+      boolean[] found = {false};
+      Store.RowVisitor first =
+          (key, value) -> {
+            found[0] = true;
+            return false;
+          };
+      if (!run(database.rows, () -> database.rows.scan(from, to, false, first)) || found[0]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

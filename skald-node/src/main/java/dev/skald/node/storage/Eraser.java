@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -52,6 +53,12 @@ final class Eraser {
    * segments that it had closed, which the log does not remember.
    */
   private boolean inherited = true;
+
+  /** For each store with removals queued, a time that all their deletions came after. */
+  private final Map<RocksStore, Long> backlogs = new HashMap<>();
+
+  /** The stores held every deletion before this time when they were last searched for backlogs. */
+  private long lookedAt;
 
   /** How far the log and the open stores have been erased. */
   private long reached;
@@ -114,6 +121,7 @@ final class Eraser {
     boolean complete = await(() -> log.erase(due), deadline);
     boolean wasSweeping = sweeping;
     sweeping = stores.stream().anyMatch(store -> store.upkeep.holdsOtherHalf());
+    noteBacklogs();
     complete &= eraseStores();
     if (!threads.pause(0)) {
       return;
@@ -124,14 +132,21 @@ final class Eraser {
       reached =
           stores.stream()
               .mapToLong(store -> store.upkeep.oldestKeptUntil())
-              .reduce(before.time(), Math::min);
+              .reduce(backlogs.values().stream().reduce(before.time(), Math::min), Math::min);
     }
+    lookedAt = complete && !inherited ? before.time() : lookedAt;
     inherited = false;
     erasedBefore =
         strayFrom == 0 ? Math.min(reached, NOTHING_ERASED) : Math.min(reached, strayFrom);
     if (!complete || (sweeping && wasSweeping) || System.currentTimeMillis() - began > period) {
       LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");
     }
+  }
+
+  private void noteBacklogs() {
+    List<RocksStore> behind = stores.stream().filter(s -> s.upkeep.hasRemovalsQueued()).toList();
+    backlogs.keySet().retainAll(behind);
+    behind.forEach(store -> backlogs.putIfAbsent(store, lookedAt));
   }
 
   private boolean eraseStores() {

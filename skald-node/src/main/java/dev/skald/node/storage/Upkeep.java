@@ -132,6 +132,12 @@ final class Upkeep {
     return database == null ? !live.isEmpty() : compactor.holdsOtherHalf(database);
   }
 
+  /** See {@link Compactor#hasRemovalsQueued}. */
+  boolean hasRemovalsQueued() {
+    Database database = live.current();
+    return database == null ? !live.isEmpty() : compactor.hasRemovalsQueued(database);
+  }
+
   /** Takes every replaced or deleted row out of the files, on this thread. Says if it could. */
   boolean erase() {
     Database database = live.current();

@@ -9,6 +9,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Sweep;
+import dev.skald.core.state.Table;
 import dev.skald.model.wire.Output;
 import dev.skald.node.storage.folder.Folders;
 import dev.skald.node.storage.rocks.Database;
@@ -206,6 +207,20 @@ class ErasureTest {
     save(new Rows().put(Sweep.KEY.bytes(), null));
     storage.eraser.pass();
     assertThat(storage.erasedBefore()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PURGE", "REDACTION", "REFUSAL_ERASURE"})
+  void norWhatADeletionHasLeftToBeRemovedLater(Table queue) {
+    erasedAfterTwoPasses();
+    byte[] queued = queue.key().i64(0).string("bob").toBytes();
+    long deleted = System.currentTimeMillis();
+    save(new Rows().put(queued, Rows.value(1, 8)));
+    await(() -> System.currentTimeMillis() > deleted);
+    assertThat(erasedAfterTwoPasses()).isPositive().isLessThanOrEqualTo(deleted);
+
+    save(new Rows().put(queued, null));
+    assertThat(erasedAfterTwoPasses()).isGreaterThan(deleted);
   }
 
   @Test
