@@ -15,7 +15,6 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
@@ -86,9 +85,6 @@ class OutdatedCallTest {
     cluster.time().runFor(60_000);
 
     JsonNode saga = caller.expectSuccess(start);
-    OpenBug.expect(
-        "a saga runs out its deadline while an outdated node can't read its call",
-        () -> assertThat(saga.path("status").asString()).isEqualTo("completed"),
-        () -> assertThat(saga.path("reason").asString()).contains("not decided within"));
+    assertThat(saga.path("status").asString()).isEqualTo("completed");
   }
 }

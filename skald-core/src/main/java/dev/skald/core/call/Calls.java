@@ -62,6 +62,9 @@ public final class Calls implements CallIntake {
     /** The call is listed as stalled for that reason or, if it is empty, no longer listed. */
     void stalled(Call call, String reason);
 
+    /** A step has failed only for want of another build. */
+    void needsAnotherBuild(Call step, long nextAttempt);
+
     /** A step is known not to have been made, so {@link #drop} works again, with this ticket. */
     void unsent(Call step, long ticket);
 

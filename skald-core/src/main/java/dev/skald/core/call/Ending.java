@@ -44,6 +44,8 @@ sealed interface Ending {
     OVERLOAD,
     /** The application's code threw before it could ask the service. */
     APPLICATION,
+    /** This build lacks the action, or can't read it. */
+    BUILD,
     OTHER
   }
 
@@ -63,9 +65,16 @@ sealed interface Ending {
         cause instanceof RetryLater later ? TimeUnit.MILLISECONDS.convert(later.delay()) : 0;
     return new Failed(
         ours ? Failure.shorten(cause.getMessage()) : Failure.describe(cause),
-        cause instanceof Failure ? Cause.APPLICATION : metOverload ? Cause.OVERLOAD : Cause.OTHER,
+        causeOf(cause, metOverload),
         Math.clamp(waitMillis, 0, Integer.MAX_VALUE),
         neverSent);
+  }
+
+  private static Cause causeOf(Throwable cause, boolean metOverload) {
+    if (cause instanceof Failure failure) {
+      return failure.needsAnotherBuild() ? Cause.BUILD : Cause.APPLICATION;
+    }
+    return metOverload ? Cause.OVERLOAD : Cause.OTHER;
   }
 
   /** {@code status} is that of a request's answer, unless it had none for that {@code cause}. */

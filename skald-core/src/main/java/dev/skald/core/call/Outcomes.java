@@ -88,8 +88,15 @@ final class Outcomes {
                 || history.failures() >= STALLED_FAILURES
                 || failed.waitMillis() > STALLED_WAIT_MILLIS
                 || failed.cause() == Ending.Cause.APPLICATION
+                || failed.cause() == Ending.Cause.BUILD
                 || flight.window.closed();
-        failed(flight, call.with(history), restMillis, failed.waitMillis(), stalled, listener);
+        long due =
+            failed(flight, call.with(history), restMillis, failed.waitMillis(), stalled, listener);
+        if (failed.cause() == Ending.Cause.BUILD
+            && due != FOR_GOOD
+            && call.purpose() == Call.Purpose.STEP) {
+          listener.needsAnotherBuild(call, due);
+        }
       }
     }
   }
@@ -119,8 +126,11 @@ final class Outcomes {
         || call.history().failures() >= STALLED_FAILURES;
   }
 
-  /** {@code askedWait} is the service's or the action's, which no slow clock may shorten. */
-  private void failed(
+  /**
+   * {@code askedWait} is the service's or the action's, which no slow clock may shorten. Gives the
+   * time of the next attempt.
+   */
+  private long failed(
       InFlightCall flight,
       Call failed,
       long leastWait,
@@ -132,13 +142,14 @@ final class Outcomes {
     Call call = ages.correct(failed);
     if (hasNoAttemptLeft(call, flight.policy())) {
       giveUp(calls, call, listener);
-      return;
+      return FOR_GOOD;
     }
     long wait =
         Math.max(leastWait, context.time.backOff(call.history().failures(), flight.policy()));
     long due = context.time.after(wait);
     Queued next = askedWait > 0 ? askedWaits.begin(call, askedWait, due) : new Queued(call, due);
     awaitRetry(calls, next, stalled, listener);
+    return next.due();
   }
 
   /** Queues a call again if a clock's leap has made it due within a wait that was asked for. */

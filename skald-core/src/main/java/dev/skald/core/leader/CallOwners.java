@@ -72,6 +72,11 @@ final class CallOwners implements Calls.Listener {
   }
 
   @Override
+  public void needsAnotherBuild(Call step, long nextAttempt) {
+    sagas.callDeferred(step, nextAttempt);
+  }
+
+  @Override
   public void stalled(Call call, String reason) {
     if (call.purpose() != Call.Purpose.ACTION) {
       sagas.callStalled(call, reason);

@@ -529,6 +529,15 @@ public final class SagaEngine {
     machine.save(saga);
   }
 
+  /** A call needs another build. If that is being rolled out, its saga waits for it. */
+  public void callDeferred(Call call, long nextAttempt) {
+    if (!context.agreement().outdated().isEmpty()) {
+      SagaRow saga = running(call.owner());
+      machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
+      machine.save(saga);
+    }
+  }
+
   /** Journals an operator's word on a call. What follows from it is recorded next. */
   public void callResolved(Call call, String finding) {
     SagaRow saga = running(call.owner());
