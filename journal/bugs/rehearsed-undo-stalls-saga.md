@@ -12,6 +12,8 @@ Only code that can't be run just now, as during a deploy, makes the undo wait.
 Never condemning lets the subscription go on billing. Running the deleting undo again at the end undoes its step twice, and deletes a purse that holds just that amount.
 Condemning when a rehearsal throws could erase what the other undos put back.
 
+A [later fix](deleting-undo-erases-what-is-given-back.md) did remove it.
+
 **Cost.** Where a rehearsal throws and no later undo deletes, the object stays. The exception is logged and counted as a handler's failure.
 
 **Test.** `DeletionTest.anUndoThatCanOnlyRunInItsTurn*`.

@@ -100,10 +100,28 @@ class DeletionTest {
       }
     }
 
+    /** The same, but the deletion is all that its undo then does. */
+    public record Bonus() implements Step<Purse> {
+      @Override
+      public Purse apply(Purse purse, Turn<Purse> turn) {
+        return new Purse(purse.coins + 5);
+      }
+
+      @Override
+      public Purse undo(Purse purse, Turn<Purse> turn) {
+        if (purse.coins == 5) {
+          turn.delete();
+          return purse;
+        }
+        return new Purse(purse.coins - 5);
+      }
+    }
+
     /** Its undo always deletes if the step opened the purse, and otherwise never. */
     public record Use(boolean opens) implements Step<Purse> {
       @Override
       public Purse apply(Purse purse, Turn<Purse> turn) {
+        turn.put(MARKS, "filled", true);
         return new Purse(purse.coins + 1);
       }
 
@@ -217,6 +235,27 @@ class DeletionTest {
             return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
           });
 
+  /** The later undo always deletes, and the earlier one can only run after it. */
+  private static final Saga<Tour, Boolean> REOPEN =
+      Saga.of(
+          "reopen",
+          Tour.class,
+          plan -> {
+            plan.step("empty", (tour, done) -> new Purse.Recount(10, 0, false).to(tour.first));
+            plan.step("open", (tour, done) -> new Purse.Use(true).to(tour.second));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
+  private static final Saga<Long, Boolean> BUY =
+      Saga.of(
+          "buy",
+          Long.class,
+          plan -> {
+            plan.step("pay", (price, done) -> new Purse.Add(-price).to("p"));
+            plan.step("bonus", (price, done) -> new Purse.Bonus().to("p"));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
   private static Result<Boolean> addAndWait(Plan<Change> plan, Duration wait) {
     plan.all(
         "add",
@@ -234,6 +273,8 @@ class DeletionTest {
         .saga(TOUR)
         .saga(USE)
         .saga(RECOUNT)
+        .saga(REOPEN)
+        .saga(BUY)
         .saga(BRIEF);
   }
 
@@ -340,8 +381,8 @@ class DeletionTest {
 
   @Test
   void thatSagaKeepsItsOrderAndMeanwhileTheObjectTakesNoWrite() throws Refusal {
-    SagaRun<?> a = use("a", List.of(), List.of("p"));
-    SagaRun<?> b = use("b", List.of("p"), List.of("q"));
+    SagaRun<?> a = use("a", List.of(), List.of("new"));
+    SagaRun<?> b = use("b", List.of("new"), List.of("q"));
     SagaRun<?> c = use("c", List.of("q"), List.of());
     b.cancel();
     sim.advance(Duration.ofSeconds(1));
@@ -349,29 +390,79 @@ class DeletionTest {
     assertUndos(1);
     sim.restart();
 
-    assertThatThrownBy(() -> sim.send(new Purse.Fill(5), "p")).hasMessageContaining("429");
-    assertThat(sim.call(new Purse.Exists(), "p")).isTrue();
+    assertThatThrownBy(() -> sim.send(new Purse.Fill(5), "new")).hasMessageContaining("429");
+    assertThat(sim.call(new Purse.Exists(), "new")).isTrue();
     c.cancel();
     b.await();
-    assertDeleted();
-    sim.send(new Purse.Fill(5), "p");
-    assertThat(sim.state(Purse.class, "p").coins).isEqualTo(5);
+    assertThat(sim.call(new Purse.Exists(), "new")).isFalse();
+    sim.send(new Purse.Fill(5), "new");
+    assertThat(sim.state(Purse.class, "new").coins).isEqualTo(5);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 900})
   void anUndoDeletesThoughEarlierStepsOfItsSagaHoldTheObject(int earlier) throws Refusal {
-    SagaRun<?> run = use("a", Collections.nCopies(earlier, "p"), List.of("p"));
+    SagaRun<?> run = use("a", Collections.nCopies(earlier, "new"), List.of("new"));
+    assertThat(sim.call(new Purse.Exists(), "new")).isTrue();
 
     run.cancel();
 
     assertThat(run.await()).isEqualTo(COMPENSATED);
-    assertDeleted();
+    assertThat(sim.call(new Purse.Exists(), "new")).isFalse();
     assertUndos(earlier + 1);
   }
 
   @Test
-  void butNotIfItDecidesOtherwiseOnceTheyAreUndone() {
+  void andThoughTheirUndosCanOnlyRunAfterIt() {
+    SagaRun<?> run = sim.start(REOPEN, "a", new Tour("new", "new"));
+    sim.advance(Duration.ofSeconds(1));
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "new").coins).isZero();
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  @Test
+  void butAnObjectThatIsOlderThanThoseStepsStaysAndIsListed() throws Refusal {
+    SagaRun<?> run = use("a", List.of("p"), List.of("p"));
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
+    assertThat(sim.refusedMessages()).singleElement().asString().contains("purse/p", "use/a");
+    sim.call(new Purse.Close(), "p");
+    assertThat(sim.refusedMessages()).isEmpty();
+  }
+
+  @Test
+  void anUndoThatDoesNothingButDeleteDoesSoBeforeTheEarlierOnes() {
+    SagaRun<?> run = sim.start(BUY, "a", 10L);
+    sim.advance(Duration.ofSeconds(1));
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  @Test
+  void anObjectThatACompletedSagaHasWrittenStays() throws Refusal {
+    SagaRun<?> run = use("a", List.of("new"), List.of("new"));
+    use("b", List.of("new"), List.of()).signal("go", true);
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "new").coins).isOne();
+    assertThat(sim.refusedMessages()).hasSize(1);
+  }
+
+  @Test
+  void anUndoThatDeletesAnEmptyPurseLeavesWhatEarlierOnesPutBack() {
     SagaRun<?> run = start(CHANGE, "a", 5L, -15L, 5L);
 
     run.cancel();
@@ -400,8 +491,6 @@ class DeletionTest {
         10,
         DeletionTest::app,
         faulty -> {
-          faulty.send(new Purse.Fill(0), "p");
-          faulty.send(new Purse.Fill(0), "q");
           List<SagaRun<?>> both =
               List.of(
                   faulty.start(USE, "a", new Uses(List.of("p"), List.of("q"))),

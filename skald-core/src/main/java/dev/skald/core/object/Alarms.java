@@ -90,7 +90,8 @@ final class Alarms {
               schedule.body(),
               turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
       consume(timer, schedule, recurrence, occurrence);
-      turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
+      turns.applyFounding(
+          object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""), object.foundingSteps);
     } catch (Refusal refusal) {
       consume(timer, schedule, recurrence, occurrence);
       turns.record(

@@ -21,7 +21,8 @@ final class ObjectRow implements Row {
   /** Added to the version if it is {@link #condemned}. */
   private static final int CONDEMNED = 1 << 21;
 
-  static final int CONDEMNING_FORMAT = 5;
+  /** Added to the version if {@link #foundingSteps} follows. */
+  private static final int HAS_FOUNDING_STEPS = 1 << 22;
 
   final Address address;
   private final Key key;
@@ -52,6 +53,12 @@ final class ObjectRow implements Row {
    */
   boolean condemned;
 
+  /**
+   * If only undoable steps, their undos and its own schedules have ever written it, how many of
+   * those steps have not been undone. Otherwise 0.
+   */
+  long foundingSteps;
+
   /** See {@link StateSeals}. It is empty until a state is sealed, and after a deletion. */
   byte[] feedKey = Bytes.EMPTY;
 
@@ -78,8 +85,9 @@ final class ObjectRow implements Row {
 
   private ObjectRow restore(Input in) {
     int tagged = in.varint();
-    version = tagged & ~(HAS_FEED_KEY | CONDEMNED);
+    version = tagged & ~(HAS_FEED_KEY | CONDEMNED | HAS_FOUNDING_STEPS);
     condemned = (tagged & CONDEMNED) != 0;
+    foundingSteps = (tagged & HAS_FOUNDING_STEPS) == 0 ? 0 : in.varlong();
     feedKey = (tagged & HAS_FEED_KEY) == 0 ? Bytes.EMPTY : in.bytes();
     state = in.bytes();
     journal = Head.read(in);
@@ -87,15 +95,6 @@ final class ObjectRow implements Row {
     parkedEvents = in.varlong();
     journalBegan = in.remaining() > 0 ? in.varlong() : 0;
     return this;
-  }
-
-  /** What a handler can see of it, in a row that must never be saved. */
-  ObjectRow copyOfState() {
-    ObjectRow copy = new ObjectRow(address, key);
-    copy.version = version;
-    copy.state = state;
-    copy.life = life;
-    return copy;
   }
 
   void save(Rows rows) {
@@ -121,11 +120,16 @@ final class ObjectRow implements Row {
 
   @Override
   public void writeTo(Output out) {
-    int tagged = condemned ? version | CONDEMNED : version;
-    if (feedKey.length == 0) {
-      out.varint(tagged);
-    } else {
-      out.varint(tagged | HAS_FEED_KEY).bytes(feedKey);
+    out.varint(
+        version
+            | (condemned ? CONDEMNED : 0)
+            | (foundingSteps > 0 ? HAS_FOUNDING_STEPS : 0)
+            | (feedKey.length > 0 ? HAS_FEED_KEY : 0));
+    if (foundingSteps > 0) {
+      out.varint(foundingSteps);
+    }
+    if (feedKey.length > 0) {
+      out.bytes(feedKey);
     }
     journal.writeTo(out.bytes(state)).varint(life).varint(parkedEvents);
     if (journalBegan != 0) {

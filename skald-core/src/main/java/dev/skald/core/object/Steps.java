@@ -84,12 +84,15 @@ final class Steps {
             ResultCode.FAILED,
             "no undo could bring back what it deletes; put it after pointOfNoReturn()");
       }
+      boolean numbered = step.undoable() && context.rows.format() >= Undos.FORMAT;
+      long number = numbered ? object.journal.number() + 1 : 0;
+      boolean founds = numbered && (object.state.length == 0 || object.foundingSteps > 0);
       keys.add(
           key,
           step.undoable()
-              ? new Taken(step.to(), step.handler(), step.body(), result, false)
+              ? new Taken(step.to(), step.handler(), step.body(), result, false, number)
               : Taken.CLOSED);
-      turns.apply(
+      turns.applyFounding(
           object,
           done,
           entry(
@@ -98,7 +101,8 @@ final class Steps {
               step.handler(),
               step.body(),
               Entry.Verdict.APPLIED,
-              done.result()));
+              done.result()),
+          founds ? object.foundingSteps + 1 : 0);
       outbox.post(
           new Envelope.StepReply(
               step.saga(),

@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param object null if there is nothing to undo: the step was refused, undone, fenced or final
  * @param waiting whether its saga is being undone, and has had to wait to delete some object
+ * @param entry the number of its entry in the object's journal, or 0 if that has been deleted
+ *     since, or a format before 5 saved it
  */
 record Taken(
-    @Nullable Address object, String handler, byte[] body, byte[] result, boolean waiting) {
-  static final Taken CLOSED = new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false);
+    @Nullable Address object,
+    String handler,
+    byte[] body,
+    byte[] result,
+    boolean waiting,
+    long entry) {
+  static final Taken CLOSED = new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false, 0);
 
   /** A {@link StepKey} at the object with that hash. */
   record StepId(int objectHash, long nonce, int branch) {
@@ -41,17 +48,29 @@ record Taken(
   static Taken read(byte[] encoded) {
     Input in = new Input(encoded);
     return in.bool()
-        ? new Taken(Address.read(in), in.name(), in.bytes(), in.bytes(), in.bool())
+        ? new Taken(
+            Address.read(in),
+            in.name(),
+            in.bytes(),
+            in.bytes(),
+            in.bool(),
+            in.remaining() > 0 ? in.varlong() : 0)
         : CLOSED;
   }
 
   Output writeTo(Output out) {
-    return object == null
-        ? out.bool(false)
-        : object.writeTo(out.bool(true)).string(handler).bytes(body).bytes(result).bool(waiting);
+    if (object == null) {
+      return out.bool(false);
+    }
+    object.writeTo(out.bool(true)).string(handler).bytes(body).bytes(result).bool(waiting);
+    return entry == 0 ? out : out.varint(entry);
+  }
+
+  Taken withoutEntry() {
+    return new Taken(object, handler, body, result, waiting, 0);
   }
 
   Taken markedWaiting() {
-    return new Taken(object, handler, body, result, true);
+    return new Taken(object, handler, body, result, true, entry);
   }
 }

@@ -25,6 +25,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
@@ -219,6 +220,17 @@ final class Turns {
 
   /** {@code trace} is the traceparent that the turn's actions pass on, or empty. */
   void apply(ObjectRow object, Done done, Entry entry, String trace) {
+    object.foundingSteps = 0;
+    commit(object, done, entry, trace);
+  }
+
+  /** Applies a turn that leaves the object with that many {@link ObjectRow#foundingSteps}. */
+  void applyFounding(ObjectRow object, Done done, Entry entry, long foundingSteps) {
+    object.foundingSteps = foundingSteps;
+    commit(object, done, entry, "");
+  }
+
+  private void commit(ObjectRow object, Done done, Entry entry, String trace) {
     slow.changed(object.address);
     boolean deletes = done.turn().deletes();
     boolean fansOut = fansOut(done);
@@ -231,10 +243,12 @@ final class Turns {
       // Its journal ends here, but the feed of changes must tell of the deletion.
       addEntry(object, done.model(), entry.asDeletion(), Bytes.EMPTY);
       purger.add(object);
+      Reconciliation.KEPT_OBJECT.clear(context.stalledWork, object.address);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
       object.life = 0;
       object.condemned = false;
+      object.foundingSteps = 0;
       object.feedKey = Bytes.EMPTY;
     } else {
       object.version = done.model().version();

@@ -9,28 +9,32 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.object.Taken.StepId;
-import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.wire.Bytes;
-import java.util.Comparator;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Reverses the steps that objects have applied. An undo that deletes its object waits for other
- * sagas' steps there, but it could wait for ever for those of its own saga, or of one that waits in
- * turn. It then {@linkplain ObjectRow#condemned condemns} the object, which the last undo deletes.
+ * sagas' steps there, but it could wait for ever for those of its own saga, or for earlier ones of
+ * a saga that waits in turn. Waiting for later steps makes no cycle, since a saga's undos too wait
+ * only for those of later steps.
+ *
+ * <p>If it can't wait, and the object is made of nothing but the steps that are being undone, that
+ * is {@linkplain ObjectRow#condemned condemned}, and the last undo deletes it. Any other object is
+ * owed what the remaining undos put back, so it is never deleted after them. It goes before them if
+ * the undo returns the state unchanged, since nothing else would reverse the step. Otherwise it
+ * stays, and is listed.
  */
 final class Undos {
-  /** The most other steps whose undos one turn rehearses. */
-  private static final int MOST_REHEARSED = 10_000;
-
-  private static final Comparator<StepId> LAST_FIRST =
-      Comparator.comparingLong(StepId::nonce).thenComparingInt(StepId::branch).reversed();
+  /** The first format that has {@link Taken#entry} and {@link ObjectRow#foundingSteps}. */
+  static final int FORMAT = 5;
 
   private final TurnContext context;
   private final Turns turns;
@@ -45,23 +49,29 @@ final class Undos {
   /** Undoes the step {@code own}, or returns false if that must wait to delete its object. */
   boolean run(Envelope.Undo undo, StepId own, Taken taken) throws Refusal, Failure {
     ObjectRow object = ObjectRow.load(context.rows, undo.to());
-    Turns.Done done = reverse(object, undo, taken, null);
+    Turns.Done done = reverse(object, undo, taken);
     BufferedTurn turn = done.turn();
     if (turn.deletes() || object.condemned) {
       boolean last = !keys.anyUndoable(undo.to(), (step, other) -> !step.equals(own));
+      boolean deletes = last;
       if (!last && !object.condemned) {
-        if (keys.anyUndoable(
-            undo.to(), (step, other) -> step.nonce() != own.nonce() && !other.waiting())) {
+        if (anyOfOtherSagas(undo.to(), own, other -> !other.waiting())) {
           return false;
-        }
-        if (wouldDeleteAsLast(object, undo, own, taken)) {
-          condemn(object);
+        } else if (isMadeOfUndoableSteps(object)) {
+          object.condemned = true;
+        } else if (anyOfOtherSagas(undo.to(), own, other -> other.entry() > taken.entry())) {
+          return false;
+        } else if (turn.returnedItsState() || Arrays.equals(done.state(), object.state)) {
+          forgetEntries(undo.to());
+          deletes = true;
+        } else {
+          listAsKept(undo, taken);
         }
       }
-      turn.overruleDeletion(last);
+      turn.overruleDeletion(deletes);
     }
     keys.replace(own, Taken.CLOSED);
-    turns.apply(
+    turns.applyFounding(
         object,
         done,
         new Entry(
@@ -70,60 +80,43 @@ final class Undos {
             Entry.keyOf(own.branch()),
             taken.body(),
             Entry.Verdict.UNDONE,
-            Bytes.EMPTY));
+            Bytes.EMPTY),
+        Math.max(0, object.foundingSteps - 1));
     return true;
   }
 
-  private void condemn(ObjectRow object) throws Failure {
-    if (context.rows.format() < ObjectRow.CONDEMNING_FORMAT) {
-      throw new Failure(
-          ResultCode.BUSY, "its deletion must wait until every node has been upgraded");
-    }
-    object.condemned = true;
+  private boolean anyOfOtherSagas(Address object, StepId own, Predicate<Taken> test)
+      throws Failure {
+    return keys.anyUndoable(
+        object, (step, taken) -> step.nonce() != own.nonce() && test.test(taken));
   }
 
-  /**
-   * Rehearses the other undos and then this one, on a copy. An undo that deletes only an empty
-   * purse must not delete what the others will put back. That is not the order that undos are
-   * promised, so one may rightly throw. Nothing then shows that the deletion is safe.
-   */
-  private boolean wouldDeleteAsLast(ObjectRow object, Envelope.Undo undo, StepId own, Taken taken)
-      throws Refusal, Failure {
-    ObjectRow copy = object.copyOfState();
-    TurnEntries entries = new TurnEntries(context);
-    SortedSet<StepId> others = othersOn(undo.to(), own);
-    try {
-      for (StepId other : others) {
-        Turns.Done done = reverse(copy, undo, requireNonNull(keys.find(other)), entries);
-        copy.version = done.model().version();
-        copy.state = done.state();
-      }
-      return reverse(copy, undo, taken, entries).turn().deletes();
-    } catch (Refusal | Failure no) {
-      if (no instanceof Failure failure
-          && (failure.needsAnotherBuild() || failure.code() != ResultCode.FAILED)) {
-        throw failure; // The code could not be run, and a later try may do that.
-      }
-      return false;
-    }
+  /** A founding step that can't be undone any more belongs to a saga that has completed. */
+  private boolean isMadeOfUndoableSteps(ObjectRow object) throws Failure {
+    long[] unseen = {object.foundingSteps};
+    return unseen[0] > 0
+        && !keys.anyUndoable(object.address, (step, taken) -> taken.entry() == 0)
+        && keys.anyUndoable(object.address, (step, taken) -> --unseen[0] == 0);
   }
 
-  private SortedSet<StepId> othersOn(Address object, StepId own) throws Failure {
-    SortedSet<StepId> others = new TreeSet<>(LAST_FIRST);
-    if (keys.anyUndoable(
-        object,
-        (step, taken) -> !step.equals(own) && others.add(step) && others.size() > MOST_REHEARSED)) {
-      throw new Failure(
-          ResultCode.BUSY,
-          "its deletion must wait until fewer of the object's steps are left to undo");
-    }
-    return others;
+  /** The object's journal begins anew, and the steps that are left come before all of it. */
+  private void forgetEntries(Address object) throws Failure {
+    List<StepId> numbered = new ArrayList<>();
+    keys.anyUndoable(object, (step, taken) -> taken.entry() > 0 && !numbered.add(step));
+    numbered.forEach(step -> keys.replace(step, requireNonNull(keys.find(step)).withoutEntry()));
   }
 
-  /** {@code rehearsed} has the changes to collections of the undos before it in a rehearsal. */
+  private void listAsKept(Envelope.Undo undo, Taken taken) {
+    Reconciliation.KEPT_OBJECT.list(
+        context.stalledWork,
+        undo.to(),
+        "the undo of %s for %s asked to delete it, which could have erased what other undos give back. Delete it if it should go, or dismiss this"
+            .formatted(taken.handler(), undo.saga()),
+        Bytes.EMPTY);
+  }
+
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
-  private Turns.Done reverse(
-      ObjectRow object, Envelope.Undo undo, Taken taken, @Nullable TurnEntries rehearsed)
+  private Turns.Done reverse(ObjectRow object, Envelope.Undo undo, Taken taken)
       throws Refusal, Failure {
     Handler handler = turns.handler(object.address, taken.handler());
     if (handler.kind() == Handler.Kind.STEP_WITH_RESULT) {
@@ -136,13 +129,13 @@ final class Undos {
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
           turn.inEpoch(undo.epoch());
-          if (rehearsed != null) {
-            turn.continueFrom(rehearsed);
-          }
-          return handler.kind() == Handler.Kind.STEP
-              ? ((Step<Object>) message).undo(state, turn)
-              : ((StepWithResult<Object, Object>) message)
-                  .undo(state, handler.resultCodec().fromStore(taken.result()), turn);
+          Object after =
+              handler.kind() == Handler.Kind.STEP
+                  ? ((Step<Object>) message).undo(state, turn)
+                  : ((StepWithResult<Object, Object>) message)
+                      .undo(state, handler.resultCodec().fromStore(taken.result()), turn);
+          turn.noteReturn(state, after);
+          return after;
         });
   }
 }

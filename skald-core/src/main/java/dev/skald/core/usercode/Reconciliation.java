@@ -4,9 +4,9 @@ import dev.skald.model.catalog.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry among the stalled work that asks an operator to compare records after a loss of writes.
- * It is stored as a refused message with a reserved id and no message, so every release lists it
- * and dismisses it.
+ * An entry among the stalled work that asks an operator to compare records, as after a loss of
+ * writes. It is stored as a refused message with a reserved id and no message, so every release
+ * lists it and dismisses it.
  */
 public record Reconciliation(String id) {
   private static final String PREFIX = "reconcile";
@@ -16,6 +16,9 @@ public record Reconciliation(String id) {
 
   /** A saga in doubt has refused a cancel or a signal that the lost cluster may have taken. */
   public static final Reconciliation LATE_REPEAT = new Reconciliation(PREFIX + "-repeat");
+
+  /** An undo's deletion could not be carried out safely. */
+  public static final Reconciliation KEPT_OBJECT = new Reconciliation(PREFIX + "-deletion");
 
   /** That step of a saga in doubt was applied before its last try. The saga waits for this. */
   public static Reconciliation ofTries(int step) {
@@ -39,6 +42,12 @@ public record Reconciliation(String id) {
   /** {@code body} is JSON, and holds none of the application's values. */
   public void list(StalledWork list, Address owner, String reason, byte[] body) {
     list.report(owner, StalledWork.Kind.REFUSED, id, reason, 0, body);
+  }
+
+  public void clear(StalledWork list, Address owner) {
+    if (find(list, owner) != null) {
+      list.clear(owner, StalledWork.Kind.REFUSED, id);
+    }
   }
 
   public StalledWork.@Nullable Item find(StalledWork list, Address owner) {

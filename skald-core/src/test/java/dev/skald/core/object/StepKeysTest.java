@@ -76,7 +76,7 @@ class StepKeysTest {
   }
 
   private static Taken undoable(Address object, int bytes) {
-    return new Taken(object, "reserve", new byte[bytes], Bytes.EMPTY, false);
+    return new Taken(object, "reserve", new byte[bytes], Bytes.EMPTY, false, 0);
   }
 
   @Test
