@@ -2,8 +2,10 @@ package dev.skald.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -11,6 +13,7 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
 import dev.skald.node.peer.PeerQueries;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +36,8 @@ import org.slf4j.LoggerFactory;
 final class LostNodes {
   private static final Logger LOG = LoggerFactory.getLogger(LostNodes.class);
 
-  // Questions between nodes. The second goes on with a node's number, and the third with a history.
+  // Questions between nodes. The second goes on with a node's number, and the third with a history
+  // and any shards.
   private static final String ALIVE = "alive";
   private static final String HEARS = "hears ";
   private static final String LOST = "lost ";
@@ -43,16 +48,19 @@ final class LostNodes {
   /** A question is dropped while a connection is being made, so one silence shows little. */
   private static final int TRIES = 2;
 
+  /** From this format on, the witnesses pool what they know of the shards. */
+  private static final int POOLING_FORMAT = 5;
+
   record Outcome(String lost, List<String> told, List<String> unreachable) {}
 
-  /** Whether a node hears the one in question, and its own history. */
-  private record Testimony(boolean hears, History history) {
+  /** Whether a node hears the one in question, its own history, and its map's shards. */
+  private record Testimony(boolean hears, History history, List<ShardSpec> shards) {
     static Testimony read(Input in) {
-      return new Testimony(in.bool(), History.read(in));
+      return new Testimony(in.bool(), History.read(in), readShards(in));
     }
 
     byte[] toBytes() {
-      return history.writeTo(new Output(16).bool(hears)).toBytes();
+      return endWith(shards, history.writeTo(new Output(16).bool(hears)));
     }
   }
 
@@ -64,6 +72,18 @@ final class LostNodes {
     this.names = names;
   }
 
+  private static List<ShardSpec> readShards(Input in) {
+    return in.remaining() == 0 ? List.of() : in.list(ShardSpec::read);
+  }
+
+  private static byte[] endWith(List<ShardSpec> shards, Output out) {
+    if (!shards.isEmpty()) {
+      out.varint(shards.size());
+      shards.forEach(shard -> shard.writeTo(out));
+    }
+    return out.toBytes();
+  }
+
   static boolean owns(String question) {
     return question.startsWith(HEARS) || question.startsWith(LOST);
   }
@@ -71,11 +91,16 @@ final class LostNodes {
   CompletableFuture<byte[]> answer(String question) {
     String subject = question.substring(question.indexOf(' ') + 1);
     if (question.startsWith(HEARS)) {
+      ClusterMap map = node.host.clusterMap();
+      List<ShardSpec> shards =
+          map.agreement().format() >= POOLING_FORMAT ? map.topology().shards() : List.of();
       return hears(Integer.parseInt(subject), TRIES)
-          .thenApply(heard -> new Testimony(heard, node.host.clusterMap().history()).toBytes());
+          .thenApply(heard -> new Testimony(heard, map.history(), shards).toBytes());
     }
-    History next = History.read(new Input(HexFormat.of().parseHex(subject)));
-    return node.host.assumeLost(next).thenApply(taken -> new Output(1).bool(taken).toBytes());
+    Input in = new Input(HexFormat.of().parseHex(subject));
+    return node.host
+        .assumeLost(History.read(in), readShards(in))
+        .thenApply(taken -> new Output(1).bool(taken).toBytes());
   }
 
   private CompletableFuture<Boolean> hears(int subject, int tries) {
@@ -112,8 +137,9 @@ final class LostNodes {
       return Answer.problem(409, objection);
     }
     History next = latest.without(lost);
-    List<Integer> saved = tellInTurn(List.copyOf(witnesses.keySet()), next);
-    List<Integer> told = saved.isEmpty() ? saved : tellInTurn(saved, next.witnessedBy(saved));
+    List<ShardSpec> news = notKnownToAll(witnesses.values());
+    List<Integer> saved = tellInTurn(List.copyOf(witnesses.keySet()), next, news);
+    List<Integer> told = saved.isEmpty() ? saved : tellInTurn(saved, next.witnessedBy(saved), news);
     if (told.isEmpty()) {
       return Answer.problem(
           503,
@@ -126,6 +152,21 @@ final class LostNodes {
             names.apply(lost),
             told.stream().map(names::apply).toList(),
             others.stream().filter(id -> !told.contains(id)).map(names::apply).toList()));
+  }
+
+  /** The latest account of each shard on which the witnesses differ. */
+  private List<ShardSpec> notKnownToAll(Collection<Testimony> witnesses) {
+    Topology latest = node.host.clusterMap().founding();
+    for (Testimony witness : witnesses) {
+      latest = latest.with(witness.shards());
+    }
+    Map<ShardSpec, Long> knownTo =
+        witnesses.stream()
+            .flatMap(witness -> witness.shards().stream())
+            .collect(Collectors.groupingBy(shard -> shard, Collectors.counting()));
+    return latest.shards().stream()
+        .filter(shard -> shard.epoch() > 0 && knownTo.getOrDefault(shard, 0L) < witnesses.size())
+        .toList();
   }
 
   private @Nullable String objection(
@@ -150,17 +191,18 @@ final class LostNodes {
   }
 
   /** One node goes first, so that two commands at once can't begin two histories. */
-  private List<Integer> tellInTurn(List<Integer> nodes, History next) {
-    List<Integer> told = new ArrayList<>(tell(nodes.subList(0, 1), next));
+  private List<Integer> tellInTurn(List<Integer> nodes, History next, List<ShardSpec> shards) {
+    List<Integer> told = new ArrayList<>(tell(nodes.subList(0, 1), next, shards));
     if (!told.isEmpty()) {
-      told.addAll(tell(nodes.subList(1, nodes.size()), next));
+      told.addAll(tell(nodes.subList(1, nodes.size()), next, shards));
     }
     return told;
   }
 
   /** Gives those that have taken it. */
-  private List<Integer> tell(List<Integer> nodes, History next) {
-    String question = LOST + HexFormat.of().formatHex(next.writeTo(new Output(16)).toBytes());
+  private List<Integer> tell(List<Integer> nodes, History next, List<ShardSpec> shards) {
+    String question =
+        LOST + HexFormat.of().formatHex(endWith(shards, next.writeTo(new Output(16))));
     Map<Integer, Boolean> taken = askEach(nodes, question, SAVE_MILLIS, Input::bool);
     return nodes.stream().filter(id -> taken.getOrDefault(id, false)).toList();
   }

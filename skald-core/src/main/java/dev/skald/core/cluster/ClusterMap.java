@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMap {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Queue<ShardSpec> unsaved = new ConcurrentLinkedQueue<>();
+  private final Topology founding;
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
   private volatile History history = History.FIRST;
@@ -28,12 +29,18 @@ public final class ClusterMap {
 
   /** Starts from the shards that the cluster was founded with, and the nodes known so far. */
   public ClusterMap(Topology founding, List<NodeSpec> known) {
+    this.founding = founding;
     topology = founding;
     merge(new MapUpdate(known, List.of()));
   }
 
   public Topology topology() {
     return topology;
+  }
+
+  /** The shards that the cluster was founded with. */
+  public Topology founding() {
+    return founding;
   }
 
   /** The history that this node's data belongs to. */

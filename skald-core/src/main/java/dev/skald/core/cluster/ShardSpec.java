@@ -85,7 +85,7 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
     return new ShardSpec(id, end, nodes, newSlot, epoch, generation);
   }
 
-  ShardSpec endingAt(int newEnd) {
+  public ShardSpec endingAt(int newEnd) {
     return new ShardSpec(id, newEnd, nodes, slot, epoch, generation);
   }
 }

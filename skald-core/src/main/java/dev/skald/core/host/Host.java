@@ -2,6 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Leadership;
 import dev.skald.core.directory.Order;
@@ -45,6 +46,7 @@ public final class Host {
   private final Heartbeater heartbeater;
   private final NodeHealth health;
   private final HistoryGate gate;
+  private final SavedMap map;
   private final List<Worker> workers = new ArrayList<>();
 
   /** How many of the loops, from the first, hold shards. Any others only serve clients. */
@@ -83,7 +85,7 @@ public final class Host {
             observer,
             loops.getFirst().random().nextLong() | 1);
     clusterMap.placeAs(Placements.of(env.catalog().manifest().parts()));
-    SavedMap map =
+    map =
         new SavedMap(
             clusterMap,
             storage,
@@ -199,11 +201,16 @@ public final class Host {
    * Takes a step of an operator's word that a node will never return. Shards stop waiting for that
    * node once the step with the witnesses is on this disk. Gives false, and changes nothing, if
    * this node's history is unrelated.
+   *
+   * @param shards the latest that any witness knows. They are followed first, or a group that has
+   *     been replaced could serve again from old disks, until it heard of its successor.
    */
-  public CompletableFuture<Boolean> assumeLost(History next) {
+  public CompletableFuture<Boolean> assumeLost(History next, List<ShardSpec> shards) {
     History.Step step = next.steps().getLast();
     return CompletableFuture.supplyAsync(() -> gate.follow(next), workers.getFirst()::execute)
         .thenCompose(saved -> saved)
+        .thenCompose(
+            related -> related ? map.learn(shards) : CompletableFuture.completedFuture(false))
         .thenApply(
             related -> {
               if (related && !step.witnesses().isEmpty()) {

@@ -10,7 +10,9 @@ import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class SavedMap {
   private final boolean found;
   private volatile Topology saved;
   private boolean saving;
+
+  /** What waits for the next save to begin and end. */
+  private final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
   /**
    * A configured number of nodes that the directory has shown this data never to have had, or 0.
@@ -91,6 +96,26 @@ final class SavedMap {
       changed.set(true);
       save();
     }
+  }
+
+  /**
+   * Takes in those accounts, on any thread. It is done once they are saved, and every loop has been
+   * asked to follow them.
+   */
+  CompletableFuture<Boolean> learn(List<ShardSpec> shards) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          clusterMap.learn(new MapUpdate(List.of(), shards));
+          if (saved.equals(clusterMap.topology())) {
+            done.complete(true);
+          } else {
+            waiting.add(done);
+            changed.set(true);
+            save();
+          }
+        });
+    return done;
   }
 
   /** Any thread may ask. */
@@ -152,6 +177,8 @@ final class SavedMap {
       return;
     }
     saving = true;
+    List<CompletableFuture<Boolean>> served = List.copyOf(waiting);
+    waiting.clear();
     List<ShardSpec> unsaved = clusterMap.takeUnsaved();
     Topology topology = clusterMap.topology().with(unsaved);
     storage.saveMap(
@@ -165,6 +192,7 @@ final class SavedMap {
           clusterMap.learn(new MapUpdate(List.of(), unsaved));
           saved = topology;
           onSaved.run();
+          served.forEach(done -> done.complete(true));
           save();
         });
   }

@@ -21,6 +21,7 @@ public final class Mover {
   private final Reconfiguration reconfiguration;
   private final ShardSpec group;
   private final int term;
+  private final LostChanges lost;
   private @Nullable List<Integer> target;
   private int orderedEpoch;
   private long orderedAt;
@@ -38,6 +39,7 @@ public final class Mover {
     this.reconfiguration = reconfiguration;
     this.group = group;
     this.term = term;
+    lost = new LostChanges(context);
     closing = reconfiguration.ended();
     if (!closing) {
       context.env.clusterMap().learn(recorded());
@@ -65,8 +67,11 @@ public final class Mover {
    * asked once all else is ready.
    */
   public void tick(boolean mayChange, BooleanSupplier mayClose) {
+    if (mayChange) {
+      lost.recordMove(group);
+    }
     List<Integer> nodes = target;
-    if (closing || nodes == null) {
+    if (closing || nodes == null || lost.includeSplit()) {
       return;
     }
     ShardSpec current = recorded();

@@ -26,6 +26,7 @@ public final class Splitter {
   private final Context context;
   private final Replica replica;
   private final CheckpointPolicy checkpoints;
+  private final LostChanges lost;
   private long noticeLapsesAt = Long.MIN_VALUE;
   private long closesBy;
   private int orderedEpoch;
@@ -41,6 +42,7 @@ public final class Splitter {
     this.checkpoints = checkpoints;
     this.context = context;
     this.replica = replica;
+    lost = new LostChanges(context);
   }
 
   /** Asks for the shard to be halved, if it is still in {@code epoch}. */
@@ -58,6 +60,9 @@ public final class Splitter {
     if (remembersHalf) {
       remembersHalf = false;
       context.rows.delete(UpperHalf.KEY);
+    }
+    if (!closing && lost.includeSplit()) {
+      close(); // Its upper half is down until then, and one replica will never answer.
     }
     long now = context.loop.millis();
     if (closing || now >= lapsesAt) {
@@ -82,10 +87,14 @@ public final class Splitter {
         lapsesAt = noticeLapsesAt = now + ORDER_MILLIS;
         return;
       }
-      closing = true;
-      replica.setLearner(Replica.NOBODY);
-      context.prepareSplit();
+      close();
     }
+  }
+
+  private void close() {
+    closing = true;
+    replica.setLearner(Replica.NOBODY);
+    context.prepareSplit();
   }
 
   /** Whether no more turns may run. */
@@ -97,9 +106,11 @@ public final class Splitter {
   public byte[] entry(CommittedState state) {
     Rows rows = new Rows(state);
     ShardSpec whole = Placement.get(rows, context.shard);
-    Placement.put(rows, whole.lowerHalf());
-    rows.put(UpperHalf.KEY, new UpperHalf(whole.upperHalf(), state.position().term()));
-    return new SplitEntry(whole.lowerHalf(), whole.upperHalf(), rows.seal(state.time()))
-        .toPayload();
+    boolean again = lost.includeSplit();
+    ShardSpec lower = again ? lost.lowerHalf() : whole.lowerHalf();
+    ShardSpec upper = again ? lost.upperHalf() : whole.upperHalf();
+    Placement.put(rows, lower);
+    rows.put(UpperHalf.KEY, new UpperHalf(upper, state.position().term()));
+    return new SplitEntry(lower, upper, rows.seal(state.time())).toPayload();
   }
 }

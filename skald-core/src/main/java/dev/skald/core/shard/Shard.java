@@ -16,6 +16,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.reconfiguration.LostChanges;
 import dev.skald.core.reconfiguration.Mover;
 import dev.skald.core.reconfiguration.Reconfiguration;
 import dev.skald.core.reconfiguration.SplitChild;
@@ -363,7 +364,8 @@ final class Shard implements Replica.Owner {
   }
 
   private Speculation newSpeculation(int leadingTerm) {
-    Context context = new Context(env, spec, loop, state, clock, counters);
+    ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
+    Context context = new Context(env, begun, loop, state, clock, counters);
     context.cuts.onCommit(cut -> retainedCut.take(cut, context.shard, state, checkpoints));
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);

@@ -189,7 +189,11 @@ public final class Cluster {
   }
 
   private void tell(List<Node> nodes, History next) {
-    var answers = nodes.stream().map(node -> node.host().assumeLost(next)).toList();
+    List<ShardSpec> shards =
+        nodes.stream()
+            .flatMap(node -> node.host().clusterMap().topology().shards().stream())
+            .toList();
+    var answers = nodes.stream().map(node -> node.host().assumeLost(next, shards)).toList();
     if (!time.runUntil(() -> answers.stream().allMatch(each -> each.getNow(false)), 60_000)) {
       throw new IllegalStateException("A node has not taken history " + next);
     }

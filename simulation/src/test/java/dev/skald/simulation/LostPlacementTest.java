@@ -1,0 +1,145 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.directory.Order;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Tape;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.storage.SimStorage;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Splits and moves that a shard loses with a node, and that other nodes remember. */
+class LostPlacementTest {
+  private static final Settings SETTINGS = new Settings(Stage.RETENTION, 4 << 10, 8);
+  private static final Layout LAYOUT = new Layout(4, 1, 4, SETTINGS);
+  private static final Layout ONE_SHARD = new Layout(5, 1, 1, SETTINGS);
+
+  @ParameterizedTest
+  @CsvSource({"false, 3, 1", "true, 3, 1", "true, 4, 1", "false, 3, 2"})
+  void aLostSplitIsMadeAgain(boolean splitBefore, int shard, int halvings) {
+    Stage.play(
+        LAYOUT,
+        stage -> {
+          stage.world.awaitHealth();
+          if (splitBefore) {
+            split(stage, shard(stage, 3));
+          }
+          ShardSpec whole = shard(stage, shard);
+          List<String> tapes = Stream.generate(() -> stage.keyOn(shard, "tape")).limit(16).toList();
+          tapes.forEach(tape -> stage.append(tape, 1, 1));
+          stage.time.runFor(500);
+          Node lost = stage.cluster.node(whole.nodes().getFirst());
+          List<Node> old = whole.nodes().stream().skip(1).map(stage.cluster::node).toList();
+          List<SimStorage.Image> disks = old.stream().map(node -> node.disk().copy()).toList();
+          for (int i = 0; i < halvings; i++) {
+            stage.cluster.topology().shards().stream()
+                .filter(part -> whole.holds(part.id()))
+                .forEach(part -> split(stage, part));
+          }
+          lost.crash();
+          putBack(old, disks);
+
+          stage.cluster.assumeLost(lost, stage.others(lost));
+
+          for (String tape : tapes) {
+            stage.append(tape, 2, 2);
+            assertThat(stage.marks(tape)).containsExactly(1, 2);
+          }
+          lost.start();
+          stage.time.runFor(5000);
+          stage.finish();
+        });
+  }
+
+  @Test
+  void aGroupThatWasReplacedDoesNotServeAgain() {
+    Stage.play(
+        ONE_SHARD,
+        stage -> {
+          loseMove(stage);
+          Network.Trap news = stage.network.trap(frame -> frame.from() > 2 || frame.to() > 2);
+          Node lost = stage.cluster.node(0);
+          stage.cluster.assumeLost(lost, stage.others(lost));
+          stage.time.runFor(3000);
+
+          Request call = stage.client.call("tape", "t", new Tape.Append(3, false, Flaw.NONE, ""));
+          assertThat(stage.cluster.ask(stage.cluster.node(1), call).status()).isEqualTo(503);
+          news.open();
+          stage.client.askOk(call);
+          assertThat(stage.marks("t")).containsExactly(1, 2, 3);
+        });
+  }
+
+  @Test
+  void aShardThatHasLostAMoveCanMoveAgain() {
+    Stage.play(
+        ONE_SHARD,
+        stage -> {
+          loseMove(stage);
+          Node newcomer = stage.cluster.node(3);
+          newcomer.crash();
+          newcomer.disk().wipe();
+          newcomer.start();
+          Node lost = stage.cluster.node(0);
+          stage.cluster.assumeLost(lost, stage.others(lost));
+
+          stage.append("t", 3, 3);
+          move(stage, List.of(4, 1, 3));
+          assertThat(stage.marks("t")).containsExactly(1, 3);
+        });
+  }
+
+  /** Node 3 takes the place of 2. Then 0 dies, and 1 and 2 start with disks from before that. */
+  private static void loseMove(Stage stage) {
+    stage.append("t", 1, 1);
+    stage.time.runFor(500);
+    List<Node> old = List.of(stage.cluster.node(1), stage.cluster.node(2));
+    List<SimStorage.Image> disks = old.stream().map(node -> node.disk().copy()).toList();
+    move(stage, List.of(0, 1, 3));
+    stage.append("t", 2, 2);
+    stage.time.runFor(3000);
+    stage.cluster.node(0).crash();
+    putBack(old, disks);
+  }
+
+  private static void putBack(List<Node> nodes, List<SimStorage.Image> disks) {
+    nodes.forEach(Node::crash);
+    nodes.forEach(node -> node.disk().restore(disks.get(nodes.indexOf(node))));
+    nodes.forEach(Node::start);
+  }
+
+  private static void move(Stage stage, List<Integer> place) {
+    stage.await(
+        () -> {
+          Order order = new Order(0, shard(stage, 0).epoch(), place);
+          stage.cluster.nodes().stream().filter(Node::up).forEach(n -> n.host().carryOut(order));
+          stage.time.runFor(500);
+          return shard(stage, 0).nodes().containsAll(place);
+        });
+  }
+
+  private static ShardSpec shard(Stage stage, int place) {
+    return stage.cluster.topology().shards().get(place);
+  }
+
+  private static void split(Stage stage, ShardSpec shard) {
+    stage.await(
+        () -> {
+          new Reshaper(stage.cluster).split(shard);
+          stage.time.runFor(3000);
+          return stage.cluster.topology().shardOf(shard.id()).end() < shard.end();
+        });
+    stage.time.runFor(3000);
+  }
+}
