@@ -11,13 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Puts a cluster's settings and its application's code into a backup, and gets the code out. */
 final class Origins {
@@ -59,16 +55,9 @@ final class Origins {
 
   /** Whether a cluster has the very files of the application that the backup has. */
   static boolean hasSameCode(BackupStore.Origin origin, ClusterFile cluster) throws IOException {
-    Set<String> code = new HashSet<>();
-    for (Path entry : RunningCode.entriesOf(cluster.model())) {
-      try (Stream<Path> files = Files.walk(entry)) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          code.add(BackupStore.hashOf(file));
-        }
-      }
-    }
-    return code.equals(
-        origin.code().values().stream().map(BackupStore::hashIn).collect(Collectors.toSet()));
+    return ApplicationCode.save(RunningCode.entriesOf(cluster.model()), BackupStore::hashOf)
+        .contents()
+        .equals(new ApplicationCode(origin.classpath(), origin.code()).contents());
   }
 
   /** Writes the application's code under {@code into}, and gives its class path. */

@@ -4,6 +4,7 @@ import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.cli.jvm.Libraries;
 import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.Preflight;
+import dev.skald.cli.roll.RollProgress;
 import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
@@ -109,7 +110,7 @@ final class RunningCode {
     boolean unfinished =
         named(cluster).size() > 1
             || (cluster.separateHosts()
-                && Folders.exists(Path.of(cluster.dir(), "run", "upgrade.json")));
+                && RollProgress.isHalfDone(Path.of(cluster.dir()), "upgrade"));
     return unfinished ? List.of() : List.of(entriesOf(cluster.byBuild().getLast()));
   }
 

@@ -18,9 +18,11 @@ import java.util.Set;
 /**
  * How far a {@link Roll} has come. It is saved before and after each wave, for {@code --resume}.
  */
-final class RollProgress {
+public final class RollProgress {
   /** The file's contents. */
   record Saved(int build, List<String> done, List<String> begun) {}
+
+  private static final String ABANDONED = "abandoned-";
 
   private final Path file;
   private final int build;
@@ -42,9 +44,19 @@ final class RollProgress {
   /** A new command replaces an unfinished one, even if it stops before its own first wave. */
   static void abandon(Path dir, String command) throws IOException {
     Path file = fileOf(dir, command);
-    if (Files.deleteIfExists(file)) {
-      Folders.sync(file.resolveSibling("."));
+    if (Folders.exists(file)) {
+      Folders.move(file, fileOf(dir, ABANDONED + command));
     }
+  }
+
+  /** Call it once every node has been dealt with. */
+  static void forgetAbandoned(Path dir, String command) throws IOException {
+    Files.deleteIfExists(fileOf(dir, ABANDONED + command));
+  }
+
+  /** Whether that command may have dealt with only some nodes. */
+  public static boolean isHalfDone(Path dir, String command) throws IOException {
+    return Folders.exists(fileOf(dir, command)) || Folders.exists(fileOf(dir, ABANDONED + command));
   }
 
   static RollProgress resume(Path dir, String command) throws IOException {

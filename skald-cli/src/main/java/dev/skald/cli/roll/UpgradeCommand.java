@@ -70,6 +70,7 @@ public final class UpgradeCommand extends RollingCommand {
       removeUnlessNamed(Path.of(before.dir()), installed);
       throw failure;
     }
+    RollProgress.forgetAbandoned(dir, "upgrade");
     NodeSetup.introduce(before.nodes().stream().map(node -> Path.of(node.config())).toList());
     say("Installed. From now on the nodes' class path is " + installed);
   }

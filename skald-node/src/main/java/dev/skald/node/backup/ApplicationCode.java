@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
@@ -49,11 +48,27 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
     return new ApplicationCode(classpath, code);
   }
 
-  /** A hash of the contents of these entries' files, wherever they lie. */
+  /** A hash of the {@link #contents} of these entries. */
   public static long hashOf(List<Path> entries) throws IOException {
     List<Path> present = entries.stream().filter(Files::exists).toList();
-    return Json.fingerprint(
-        Json.write(new TreeSet<>(save(present, BackupStore::hashOf).files.values())));
+    return Json.fingerprint(Json.write(save(present, BackupStore::hashOf).contents()));
+  }
+
+  /**
+   * Each file's hash, by its entry's position and its path within that. The order decides which of
+   * two classes is loaded, but the entries' names decide nothing.
+   */
+  public Map<String, String> contents() {
+    Map<String, String> contents = new TreeMap<>();
+    files.forEach(
+        (path, name) -> {
+          String entry = path.split("/", 2)[0];
+          int position = classpath.indexOf(entry);
+          contents.put(
+              position < 0 ? path : position + path.substring(entry.length()),
+              BackupStore.hashIn(name));
+        });
+    return contents;
   }
 
   /** As the files were at the first call, which a node makes when it starts. */
