@@ -63,6 +63,26 @@ class RelayTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 15})
+  void aNodeThatIsCutFromItsOwnTrioReachesItThroughAnother(int nodes) {
+    Stage.play(
+        layout(nodes),
+        stage -> {
+          List<Integer> trio = stage.cluster.topology().shards().getFirst().nodes();
+          List<Integer> others = trio.stream().filter(node -> node != 0).toList();
+          assertThat(stage.cluster.topology().shardsOn(0))
+              .allMatch(shard -> trio.containsAll(shard.nodes()));
+          stage.network.cut(List.of(0), others);
+          stage.network.cut(others, List.of(0));
+          stage.time.runFor(3000);
+          for (int shard = 0; shard < nodes; shard++) {
+            assertThat(millisToRead(stage, 0, shard)).as("of %d", shard).isLessThan(1500);
+          }
+          assertAllReport(stage);
+        });
+  }
+
   @Test
   void aRequestIsSentAgainSoonAfterItsLinkIsCutAndAgainAfterItsRelayIsLost() {
     Stage.play(

@@ -1,6 +1,7 @@
 package dev.skald.core.relay;
 
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
 import dev.skald.core.routing.Liveness.Peer;
@@ -20,7 +21,8 @@ import java.util.function.IntConsumer;
  *
  * <p>The nodes that are tried as relays are those that share a shard with the peer. A leader keeps
  * a shard only while it hears one of those, so whoever can reach a shard's follower can reach its
- * leader.
+ * leader. The cluster's other nodes are tried too, a few at a time, in case all of those are cut
+ * off.
  */
 public final class FailureDetector {
   private static final long PING_MILLIS = 160;
@@ -34,6 +36,7 @@ public final class FailureDetector {
 
   private static final long FORGET_MILLIS = 3000;
   private static final int MOST_RELAYS_TRIED = 8;
+  private static final int STRANGERS_TRIED = 2;
 
   /** In place of a relay: as other frames go, which may be through the {@link Grid}. */
   static final int USUAL_WAY = -2;
@@ -233,7 +236,19 @@ public final class FailureDetector {
     if (lastGoodRelay != Liveness.DIRECT && lastGoodRelay != node) {
       relays.add(lastGoodRelay);
     }
+    addStrangers(node, round, relays);
     return relays;
+  }
+
+  /** A node asks the same ones about each of its peers, so that it needs few more connections. */
+  private void addStrangers(int node, int round, Set<Integer> relays) {
+    List<Integer> strangers =
+        clusterMap.nodes().stream()
+            .map(NodeSpec::id)
+            .filter(other -> other != self && other != node && !relays.contains(other))
+            .filter(other -> !clusterMap.isRemoved(other) && !liveness.isDown(other))
+            .toList();
+    takeInTurn(strangers, STRANGERS_TRIED, round + self, relays);
   }
 
   private static void takeInTurn(List<Integer> from, int count, int round, Set<Integer> into) {
