@@ -57,5 +57,5 @@ A window for each kind would let timers run at full speed, but needs a count for
 ## What is left
 
 - A live event waits behind bulk that is on its way to the same shard.
-- One slow receiver slows all of a shard's schedules and time-outs, even those that send nothing. One that is down does so for 4 s.
+- One slow receiver [slowed all of a shard's schedules and time-outs](bugs/slow-receiver-delays-schedules.md).
 - Calls that bulk work makes are not held back at the source. They queue at their service like any others.

@@ -6,7 +6,6 @@ import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.BulkWorkTest.Mill;
 import dev.skald.testkit.cluster.Costs;
-import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,12 +16,7 @@ class SlowReceiverTest {
   @Test
   void schedulesThatSendNothingAreNotHeldUp() {
     assertThat(firedInTwoSeconds(0)).isEqualTo(SCHEDULES);
-
-    long fired = firedInTwoSeconds(9000);
-    OpenBug.expect(
-        "one slow receiver slows all of a shard's schedules",
-        () -> assertThat(fired).isEqualTo(SCHEDULES),
-        () -> assertThat(fired).isBetween(1L, SCHEDULES / 2L));
+    assertThat(firedInTwoSeconds(9000)).isEqualTo(SCHEDULES);
   }
 
   private static long firedInTwoSeconds(int eventsToSlowShard) {

@@ -78,6 +78,9 @@ public final class Outbox {
   private long heldUntil = Long.MIN_VALUE;
   private boolean anyHeld;
 
+  /** Null except during {@link #runBulk}. */
+  private @Nullable FullWindows filling;
+
   /** The hops since the shard last had nothing for itself, or since the batch was opened. */
   private int ownHops;
 
@@ -154,6 +157,9 @@ public final class Outbox {
     }
     boolean fromBulk = context.slice.isBulk();
     channel.append(message, oneOfMany || fromBulk);
+    if (filling != null && stopsBulk(channel, false)) {
+      filling.channels.add(channel);
+    }
     if (fromBulk && stopsBulk(channel, true)) {
       context.slice.cutShort();
     }
@@ -327,14 +333,34 @@ public final class Outbox {
             || channel.held(context.loop.millis()));
   }
 
+  /** Runs a slice of bulk work, and makes {@code full} the windows that it has run into. */
+  public void runBulk(Runnable work, FullWindows full) {
+    full.channels.clear();
+    filling = full;
+    try {
+      work.run();
+    } finally {
+      filling = null;
+    }
+  }
+
+  /** Whether each of those receivers has room again, or is down. */
+  public boolean hasRoomIn(FullWindows full) {
+    for (Channel channel : full.channels) {
+      if (stopsBulk(channel, false)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
-   * Whether bulk work may go on, since no shard that is up has enough of it. Work that {@code
-   * takesEvents} from this shard's inbox waits for no shard to take events, or two could each wait
-   * for the other.
+   * Whether this shard may take bulk events, since no shard that is up has enough bulk work. It
+   * waits for no shard to take events, or two could each wait for the other.
    */
-  public boolean hasRoomForBulk(boolean takesEvents) {
+  public boolean hasRoomForBulkEvents() {
     for (int i = 0; i < busy.size(); i++) {
-      if (stopsBulk(busy.get(i), takesEvents)) {
+      if (stopsBulk(busy.get(i), true)) {
         return false;
       }
     }

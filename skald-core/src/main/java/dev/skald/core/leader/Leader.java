@@ -193,7 +193,7 @@ public final class Leader {
   }
 
   private boolean hasBulkEvents() {
-    return inbox.hasWork(Lane.EVENTS) && !inbox.hasLiveEvents() && outbox.hasRoomForBulk(true);
+    return inbox.hasWork(Lane.EVENTS) && !inbox.hasLiveEvents() && outbox.hasRoomForBulkEvents();
   }
 
   public void receiveRequests(RequestFrames.Caller caller, Input frame) {

@@ -358,18 +358,19 @@ class ChannelTest {
   @Test
   void bulkWorkWaitsForAsLongAsItsReceiverHoldsItButNotForOneThatIsDown() {
     Envelope signal = new Envelope.Signal(neighbour, neighbour, 1, "go", new byte[4096], null);
-    outbox.post(signal, Lane.EVENTS, true);
+    FullWindows full = new FullWindows();
+    outbox.runBulk(() -> outbox.post(signal, Lane.EVENTS, true), full);
     commit();
     for (int i = 0; i < 300; i++) {
       deliver(from.sent);
       from.sent.clear();
       tick(20);
-      assertThat(outbox.hasRoomForBulk(false)).isFalse();
+      assertThat(outbox.hasRoomIn(full)).isFalse();
     }
-    assertThat(outbox.hasRoomForBulk(true)).isTrue();
+    assertThat(outbox.hasRoomForBulkEvents()).isTrue();
 
     ticks(300);
-    assertThat(outbox.hasRoomForBulk(false)).isTrue();
+    assertThat(outbox.hasRoomIn(full)).isTrue();
   }
 
   private void post(int number) {
