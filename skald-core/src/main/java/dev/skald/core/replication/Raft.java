@@ -252,7 +252,7 @@ final class Raft {
     int vote = context.log.vote();
     boolean upToDate = request.last().compareTo(log.last()) >= 0;
     boolean free = request.term() > term() || vote == Log.NO_VOTE || vote == from;
-    boolean granted = considered && upToDate && free;
+    boolean granted = considered && upToDate && free && !winsTie(from, request);
     if (granted && request.preVote()) {
       timer.grantedPreVote(request.term());
     } else if (granted) {
@@ -265,6 +265,16 @@ final class Raft {
       // The candidate has no leader either, and this log is the one that can win.
       becomePreCandidate();
     }
+  }
+
+  /** Two pre-candidates that granted each other's requests would both stand, and split the vote. */
+  private boolean winsTie(int rival, RequestVote request) {
+    List<Integer> preferred = context.spec.nodes();
+    return role == PRE_CANDIDATE
+        && request.preVote()
+        && request.term() == term() + 1
+        && request.last().equals(log.last())
+        && preferred.indexOf(context.node) < preferred.indexOf(rival);
   }
 
   void onVote(int from, Vote vote) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.RequestVote;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
@@ -123,6 +124,23 @@ class ElectionTest {
     group.runs().forEach(run -> run.machine.diskStuck = false);
     group.commit(1, 8);
     assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void preVotesThatAStallReleasesTogetherDoNotSplitTheVote() {
+    for (int seed = 0; seed < 60; seed++) {
+      Group group = Group.started(seed);
+      group.pass(200);
+      List<Group.Packet> held = new ArrayList<>();
+      group.kill(0);
+      group.lose = held::add;
+      group.pass(1100);
+      group.lose = packet -> false;
+      held.forEach(group::deliver);
+
+      group.await(100, () -> group.leader() != null);
+      assertThat(group.leader().leadingTerm).isEqualTo(3);
+    }
   }
 
   @Test
