@@ -8,6 +8,6 @@
 
 **Cost.** One small request every two seconds, and one for each batch of sagas. The task also fails if nothing was lost, since Skald can't know that.
 
-That first fix missed a task that starts after the change, or is just restarted. Connect lets a sink write metadata with its offsets, but not read it back. So from format 5 the directory stores each sink's history (`Sinks`), and the connector's `alterOffsets` clears it. A restore drops those rows: the manual has the offsets set while the old cluster is gone, when nothing could be cleared. So a sink that was not running through a restore must still be rewound unprompted.
+That first fix missed a task that starts after the change, or is just restarted. Connect lets a sink write metadata with its offsets, but not read it back. So from format 5 the directory stores each sink's history (`Sinks`), and the connector's `alterOffsets` clears it. [That note could itself be lost](lost-note-hides-lost-records.md).
 
 **Tests.** `PipelineTest.noRecordGoesToAnotherHistoryUntilTheOffsetsAreSet`, and `HistoriesTest.aRequestThatWaitsForALeaderIsNotCarriedIntoTheNextHistory`.

@@ -36,7 +36,8 @@ final class HistoryWatch {
   static void reset(SinkConfig config) {
     try (Transport transport = new Transport(config.options())) {
       if (new ClusterFormat(transport).knowsSinks()) {
-        transport.send(HttpCall.of("POST", "v1", "admin", "sinks", config.name, "reset")).get();
+        HttpCall reset = HttpCall.of("POST", "v1", "admin", "sinks", config.name, "reset");
+        transport.send(reset.query("history", requireNonNullElse(present(transport), ""))).get();
       }
     } catch (ExecutionException failure) {
       // The cluster may be gone, and about to be restored. If it is not, its tasks will object.
@@ -60,21 +61,28 @@ final class HistoryWatch {
 
   /** Asks a node, and returns whether the cluster is known to be in the task's history. */
   boolean ask() throws ExecutionException, InterruptedException {
+    String history = present(transport);
+    return history != null && note(history);
+  }
+
+  private static @Nullable String present(Transport transport)
+      throws ExecutionException, InterruptedException {
     JsonNode node = transport.send(HttpCall.of("GET", "v1", "admin", "node")).get();
     // A node that has not heard from its cluster, as on an empty disk, may not know the history.
     boolean informed = node.path("keys").path("retentionMillis").asLong(0) > 0;
     return informed
-        && note(node.required("cluster").asString() + "/" + node.required("history").asString());
+        ? node.required("cluster").asString() + "/" + node.required("history").asString()
+        : null;
   }
 
-  /** Another history is told of the sink's own too, since a restored cluster has no note of it. */
+  /** Another history is told of the sink's own too, since it may have lost the note. */
   private synchronized boolean note(String history)
       throws ExecutionException, InterruptedException {
     String first = requireNonNullElse(own, history);
     if (other == null && (!stored || !history.equals(first)) && format.knowsSinks()) {
       HttpCall call = HttpCall.of("PUT", "v1", "admin", "sinks", sink).query("history", first);
       String noted = transport.send(call).get().required("history").asString();
-      first = requireNonNullElse(own, noted);
+      first = history.equals(first) ? noted : first;
       stored = true;
     }
     own = first;

@@ -19,36 +19,48 @@ import java.util.Set;
  * Stores the history that each Kafka sink's offsets belong to, since Connect gives a sink nowhere
  * to keep it. A task that starts in a later history can then tell that records may have been lost.
  */
-final class Sinks {
+public final class Sinks {
   static final Set<String> VERBS = Set.of("note-sink", "forget-sink");
 
   private static final int MOST_SINKS = 10_000;
   private static final int LONGEST_HISTORY = 4096;
 
+  private static final byte[] UNKNOWN = "an unknown one".getBytes(UTF_8);
+
   private Sinks() {}
 
-  /** Gives the history that is then noted for the sink. The first to be noted stays. */
+  /** Whether that row of the directory is a sink's note, which outlasts a restore. */
+  public static boolean isNote(Key row) {
+    return row.from(1).u8() == MetadataStore.SINK;
+  }
+
+  /**
+   * Gives the history that is then noted for the sink. The first to be noted stays until a reset,
+   * which may name the next. During a recovery, a sink with no note may have lost it with its
+   * records.
+   */
   static Response run(BatchContext context, Request.Cluster request) throws Failure {
     if (context.rows.format() < Request.SINKS_FORMAT) {
       throw new Failure(ResultCode.BUSY, "that must wait until every node has been upgraded");
     }
     Key key = Key.of(prefix().string(request.subject()));
     Row.Raw noted = context.rows.get(key, Row.Raw::read);
-    if (request.verb().equals("forget-sink")) {
+    boolean resets = request.verb().equals("forget-sink");
+    if (resets && request.body().length == 0) {
       if (noted != null) {
         context.rows.delete(key);
       }
       return Response.ok(Json.write(Map.of()));
     }
-    if (noted == null) {
+    if (noted == null || resets) {
       if (request.body().length == 0 || request.body().length > LONGEST_HISTORY) {
         throw new Failure(ResultCode.INVALID, "give the sink's history, as a batch does");
       }
-      if (context.rows.keys(prefix(), MOST_SINKS).size() == MOST_SINKS) {
+      if (noted == null && context.rows.keys(prefix(), MOST_SINKS).size() == MOST_SINKS) {
         throw new Failure(
             ResultCode.CONFLICT, "a cluster may have " + MOST_SINKS + " sinks; reset unused ones");
       }
-      noted = new Row.Raw(request.body());
+      noted = new Row.Raw(!resets && context.restores.recovering() ? UNKNOWN : request.body());
       context.rows.put(key, noted);
     }
     return Response.ok(Json.write(Map.of("history", new String(noted.bytes(), UTF_8))));

@@ -10,6 +10,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Lineage;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.directory.FirstPlacement;
+import dev.skald.core.directory.Sinks;
 import dev.skald.core.legacy.OldRestoration;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
@@ -87,7 +88,9 @@ public final class Restore {
     Position cut = state.position();
     state.applyMembership(new Position(cut.term(), cut.index() + 1), Bytes.EMPTY);
     Rows rows = new Rows(state);
-    rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).forEach(rows::delete);
+    rows.keys(Table.DIRECTORY.key(), Integer.MAX_VALUE).stream()
+        .filter(row -> !Sinks.isNote(row))
+        .forEach(rows::delete);
     Builds.forgetNodes(rows);
     Placement.put(rows, shard);
     rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.

@@ -29,9 +29,8 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     addBackups(routes);
     addBuilds(routes);
     addWork(routes);
-    routes.add(PUT, "v1/admin/sinks/*", Access.SINK, this::noteSink);
-    routes.add(
-        POST, "v1/admin/sinks/*/reset", Access.SINK, in -> directory("forget-sink", in.segment(3)));
+    routes.add(PUT, "v1/admin/sinks/*", Access.SINK, in -> sink("note-sink", in));
+    routes.add(POST, "v1/admin/sinks/*/reset", Access.SINK, in -> sink("forget-sink", in));
   }
 
   private void addNodes(RouteTable routes) {
@@ -148,9 +147,9 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     return askWithBody(core, body -> new Request.Cluster(verb, subject, body));
   }
 
-  private Action noteSink(Incoming in) throws Rejection {
+  private Action sink(String verb, Incoming in) throws Rejection {
     byte[] history = in.parameter("history").getBytes(UTF_8);
-    return ask(core, new Request.Cluster("note-sink", in.segment(3), history));
+    return ask(core, new Request.Cluster(verb, in.segment(3), history));
   }
 
   private Action cluster(Incoming in) throws Rejection {
