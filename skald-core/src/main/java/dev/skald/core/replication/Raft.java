@@ -269,12 +269,11 @@ final class Raft {
 
   /** Two pre-candidates that granted each other's requests would both stand, and split the vote. */
   private boolean winsTie(int rival, RequestVote request) {
-    List<Integer> preferred = context.spec.nodes();
     return role == PRE_CANDIDATE
         && request.preVote()
         && request.term() == term() + 1
         && request.last().equals(log.last())
-        && preferred.indexOf(context.node) < preferred.indexOf(rival);
+        && context.node < rival; // They may disagree about the order of preference.
   }
 
   void onVote(int from, Vote vote) {
