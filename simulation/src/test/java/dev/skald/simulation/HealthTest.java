@@ -8,6 +8,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
@@ -222,6 +223,32 @@ class HealthTest {
             // Meanwhile it is handed back the shards that it should lead.
             assertThat(stage.time.runUntil(() -> !allSayHealthy(stage), 15_000)).isFalse();
           }
+        });
+  }
+
+  @Test
+  void aDrainFailsNobodysHealth() {
+    Stage.play(
+        new Layout(4, 2, 8, FIVE_NODES.settings()),
+        stage -> {
+          stage.time.runFor(3000);
+          stage.client.askOk(Request.cluster("drain", "n3", new byte[0]));
+
+          assertThat(stage.time.runUntil(() -> !allSayHealthy(stage), 20_000)).isFalse();
+          assertThat(stage.cluster.topology().shardsOn(3)).isEmpty();
+        });
+  }
+
+  @Test
+  void aSplitFailsNobodysHealth() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.time.runFor(3000);
+          new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
+
+          assertThat(stage.time.runUntil(() -> !allSayHealthy(stage), 10_000)).isFalse();
+          assertThat(stage.cluster.topology().shards()).hasSize(2);
         });
   }
 

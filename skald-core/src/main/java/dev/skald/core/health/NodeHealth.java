@@ -1,12 +1,15 @@
 package dev.skald.core.health;
 
 import dev.skald.core.cluster.ClusterMap;
-import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Lag;
 import dev.skald.core.routing.Gateway;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -39,11 +42,13 @@ public final class NodeHealth {
   private final Loop loop;
   private final Contact contact;
   private final Slowness slowness;
+  private final Regrouping regrouping;
   private long trustsMapAt = Long.MAX_VALUE;
 
   private volatile boolean alive = true;
   private volatile boolean trustsMap;
   private volatile boolean inContact;
+  private volatile boolean soundOrRegrouping;
   private volatile boolean slow;
 
   /** {@code hadMap} is false for an empty disk, which can't know what it ought to hold. */
@@ -61,6 +66,7 @@ public final class NodeHealth {
     this.hadMap = hadMap;
     contact = new Contact(loop);
     slowness = new Slowness(now);
+    regrouping = new Regrouping(clusterMap.topology());
     reports = new AtomicReferenceArray<>(loops.size());
     for (int i = 0; i < loops.size(); i++) {
       reports.set(i, new Report(List.of(), now));
@@ -83,7 +89,16 @@ public final class NodeHealth {
       }
       trustsMap = now >= trustsMapAt;
       judgePace(now);
+      if (knowsItsShards()) {
+        judgeReplicas(now);
+      }
     }
+  }
+
+  private void judgeReplicas(long now) {
+    List<ReplicaHealth> replicas = replicas();
+    Topology topology = clusterMap.topology();
+    soundOrRegrouping = regrouping.excuses(lacking(replicas, topology), replicas, topology, now);
   }
 
   private void judgePace(long now) {
@@ -107,8 +122,9 @@ public final class NodeHealth {
 
   /** Whether its replicas have caught up, it can serve, and no quicker node could do so instead. */
   public boolean ready() {
-    return (mapConfirmed.getAsBoolean() || trustsMap)
-        && holdsItsShards()
+    return knowsItsShards()
+        && !clusterMap.isRemoved(node)
+        && (soundOrRegrouping || holdsItsShards())
         && inContact
         && !(slow && 2 * count(ReplicaHealth::allInSync) > count(replica -> true));
   }
@@ -141,17 +157,41 @@ public final class NodeHealth {
     return !inContact && all(ReplicaHealth::sound);
   }
 
+  private boolean knowsItsShards() {
+    return mapConfirmed.getAsBoolean() || trustsMap;
+  }
+
   private boolean holdsItsShards() {
-    NodeSpec self = clusterMap.node(node);
-    return (self == null || self.state() != NodeSpec.State.REMOVED)
-        && all(ReplicaHealth::sound)
-        && clusterMap.topology().shards().stream().allMatch(this::accountsFor);
+    return !clusterMap.isRemoved(node) && lacking(replicas(), clusterMap.topology()).isEmpty();
+  }
+
+  /** The ids of the shards whose replica here is unsound or missing. */
+  private Set<Integer> lacking(List<ReplicaHealth> replicas, Topology topology) {
+    Set<Integer> lacking = new HashSet<>();
+    for (ReplicaHealth replica : replicas) {
+      if (!replica.sound()) {
+        lacking.add(replica.group().id());
+      }
+    }
+    for (ShardSpec shard : topology.shards()) {
+      if (shard.nodes().contains(node) && !isAmong(replicas, shard)) {
+        lacking.add(shard.id());
+      }
+    }
+    return lacking;
   }
 
   /** A count would not do: a replica just dropped could stand in for one not yet opened. */
-  private boolean accountsFor(ShardSpec shard) {
-    return !shard.nodes().contains(node)
-        || (shard.epoch() != ShardSpec.GUESS && count(r -> r.sound() && isOf(r, shard)) > 0);
+  private static boolean isAmong(List<ReplicaHealth> replicas, ShardSpec shard) {
+    return shard.epoch() != ShardSpec.GUESS && replicas.stream().anyMatch(r -> isOf(r, shard));
+  }
+
+  private List<ReplicaHealth> replicas() {
+    List<ReplicaHealth> all = new ArrayList<>();
+    for (int i = 0; i < reports.length(); i++) {
+      all.addAll(reports.get(i).replicas());
+    }
+    return all;
   }
 
   private static boolean isOf(ReplicaHealth replica, ShardSpec shard) {

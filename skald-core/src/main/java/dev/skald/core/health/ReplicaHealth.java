@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One voting replica, as of its loop's last tick.
  *
  * @param sound whether it holds all that it should, and can take more
+ * @param ended whether its group has committed its last batch, to make way for another
  * @param led whether it knows its leader, and counts in its group's quorums
  * @param level whether it keeps up with what its leader commits
  * @param allInSync whether the other two members could go on without it
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaHealth(
     ShardSpec group,
     boolean sound,
+    boolean ended,
     boolean led,
     boolean level,
     boolean allInSync,
@@ -23,6 +25,6 @@ public record ReplicaHealth(
 
   /** A replica that is being replaced. */
   public static ReplicaHealth absent(ShardSpec group) {
-    return new ReplicaHealth(group, false, false, false, false, null);
+    return new ReplicaHealth(group, false, false, false, false, false, null);
   }
 }

@@ -545,6 +545,7 @@ final class Shard implements Replica.Owner {
             && !Migration.isDue(state)
             && trouble().isEmpty()
             && !reconfiguration.ended(),
+        reconfiguration.ended(),
         led && !replica.excluded(),
         !replica.trailing(),
         replica.allInSync() && !replica.trailing(),
