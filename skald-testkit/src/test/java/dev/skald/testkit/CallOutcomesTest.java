@@ -522,6 +522,28 @@ class CallOutcomesTest {
     assertThat(resolve(Map.of("applied", false, "newKey", true)).status()).isEqualTo(status);
   }
 
+  @ParameterizedTest
+  @CsvSource({"402, 200", "500, 409"})
+  void aNewKeyThatIsAskedForDuringAnAttemptDependsOnItsEnd(int answer, int status) {
+    List<String> keys = new ArrayList<>();
+    answers("/refund", 402);
+    sell(false);
+    String call = stalled().at("/0/call").asString();
+    cluster
+        .outside()
+        .serve(
+            "bank.test",
+            request -> {
+              keys.add(new FakeRequest(request).header("Idempotency-Key").orElseThrow());
+              return after(3000).thenApply(late -> FakeResponse.status(answer));
+            });
+    assertThat(cluster.time().runUntil(() -> !keys.isEmpty(), 60_000)).isTrue();
+
+    byte[] finding = Json.write(Map.of("applied", false, "newKey", true));
+    assertThat(ask(new Request.Resolve(SALE, call, finding)).status()).isEqualTo(status);
+    assertThat(keys.stream().distinct()).hasSize(status == 200 ? 2 : 1);
+  }
+
   private static String outcome(Http.Response answer) throws Refusal {
     return switch (answer.status()) {
       case 200 -> "done";

@@ -135,7 +135,7 @@ public final class Calls implements CallIntake {
     ages = new KeyAges(context);
     outcomes = new Outcomes(context, ages, this);
     inquiries = new RunnerInquiries(context);
-    resolutions = new Resolutions(context, ages, outcomes, inquiries);
+    resolutions = new Resolutions(context, ages, outcomes, inquiries, this::withoutMark);
     nextDeadlineCheck = ranAt = context.loop.millis();
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
     resident.all().forEach(slot -> service(slot.service));
@@ -493,7 +493,16 @@ public final class Calls implements CallIntake {
   public Response choices(Address owner, String idempotencyKey, Listener listener) throws Failure {
     Key row = stalledRow(owner, idempotencyKey);
     ServiceQueue calls = queueOf(row);
-    return Response.ok(Choice.describe(context, calls.name, calls.get(row), listener).toBytes());
+    return Response.ok(Choice.describe(context, calls.name, withoutMark(row), listener).toBytes());
+  }
+
+  /** The call, less any doubt that comes only from an attempt whose end is still to be seen. */
+  private Call withoutMark(Key row) {
+    Call call = queueOf(row).get(row);
+    boolean onlyMarked =
+        flights.stream()
+            .anyMatch(flight -> row.equals(flight.slot().row) && !flight.earlierInDoubt);
+    return onlyMarked ? call.with(call.history().dated(0)) : call;
   }
 
   private Key stalledRow(Address owner, String idempotencyKey) throws Failure {

@@ -58,7 +58,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   final byte[] input;
 
   /** Whether an earlier attempt, under any leader, may have been applied. */
-  private final boolean earlierInDoubt;
+  final boolean earlierInDoubt;
 
   /** What earlier attempts may have sent. */
   final List<SavedRequest> earlierRequests;

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -108,13 +109,22 @@ final class Resolutions {
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
 
+  /** Leaves out an attempt under way, at whose end a choice is judged again. */
+  private final Function<Key, Call> withoutMark;
+
   /** On the loop's clock, when this leader took over. */
   private final long openedAt;
 
   /** By the row of the attempt. An entry stays until that ends, even if nobody waits any more. */
   private final Map<Key, List<Waiter>> waiting = new LinkedHashMap<>();
 
-  Resolutions(Context context, KeyAges ages, Outcomes outcomes, RunnerInquiries inquiries) {
+  Resolutions(
+      Context context,
+      KeyAges ages,
+      Outcomes outcomes,
+      RunnerInquiries inquiries,
+      Function<Key, Call> withoutMark) {
+    this.withoutMark = withoutMark;
     this.context = context;
     this.ages = ages;
     this.outcomes = outcomes;
@@ -177,7 +187,7 @@ final class Resolutions {
       ServiceQueue calls, Key row, byte[] body, Consumer<Response> answer, Calls.Listener listener)
       throws Failure {
     Call call = calls.get(row);
-    Resolution resolution = check(calls, call, body, listener);
+    Resolution resolution = check(calls, withoutMark.apply(row), body, listener);
     if (!resolution.applied()) {
       requireNoEarlierSender(calls, row);
     }
@@ -190,7 +200,7 @@ final class Resolutions {
         obstacle -> {
           try {
             Key moved = rowAfterInquiry(calls, call, obstacle);
-            Resolution rechecked = check(calls, calls.get(moved), body, listener);
+            Resolution rechecked = check(calls, withoutMark.apply(moved), body, listener);
             recordOrWait(calls, moved, rechecked, answer, listener);
           } catch (Failure failure) {
             answer.accept(failure.toResponse());
