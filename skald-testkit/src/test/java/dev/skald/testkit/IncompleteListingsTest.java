@@ -8,9 +8,7 @@ import dev.skald.api.Exposed;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the list of refused messages leaves out. */
@@ -78,11 +76,7 @@ class IncompleteListingsTest {
     assertThat(order.await()).isEqualTo(SagaRun.Status.COMPENSATED);
     sim.settle();
 
-    List<String> listed = sim.stalled();
-    OpenBug.expect(
-        "an early signal that goes unused is not listed",
-        () -> assertThat(listed).singleElement().asString().contains("paid"),
-        () -> assertThat(listed).isEmpty());
+    assertThat(sim.refusedMessages()).singleElement().asString().contains("paid");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Store;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -103,10 +105,13 @@ public final class FinalState {
         requireContained(cluster, shard, cluster.node(index), first);
       }
       NavigableMap<byte[], byte[]> rows = first.disk().rows(shard.id());
+      Set<Key> unusedSignals = rowsOfUnusedSignals(rows);
       for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
         byte[] key = row.getKey();
         Invariant.NOTHING_LEFT_BEHIND.require(
-            (LASTING.contains(tableOf(key)) || tellsOfLoss(key, row.getValue()))
+            (LASTING.contains(tableOf(key))
+                    || tellsOfLoss(key, row.getValue())
+                    || unusedSignals.contains(new Key(key)))
                 && !isStray(shard, key, row.getValue()),
             () -> "Shard " + shard.id() + " still has " + describe(key));
       }
@@ -204,6 +209,23 @@ public final class FinalState {
   private static boolean tellsOfLoss(byte[] key, byte[] value) {
     return tableOf(key) == Table.STALLED
         && StalledWork.Item.read(new Input(value)).name().startsWith("reconcile-loss-");
+  }
+
+  /** So do the entry and the value of a signal whose wait never began. Each is listed once. */
+  private static Set<Key> rowsOfUnusedSignals(NavigableMap<byte[], byte[]> rows) {
+    Set<Key> keys = new HashSet<>();
+    Set<String> signals = new HashSet<>();
+    for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
+      if (tableOf(row.getKey()) == Table.STALLED) {
+        StalledWork.Item item = StalledWork.Item.read(new Input(row.getValue()));
+        if (item.reason().matches("signal \\S+: it was acknowledged, .*")
+            && signals.add(item.owner() + item.reason())) {
+          keys.add(new Key(row.getKey()));
+          keys.add(Key.of(Table.REFUSED_MESSAGE.key(item.owner()).string(item.name())));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Whether a split has left it in the wrong half for good. */

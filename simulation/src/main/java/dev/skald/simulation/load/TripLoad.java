@@ -115,6 +115,11 @@ public final class TripLoad implements Load {
 
   @Override
   public void audit() {
+    List<String> listed =
+        client.stalled().stream()
+            .filter(row -> row.path("reason").asString().startsWith("signal "))
+            .map(row -> row.path("key").asString())
+            .toList();
     Map<String, List<Account.Line>> lines = new HashMap<>();
     for (String account : accounts) {
       for (Account.Line line : linesOf(client, account)) {
@@ -127,6 +132,9 @@ public final class TripLoad implements Load {
       saga.audit();
       if (booking.approved) {
         saga.auditSignal();
+        Invariant.NOTHING_LEFT_BEHIND.require(
+            !(saga.completed() && listed.contains(saga.id())),
+            () -> saga + " has used its signal, but is listed");
       }
       saga.auditCharges(provider, booking.trip.card().isEmpty() ? 0 : 1);
       Invariant.SAGAS_ARE_ATOMIC.require(

@@ -328,7 +328,7 @@ final class Interventions {
       machine.passOver(saga, name, stored, sender, PASSED_OVER);
       return false;
     }
-    var signal = new SagaRow.Signal(step, name, digest, machine.unusedSignals.ofNewSignal());
+    var signal = new SagaRow.Signal(step, name, digest, machine.unusedSignals.ofNewSignal(), false);
     machine.signal(saga, signal, stored, sender);
     return true;
   }

@@ -41,23 +41,32 @@ final class SagaRow implements Row {
     }
   }
 
-  record Signal(int step, String name, RequestDigest digest, UnusedSignals.Use use) {
+  /** {@code ofEvent} says whether an event with an id has been acknowledged as this signal. */
+  record Signal(
+      int step, String name, RequestDigest digest, UnusedSignals.Use use, boolean ofEvent) {
     /** Its use is stored above this many bits of its step. */
     private static final int STEP_BITS = 24;
+
+    private static final int OF_EVENT = 1 << 27;
 
     static Signal read(Input in) {
       int tagged = in.varint();
       UnusedSignals.Use[] uses = UnusedSignals.Use.values();
-      int use = tagged >>> STEP_BITS;
+      int use = (tagged & ~OF_EVENT) >>> STEP_BITS;
       if (use >= uses.length) {
         throw new MalformedException("no signal has the use " + use);
       }
       return new Signal(
-          tagged - (use << STEP_BITS), in.string(), RequestDigest.read(in), uses[use]);
+          tagged & ((1 << STEP_BITS) - 1),
+          in.string(),
+          RequestDigest.read(in),
+          uses[use],
+          (tagged & OF_EVENT) != 0);
     }
 
     void writeTo(Output out) {
-      digest.writeTo(out.varint(step | (use.ordinal() << STEP_BITS)).string(name));
+      int tagged = step | (use.ordinal() << STEP_BITS) | (ofEvent ? OF_EVENT : 0);
+      digest.writeTo(out.varint(tagged).string(name));
     }
   }
 

@@ -28,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Any undo may give a payment back, and nothing says which does. So a saga that is undone sooner
  * sends the fallback only if it had nothing to undo, and otherwise lists the signal. See
  * journal/bugs/kept-fallback-refunds-twice.md.
+ *
+ * <p>Anyone's signal is listed if its saga ends without coming to its wait.
  */
 record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
   static final String REASON =
-      "its webhook was acknowledged, but the saga may have ended without using it; see what any undos gave back before you settle it";
+      "it was acknowledged, but the saga may have ended without using it; see what any undos or fallbacks gave back before you settle it";
 
   /** How long an undo waits for the reply of a step that follows a signal. */
   static final long REPLY_MILLIS = 30_000;
@@ -77,15 +79,25 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
    */
   void acknowledge(SagaRow saga, Request.Signal request) throws Failure {
     Signal signal = requireNonNull(saga.signal(request.name()));
+    if (request.offer() != null && signal.ofEvent()) {
+      // The ledger answers that event's repeats, so this is another, however like it.
+      throw new Failure(ResultCode.CONFLICT, "that signal has come already, from another event");
+    }
     boolean early = !saga.ended() && waitOf(saga, signal) == null;
     if (!request.mayBeEarly() && (early || (saga.ended() && signal.use() == Use.NONE))) {
+      int step = signal.step();
       boolean mayYetWait =
           early
               && saga.status != SagaRow.Status.COMPENSATING
-              && saga.branches.stream().noneMatch(branch -> branch.step > signal.step());
+              && saga.branches.stream().noneMatch(branch -> branch.step > step);
       throw mayYetWait
           ? notYetWaiting()
           : new Failure(ResultCode.CONFLICT, "the saga has left that signal unused");
+    }
+    if (request.offer() != null) {
+      signal = new Signal(signal.step(), signal.name(), signal.digest(), signal.use(), true);
+      set(saga, signal, signal.use());
+      store.saveProgress(saga);
     }
     Fallback fallback = request.fallback();
     if (fallback == null || signal.use() == Use.SETTLED) {
@@ -167,6 +179,9 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
         set(saga, signal, Use.SETTLED);
       } else if (kept != null && signal.use() != Use.SETTLED) {
         passOn(saga, signal, kept);
+      } else if (!awaited) {
+        byte[] value = store.signal(saga, signal.step());
+        outbox.post(forOperator(saga, signal, saga.terms.version(), value));
       }
       if (kept != null) {
         context.rows.delete(key(saga, signal));
@@ -180,10 +195,14 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     Address to = signal.use() == Use.NONE ? call.object() : null;
     outbox.post(
         to == null
-            ? new Envelope.Signal(from, from, kept.version, signal.name(), kept.value, null)
+            ? forOperator(saga, signal, kept.version, kept.value)
             : new Envelope.Event(
                 from, to, call.handler(), call.body(), false, Bytes.EMPTY, saga.epoch));
     set(saga, signal, Use.SETTLED);
+  }
+
+  private static Envelope forOperator(SagaRow saga, Signal signal, int version, byte[] value) {
+    return new Envelope.Signal(saga.address, saga.address, version, signal.name(), value, null);
   }
 
   /** A saga sends a signal to itself only to have it refused, and so listed. */
@@ -215,7 +234,8 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
   }
 
   private static void set(SagaRow saga, Signal signal, Use use) {
-    Signal changed = new Signal(signal.step(), signal.name(), signal.digest(), use);
+    Signal changed =
+        new Signal(signal.step(), signal.name(), signal.digest(), use, signal.ofEvent());
     saga.signals = saga.signals.stream().map(s -> s.step() == signal.step() ? changed : s).toList();
   }
 

@@ -38,7 +38,8 @@ class OldSagaRowTest {
                 0,
                 "approve",
                 RequestDigest.ofEarlierRelease(12, format3 ? 22 : 0),
-                UnusedSignals.Use.SETTLED));
+                UnusedSignals.Use.SETTLED,
+                false));
     assertThat(saga)
         .extracting("nonce", "phaseAt", "wakeAt", "stall", "retryAt", "trace", "epoch")
         .containsExactly(

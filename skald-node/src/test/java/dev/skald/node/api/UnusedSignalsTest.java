@@ -160,8 +160,20 @@ class UnusedSignalsTest extends ApiFixture {
 
     assertThat(pay()).isEqualTo(200);
 
-    assertRefundedOnce();
+    assertListedOnce("sale", "s", 100); // The client's own signal has gone unused.
     assertThat(send(signal("paid")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aSecondPaymentIsNoRepeatThoughItsSignalIsEqual() throws IOException {
+    beginApproved("");
+    assertThat(pay()).isEqualTo(200);
+    delivery = PAID.orElse(Delivery.call(new Wallet.Deposit(100), "ann", "e2", Instant.now()));
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertThat(Json.tree(send(Request.read("wallet", "ann")).body()).at("/state/cents").asLong())
+        .isEqualTo(100);
   }
 
   @Test
