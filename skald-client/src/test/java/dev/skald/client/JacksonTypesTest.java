@@ -262,7 +262,6 @@ class JacksonTypesTest {
         new Hidden(1, null, null),
         new Ignoring(null, 1),
         new Including(null, 1),
-        new IgnoringInside(new Address("Oslo", 0), new Address("Oslo", 0)),
         new HidingText(noCity, noCity, List.of(noCity), lisbon),
         new Sparse(null, null, 1),
         new Defaults(0, false, null, Optional.empty()),
@@ -483,6 +482,15 @@ class JacksonTypesTest {
       out.writeStartObject().writeNumberProperty("euros", slip.euros());
       out.writeStringProperty("display", "$" + slip.euros()).writeEndObject();
     }
+  }
+
+  @Test
+  void aNumberThatItsHolderHidesIsNotReadAsZero() {
+    Address oslo = new Address("Oslo", 150);
+
+    assertThatThrownBy(
+            () -> OtherBuildsTest.read(new IgnoringInside(oslo, oslo), IgnoringInside.class))
+        .hasMessageContainingAll("can't read", "one.zip");
   }
 
   @Test

@@ -2,9 +2,11 @@ package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.model.json.Inclusion.Omitted;
+import java.lang.reflect.Member;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -35,6 +37,9 @@ final class AbsentFields extends ValueDeserializerModifier {
   /** The attribute that holds {@link TypeHash#covered}. */
   static final Object COVERED = new Object();
 
+  /** The attribute that lets a primitive which answers hide be read as zero. */
+  static final Object ZEROES = new Object();
+
   private AbsentFields() {}
 
   static JsonMapper.Builder addTo(JsonMapper.Builder mapper) {
@@ -63,6 +68,12 @@ final class AbsentFields extends ValueDeserializerModifier {
       return false;
     }
     Class<?> raw = record.getRawClass();
+    if (property.isIgnorable()) {
+      if (field.type().isPrimitive() && !isUnstored(raw, field)) {
+        refuseZero(record, field, context);
+      }
+      return false;
+    }
     boolean same = context.getAttribute(COVERED) instanceof Set<?> covered && covered.contains(raw);
     Omitted omitted = Inclusion.omitted(raw, field.name());
     String added = field.added();
@@ -75,8 +86,32 @@ final class AbsentFields extends ValueDeserializerModifier {
     } else if (!same && omitted == Omitted.NOTHING && !field.optional()) {
       throw Problems.field(context.getParser(), "is absent, and is neither optional nor @Added")
           .prependPath(record, field.name());
+    } else {
+      refuseZero(record, field, context);
     }
     return !same;
+  }
+
+  /** Storage has checked that such a component is zero, or derived from the others. */
+  private static boolean isUnstored(Class<?> record, RecordField field) {
+    return Annotations.elements(record)
+        .anyMatch(
+            element ->
+                element.isAnnotationPresent(JsonIgnore.class)
+                    && element instanceof Member member
+                    && field.name().equals(RecordField.jsonNames(record).get(member.getName())));
+  }
+
+  /** A null shows that a hidden field is absent, but a zero would pass for its value. */
+  private static void refuseZero(
+      JavaType record, RecordField field, DeserializationContext context) {
+    if (field.type().isPrimitive() && !Boolean.TRUE.equals(context.getAttribute(ZEROES))) {
+      throw Problems.field(
+              context.getParser(),
+              "is absent. If %s hides it from answers, box its type"
+                  .formatted(record.getRawClass().getSimpleName()))
+          .prependPath(record, field.name());
+    }
   }
 
   /** Jackson tells of a record's unknown fields just after it has made the record. */

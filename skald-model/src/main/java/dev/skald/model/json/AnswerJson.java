@@ -93,10 +93,23 @@ public final class AnswerJson {
     return (T) (plain != null ? plain : bind(json, full, covered));
   }
 
+  /** As {@link #value(JsonNode, Type)}, but a primitive that answers hide is read as zero. */
+  public static Object valueWithZeroes(JsonNode json, JavaType type) {
+    return bind(json, type, AnswerTypes.UNMIGRATED.covered(type), true);
+  }
+
   static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered) {
+    return bind(json, type, covered, false);
+  }
+
+  private static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered, boolean zeroes) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
-    ObjectReader reader = VALUES.readerFor(type).withAttribute(AbsentFields.COVERED, covered);
+    ObjectReader reader =
+        VALUES
+            .readerFor(type)
+            .withAttribute(AbsentFields.COVERED, covered)
+            .withAttribute(AbsentFields.ZEROES, zeroes);
     try {
       return Json.reading(() -> reader.readValue(text));
     } catch (BadJsonException other) {

@@ -97,7 +97,6 @@ final class CheckedInstantiator extends ValueInstantiator.Delegating {
     boolean read =
         field != null
             && field.type().hasRawClass(property.getType().getRawClass())
-            && !property.isIgnorable()
             && property.getInjectableValueId() == null
             && property.getAnnotation(JsonAnySetter.class) == null
             && property.getAnnotation(JsonBackReference.class) == null;

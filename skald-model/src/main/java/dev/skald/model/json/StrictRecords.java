@@ -66,6 +66,9 @@ final class StrictRecords extends ValueDeserializerModifier {
       SettableBeanProperty property,
       PropertyValueBuffer given,
       DeserializationContext context) {
+    if (property.isIgnorable()) {
+      return false;
+    }
     boolean absent = !given.hasParameter(property);
     if (!field.optional() && (absent || given.getParameter(context, property) == null)) {
       throw Problems.field(context.getParser(), absent ? "is required" : "must not be null")
