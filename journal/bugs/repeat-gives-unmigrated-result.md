@@ -9,6 +9,6 @@ What can't be migrated gets a 410 that says that the work was done.
 
 A saga's result need have no declared type, so format 5 stores its classes' names. Finding the migration by the JSON's fields was rejected: an unrelated record with the same fields would have been converted too.
 
-**Cost.** The row of a saga that returns a record grows by that name. Without `returning`, a result is still given as written if its saga ended in format 4, or its class has been renamed.
+**Cost.** The row of a saga that returns a record grows by that name. Without `returning`, a result's version [is unknown](kept-result-of-unknown-version.md) if its saga ended in format 4, or its class has been renamed.
 
 **Test.** `KeptResultsTest`.

@@ -3,6 +3,8 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Callback;
@@ -14,7 +16,6 @@ import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class HiddenFieldsTest {
           Integer.class,
           plan -> plan.awaitSignal("size", JsonNode.class, Duration.ofMinutes(1)));
 
-  record Holder() {
+  record Holder(int pin) {
     @Exposed
     record Apply() implements Event<Holder> {
       @Override
@@ -52,7 +53,7 @@ class HiddenFieldsTest {
     record Issued() implements Callback<Holder, Card> {
       @Override
       public Holder apply(Holder holder, Outcome<Card> outcome, Turn<Holder> turn) {
-        return holder;
+        return outcome instanceof Outcome.Done<Card>(Card card) ? new Holder(card.pin) : holder;
       }
     }
   }
@@ -60,34 +61,35 @@ class HiddenFieldsTest {
   @Test
   void oneStaysHiddenInALargeResultThatACallbackAlsoGets() throws Refusal {
     assertThat(fieldsShown(10)).containsExactly("picture");
-
-    List<String> fields = fieldsShown(600_000);
-    OpenBug.expect(
-        "clients get a result's stored form if both forms together pass 1 MiB",
-        () -> assertThat(fields).containsExactly("picture"),
-        () -> assertThat(fields).containsExactlyInAnyOrder("picture", "pin"));
+    assertThat(fieldsShown(600_000)).containsExactly("picture");
+    assertThat(fieldsShown(Json.MAX_BYTES - 100)).containsExactly("picture");
   }
 
   @Test
   void aClientMakesUpNoValueForOne() {
-    JsonNode answer = Json.tree(Json.writeAnswer(new Card("x", 1234)));
+    @JsonIgnoreProperties("pin")
+    record Listed(String picture, int pin) {}
+    record Boxed(@JsonProperty(access = JsonProperty.Access.WRITE_ONLY) Integer pin) {}
+    record Unstored(String picture, @JsonIgnore int hits) {}
 
-    OpenBug.expect(
-        "a field that answers hide is read as zero",
-        () -> assertThatThrownBy(() -> read(answer)).hasMessageContaining("pin"),
-        () -> assertThat(read(answer)).isEqualTo(new Card("x", 0)));
+    assertThatThrownBy(() -> answered(new Card("x", 1234))).hasMessageContaining("pin");
+    assertThatThrownBy(() -> answered(new Listed("x", 1234))).hasMessageContaining("pin");
+    assertThat(answered(new Boxed(1234))).isEqualTo(new Boxed(null));
+    assertThat(answered(new Unstored("x", 0))).isEqualTo(new Unstored("x", 0));
   }
 
-  private static Card read(JsonNode answer) {
-    return AnswerJson.value(answer, Card.class);
+  private static Object answered(Object value) {
+    return AnswerJson.value(Json.tree(Json.writeAnswer(value)), value.getClass());
   }
 
   private static List<String> fieldsShown(int size) throws Refusal {
-    Sim sim = Sim.of(App.named("bank").object("holder", new Holder()).saga(ISSUE));
+    Sim sim = Sim.of(App.named("bank").object("holder", new Holder(0)).saga(ISSUE));
     sim.send(new Holder.Apply(), "ada");
     sim.advance(Duration.ofSeconds(1));
     SagaRun<Card> run = sim.saga(ISSUE, "ada");
     run.signal("size", size);
+    sim.advance(Duration.ofSeconds(1));
+    assertThat(sim.state(Holder.class, "ada").pin).isEqualTo(1234);
     return List.copyOf(sim.saga(AS_JSON, "ada").result(JsonNode.class).propertyNames());
   }
 }

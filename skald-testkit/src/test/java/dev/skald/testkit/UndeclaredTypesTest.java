@@ -13,6 +13,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Stored types that a build does not declare, so that start-up can't check or migrate them. */
@@ -64,22 +65,37 @@ class UndeclaredTypesTest {
   }
 
   @Test
-  void aSagasResultIsMigratedThoughItsClassIsRenamed() {
+  void aSagasResultWhoseClassMayBeRenamedIsRefusedUntilItIsDeclared() {
     Saga<String, Euros> before = quote(new Euros(25));
     Saga<String, Cents> after = quote(new Cents(2500));
     Sim sim = Sim.of(App.named("shop").saga(before));
     assertThat(sim.start(before, "q", "").result(Euros.class)).isEqualTo(new Euros(25));
 
-    sim.upgrade(
-        App.named("shop")
-            .saga(after)
-            .migration(Cents.class, Euros.class, old -> new Cents(100 * old.amount)));
+    sim.upgrade(inCents(after));
 
-    Cents result = sim.saga(after, "q").result(Cents.class);
-    OpenBug.expect(
-        "an undeclared result skips the migration of its renamed class",
-        () -> assertThat(result).isEqualTo(new Cents(2500)),
-        () -> assertThat(result).isEqualTo(new Cents(25)));
+    assertThatThrownBy(() -> sim.saga(after, "q").result(Cents.class))
+        .hasMessageContainingAll("the saga completed", "returning", "25");
+
+    sim.upgrade(inCents(after.returning(Cents.class)));
+
+    assertThat(sim.saga(after, "q").result(Cents.class)).isEqualTo(new Cents(2500));
+  }
+
+  @Test
+  void aSagaMayGoOnReturningAMigrationsOldTypeOrAMapLikeIt() {
+    Saga<String, Euros> euros = quote(new Euros(25));
+    Saga<String, Map<String, Integer>> map = quote(Map.of("amount", 25));
+
+    assertThat(Sim.of(inCents(euros)).start(euros, "q", "").result(Euros.class))
+        .isEqualTo(new Euros(25));
+    assertThat(Sim.of(inCents(map)).start(map, "q", "").await())
+        .isEqualTo(SagaRun.Status.COMPLETED);
+  }
+
+  private static App inCents(Saga<String, ?> quote) {
+    return App.named("shop")
+        .saga(quote)
+        .migration(Cents.class, Euros.class, old -> new Cents(100 * old.amount));
   }
 
   private static <R> Saga<String, R> quote(R price) {

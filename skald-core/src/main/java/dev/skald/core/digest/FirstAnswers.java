@@ -12,6 +12,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.KeptResults;
 import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
 import java.util.List;
@@ -27,16 +28,21 @@ public record FirstAnswers(TurnContext context) {
   public Response ofCall(Address object, Handler handler, Response first) throws Failure {
     KeptResults kept = context.catalog.keptResults();
     JavaType type = handler.resultCodec().type();
-    if (first.code() != ResultCode.OK || !kept.isOutdated(type, first.typeHash())) {
+    long hash = first.typeHash();
+    if (first.code() != ResultCode.OK || !kept.hasOtherHash(type, hash)) {
       return first;
     }
-    byte[] json =
-        migrate(
-            object,
-            "the call was applied",
-            first.body(),
-            () -> kept.ofCall(type, first.body(), first.typeHash()));
-    return new Response(ResultCode.OK, json, context.catalog.answerTypes().hashOf(type));
+    return migrate(
+        object,
+        "the call was applied",
+        first.body(),
+        () ->
+            kept.mayBeOutdated(type, first.body(), hash)
+                ? new Response(
+                    ResultCode.OK,
+                    kept.ofCall(type, first.body(), hash),
+                    context.catalog.answerTypes().hashOf(type))
+                : first);
   }
 
   /** The result that a saga has stored under that version of its plan. */
@@ -44,28 +50,45 @@ public record FirstAnswers(TurnContext context) {
       throws Failure {
     KeptResults kept = context.catalog.keptResults();
     SagaModel plan = context.catalog.saga(saga.type(), version);
-    List<Class<?>> outdated =
-        kept.outdatedClasses(plan == null ? Object.class : plan.saga().resultType(), classes, hash);
-    if (outdated.isEmpty()) {
-      return new Response(ResultCode.OK, Stored.json(stored), hash);
+    Class<?> declared = plan == null ? Object.class : plan.saga().resultType();
+    Response first = new Response(ResultCode.OK, Stored.json(stored), hash);
+    boolean lacksClass = kept.lacksClass(declared, classes, stored);
+    List<Class<?>> changed = kept.changedClasses(declared, classes, hash);
+    if (changed.isEmpty() && !lacksClass) {
+      return first;
     }
-    byte[] json =
-        migrate(
-            saga,
-            "the saga completed",
-            Stored.json(stored),
-            () -> kept.ofSaga(outdated, stored, hash));
-    return new Response(ResultCode.OK, json, context.catalog.answerTypes().hashOfAll(outdated));
+    return migrate(
+        saga,
+        "the saga completed",
+        first.body(),
+        () -> {
+          if (lacksClass && kept.fitsOldType(stored, hash)) {
+            throw new UnreadableException(
+                "a migration may apply to it, so its plan must declare its class with returning");
+          }
+          boolean outdated =
+              changed.stream()
+                  .map(Json::type)
+                  .anyMatch(type -> kept.mayBeOutdated(type, first.body(), hash));
+          return outdated
+              ? new Response(
+                  ResultCode.OK,
+                  kept.ofSaga(changed, stored, hash),
+                  context.catalog.answerTypes().hashOfAll(changed))
+              : first;
+        });
   }
 
-  private byte[] migrate(Address owner, String outcome, byte[] first, Supplier<byte[]> migration)
-      throws Failure {
+  private Response migrate(
+      Address owner, String outcome, byte[] first, Supplier<Response> migration) throws Failure {
     return context.user.runFirmly(
         owner,
         UserCode.inputOf("migrate", first),
         () -> {
           try {
-            return Failure.checkSize("the migrated result", migration.get(), Request.MAX_BODY);
+            Response migrated = migration.get();
+            Failure.checkSize("the migrated result", migrated.body(), Request.MAX_BODY);
+            return migrated;
           } catch (UnreadableException | Failure cannot) {
             throw new Failure(
                 ResultCode.GONE,

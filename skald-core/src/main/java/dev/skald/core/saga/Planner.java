@@ -21,7 +21,6 @@ import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
-import dev.skald.model.catalog.KeptResults;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.ServiceModel;
@@ -522,26 +521,24 @@ final class Planner {
     saga.resultClasses =
         value == null || context.agreement().format() < CLASSES_FORMAT
             ? List.of()
-            : KeptResults.namesIn(value);
-    return value == null ? Bytes.EMPTY : checkSize("the saga's result", encodeResult(saga, value));
+            : catalog.keptResults().namesIn(value);
+    return value == null ? Bytes.EMPTY : encodeResult(saga, value);
   }
 
   /**
    * A callback must get the result as it was, even one that a repeated start brings after the end.
-   * Clients get it as its annotations show it.
+   * Clients get it as its annotations show it. Each form has the limit on size to itself.
    */
-  private byte[] encodeResult(SagaRow saga, Object value) {
+  private byte[] encodeResult(SagaRow saga, Object value) throws Failure {
     ReplyTo replyTo = saga.hasCallback ? originOf(saga).replyTo() : null;
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
     byte[] stored =
         callback != null ? callback.resultCodec().toStore(value) : catalog.storeUndeclared(value);
-    byte[] shown = Json.writeAnswer(value);
-    byte[] both = Stored.shownAs(stored, shown);
-    if (both.length <= Request.MAX_BODY) {
-      return both;
-    }
-    return callback != null ? stored : Stored.shownAs(Bytes.EMPTY, shown);
+    boolean onlyShown = callback == null && stored.length > Request.MAX_BODY;
+    return Stored.shownAs(
+        onlyShown ? Bytes.EMPTY : checkSize("the saga's result", stored),
+        checkSize("the saga's result", Json.writeAnswer(value)));
   }
 
   /** Use it only inside the application's code. */

@@ -9,13 +9,16 @@ import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.value.ValueCodec.Role;
+import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,11 @@ public final class KeptResults {
   /** The hash of a type that has neither migrations nor customized classes. */
   private static final long PLAIN = 0;
 
+  /** Begins the name of a class that was a migration's old type even when it was a result. */
+  private static final String STILL_USED = "=";
+
   private final AnswerTypes types;
+  private final Set<Class<?>> oldTypes = new HashSet<>();
   private final Map<Class<?>, Codec<Object>> migrated = new HashMap<>();
   private final Map<String, Optional<Class<?>>> classes = new ConcurrentHashMap<>();
 
@@ -42,27 +49,74 @@ public final class KeptResults {
     codecs
         .migrated()
         .forEach(type -> migrated.put(type, codecs.codecIfStorable(Json.type(type), Role.MESSAGE)));
+    for (Codec<Object> codec : migrated.values()) {
+      for (int version = 0; version < codec.version(); version++) {
+        oldTypes.add(codec.earlier(version).type().getRawClass());
+      }
+    }
+    oldTypes.removeAll(migrated.keySet());
   }
 
   /**
    * What to keep with a result that has no declared type: the names of the application's classes in
-   * it.
+   * it. A container always has one, so that it is not taken for a record of format 4.
    */
-  public static List<String> namesIn(Object value) {
-    return AnswerTypes.classesOf(value).stream()
-        .filter(type -> type.getClassLoader() != null)
-        .map(Class::getName)
-        .sorted()
-        .toList();
+  public List<String> namesIn(Object value) {
+    Set<Class<?>> all = AnswerTypes.classesOf(value);
+    List<String> names =
+        all.stream()
+            .filter(type -> type.getClassLoader() != null)
+            .map(type -> oldTypes.contains(type) ? STILL_USED + type.getName() : type.getName())
+            .sorted()
+            .toList();
+    boolean container = !all.contains(value.getClass());
+    return names.isEmpty() && container ? List.of(Object.class.getName()) : names;
   }
 
   /**
-   * The classes of a saga's result, if it was written before a migration of theirs. Otherwise none.
+   * Whether nothing tells which class a saga's result has in this build. It was stored with no
+   * names, or with that of a class which has since gone, or become a migration's old type.
+   */
+  public boolean lacksClass(Class<?> declared, List<String> names, byte[] stored) {
+    if (migrated.isEmpty() || declared != Object.class) {
+      return false;
+    } else if (names.isEmpty()) {
+      return Stored.isVersioned(stored)
+          && Bytes.indexOfEither(stored, Stored.HEADER, stored.length, '{', '{') < stored.length;
+    }
+    return names.stream()
+        .anyMatch(
+            name ->
+                classes
+                    .computeIfAbsent(name, this::load)
+                    .map(type -> oldTypes.contains(type) && !name.startsWith(STILL_USED))
+                    .orElse(true));
+  }
+
+  /**
+   * Whether such a result may have missed a migration. An unrelated record can look the same, so
+   * this is a reason to refuse it, and never to convert it.
+   */
+  public boolean fitsOldType(byte[] stored, long hash) {
+    JsonNode json = requireNonNull(AnswerJson.tree(Stored.json(stored)));
+    for (Codec<Object> codec : migrated.values()) {
+      OptionalInt version = earlierVersion(codec, hash);
+      if (version.isPresent()
+          && Resemblance.isAll(json, codec.earlier(version.getAsInt()).type())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The classes of a saga's result, if they {@linkplain #hasOtherHash have another hash}. Otherwise
+   * none.
    *
    * @param declared what its plan says that it returns
    * @param names as {@link #namesIn} gave them
    */
-  public List<Class<?>> outdatedClasses(Class<?> declared, List<String> names, long hash) {
+  public List<Class<?>> changedClasses(Class<?> declared, List<String> names, long hash) {
     if (migrated.isEmpty()) {
       return List.of();
     }
@@ -73,7 +127,7 @@ public final class KeptResults {
                 .flatMap(name -> classes.computeIfAbsent(name, this::load).stream())
                 .toList();
     return hash != types.hashOfAll(found)
-            && found.stream().anyMatch(type -> isOutdated(Json.type(type), hash))
+            && found.stream().anyMatch(type -> hasOtherHash(Json.type(type), hash))
         ? found
         : List.of();
   }
@@ -81,21 +135,37 @@ public final class KeptResults {
   private Optional<Class<?>> load(String name) {
     try {
       return Optional.of(
-          Class.forName(name, false, migrated.keySet().iterator().next().getClassLoader()));
+          Class.forName(
+              name.replace(STILL_USED, ""),
+              false,
+              migrated.keySet().iterator().next().getClassLoader()));
     } catch (ClassNotFoundException gone) {
       return Optional.empty();
     }
   }
 
+  /** Whether the type has migrations, and a result with that hash is from another form of it. */
+  public boolean hasOtherHash(JavaType type, long hash) {
+    return !migrated.isEmpty()
+        && hash != types.hashOf(type)
+        && types.hashOf(type) != AnswerTypes.UNMIGRATED.hashOf(type);
+  }
+
   /**
-   * Whether that hash shows that a result has missed a migration of the type. The hash of a
-   * customized class also changes with its fields, so there it must be one that an earlier version
-   * is known to have had.
+   * Whether a result has missed a migration, or may have. The hash of a customized class also
+   * changes with its fields, so one that no version is known to have had leaves a doubt if an old
+   * type reads the result. This runs the application's code.
    */
-  public boolean isOutdated(JavaType type, long hash) {
-    if (migrated.isEmpty()
-        || hash == types.hashOf(type)
-        || types.hashOf(type) == AnswerTypes.UNMIGRATED.hashOf(type)) {
+  public boolean mayBeOutdated(JavaType type, byte[] json, long hash) {
+    return isOutdated(type, hash)
+        || (hasOtherHash(type, hash)
+            && AnswerTypes.UNMIGRATED.hashOf(type) != PLAIN
+            && migrated.values().stream().anyMatch(part -> mayPrecede(part, type, json, hash)));
+  }
+
+  /** Whether that hash alone shows that a result has missed a migration of the type. */
+  boolean isOutdated(JavaType type, long hash) {
+    if (!hasOtherHash(type, hash)) {
       return false;
     }
     Codec<Object> codec = migrated.get(itemOf(type).getRawClass());
@@ -108,6 +178,20 @@ public final class KeptResults {
     return codec == null
         || IntStream.rangeClosed(1, MOST_AHEAD)
             .noneMatch(ahead -> hash == types.hashAt(codec.type(), codec.version() + ahead));
+  }
+
+  /** Whether a result of that type may be from before the last migration of {@code part}. */
+  private boolean mayPrecede(Codec<Object> part, JavaType type, byte[] json, long hash) {
+    Class<?> raw = part.type().getRawClass();
+    if (types.hashAt(type, raw, 0) == types.hashOf(type)) {
+      return false; // The type does not hold it.
+    }
+    JsonNode tree = requireNonNull(AnswerJson.tree(json));
+    return IntStream.range(0, part.version())
+        .anyMatch(
+            old ->
+                hash == types.hashAt(type, raw, old)
+                    || Resemblance.holds(tree, part.earlier(old).type()));
   }
 
   /**
@@ -126,7 +210,7 @@ public final class KeptResults {
     return Json.writeAnswer(migrate(type, requireNonNull(AnswerJson.tree(json)), codec, version));
   }
 
-  /** The same for a saga's stored result, which has those {@link #outdatedClasses}. */
+  /** The same for a saga's stored result, which has those {@link #changedClasses}. */
   public byte[] ofSaga(List<Class<?>> outdated, byte[] stored, long hash) {
     if (outdated.size() > 1) {
       throw new UnreadableException("its items are of several classes");
@@ -181,19 +265,9 @@ public final class KeptResults {
     } catch (IllegalStateException another) {
       throw new UnreadableException("its migration's old type does not read it");
     }
-    if (!hasFieldsOf(json, requireNonNull(AnswerJson.tree(Json.writeAnswer(value))))) {
+    if (!Resemblance.hasFieldsOf(json, Resemblance.shown(value))) {
       throw new UnreadableException("its migration's old type lacks one of its fields");
     }
     return value;
-  }
-
-  private static boolean hasFieldsOf(JsonNode given, JsonNode read) {
-    return given.isArray()
-        ? IntStream.range(0, given.size()).allMatch(i -> hasFieldsOf(given.get(i), read.path(i)))
-        : given.properties().stream()
-            .allMatch(
-                field ->
-                    read.has(field.getKey())
-                        && hasFieldsOf(field.getValue(), read.get(field.getKey())));
   }
 }

@@ -55,8 +55,12 @@ public final class AnswerTypes {
 
   /** The hash that a type has in a build that knows of that many of its migrations. */
   public long hashAt(JavaType type, int version) {
-    return TypeHash.of(type, each -> type.hasRawClass(each) ? version : migrations.applyAsInt(each))
-        .value();
+    return hashAt(type, type.getRawClass(), version);
+  }
+
+  /** The same, for that many migrations of a record inside it. */
+  public long hashAt(JavaType type, Class<?> part, int version) {
+    return TypeHash.of(type, each -> each == part ? version : migrations.applyAsInt(each)).value();
   }
 
   /** A hash as answers have it. They leave out 0, which gives no text. */

@@ -1,0 +1,56 @@
+package dev.skald.model.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.Json;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+
+/** Tells whether the JSON of an answer could have been written for a type. */
+final class Resemblance {
+  private Resemblance() {}
+
+  /** Whether it could be a value of that type, or containers of such values and of nothing else. */
+  static boolean isAll(JsonNode json, JavaType type) {
+    return holds(json, type) && hasNoOther(json, type);
+  }
+
+  /** Whether it, or anything in it, could be a value of that type. */
+  static boolean holds(JsonNode json, JavaType type) {
+    return fits(json, type) || json.valueStream().anyMatch(part -> holds(part, type));
+  }
+
+  private static boolean hasNoOther(JsonNode json, JavaType type) {
+    return json.isNull()
+        || fits(json, type)
+        || (json.isContainer() && json.valueStream().allMatch(part -> hasNoOther(part, type)));
+  }
+
+  private static boolean fits(JsonNode json, JavaType type) {
+    if (json.isNull() || (json.isContainer() && json.isEmpty())) {
+      return false;
+    }
+    try {
+      JsonNode read = shown(AnswerJson.valueWithZeroes(json, type));
+      return read.getNodeType() == json.getNodeType() && hasFieldsOf(json, read);
+    } catch (IllegalStateException another) {
+      return false;
+    }
+  }
+
+  static JsonNode shown(Object value) {
+    return requireNonNull(AnswerJson.tree(Json.writeAnswer(value)));
+  }
+
+  static boolean hasFieldsOf(JsonNode given, JsonNode read) {
+    return given.isArray()
+        ? IntStream.range(0, given.size()).allMatch(i -> hasFieldsOf(given.get(i), read.path(i)))
+        : given.properties().stream()
+            .allMatch(
+                field ->
+                    read.has(field.getKey())
+                        && hasFieldsOf(field.getValue(), read.get(field.getKey())));
+  }
+}
