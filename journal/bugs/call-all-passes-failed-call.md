@@ -6,7 +6,7 @@
 
 **Fix.** Only success, 409, 410 and 422 are final, since no repeat can then take effect. Any other failure, a query's too, holds back its object's later calls, while other objects go on. Each call names the write before it in `after`, which covers the 403. A batch that is refused whole with 400 or 413 is halved, and its size is counted in bytes.
 
-The Java client still passes over a failed call, as its page promises. It has no list to send again, and its queue for an object holds unrelated callers' calls.
+The Java client has [a narrower rule](java-client-passes-failed-call.md), since its queue for an object holds unrelated callers' calls.
 
 **Cost.** A list with an invalid call gets no further for that object until the call is taken out.
 

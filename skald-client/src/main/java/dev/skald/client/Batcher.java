@@ -64,11 +64,13 @@ final class Batcher {
     if (!settled.isEmpty()) {
       int bytes = settled.stream().mapToInt(Call::size).sum();
       budget.finish(settled.size(), bytes, () -> settled.forEach(Call::complete));
-      settled.stream().filter(Call::inDoubt).forEach(call -> forgetIfEmpty(call.address));
+      settled.stream()
+          .filter(call -> call.inDoubt() || call.awaitsRepeat())
+          .forEach(call -> forgetIfEmpty(call.address));
     }
   }
 
-  /** A line outlives a call in doubt until its future has failed, to stop later calls till then. */
+  /** A line outlives a failed call until its future has failed, to stop later calls till then. */
   private synchronized void forgetIfEmpty(Address address) {
     lines.computeIfPresent(address, (unused, line) -> line.isEmpty() ? null : line);
   }

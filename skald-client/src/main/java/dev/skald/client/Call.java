@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.api.Refusal;
 import dev.skald.model.catalog.Address;
 import java.io.ByteArrayOutputStream;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** One message for one object, from when it is queued until it is settled. */
 final class Call {
+  /** The errors that are due to the call itself. */
+  private static final Set<Integer> VERDICTS = Set.of(400, 409, 410, 413, 422);
+
   final Address address;
 
   /** Empty for a query. */
@@ -26,6 +30,9 @@ final class Call {
 
   /** Its entry in a batch, without the closing brace. */
   private final byte[] entry;
+
+  /** Its number in its line, from 1. */
+  long place;
 
   /** What this attempt must follow. */
   String after = "";
@@ -94,6 +101,20 @@ final class Call {
   void abandon() {
     last = Answer.local(412, "An earlier call to " + address + " has an unknown outcome", false);
     settled = true;
+  }
+
+  /** Gives up because running this call would put it ahead of an earlier one's repeat. */
+  void holdBack() {
+    last =
+        Answer.local(
+            429, "An earlier call to " + address + " failed, so this one was held back", false);
+    settled = true;
+  }
+
+  /** Whether it has the caller's own key, and ended in an error that a repeat need not get. */
+  boolean awaitsRepeat() {
+    boolean ownKey = !provesOrder && !idempotencyKey.isEmpty();
+    return ownKey && !last.succeeded() && !VERDICTS.contains(last.status());
   }
 
   /** Whether the caller can see its outcome. */

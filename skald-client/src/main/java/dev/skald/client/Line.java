@@ -15,6 +15,8 @@ import java.util.List;
  * again from its oldest call.
  *
  * <p>A query that is repeated runs anew, so no write is sent until those before it are settled.
+ *
+ * <p>A call under the caller's own key may be sent again, so none passes it if it fails.
  */
 final class Line {
   final Address address;
@@ -28,6 +30,9 @@ final class Line {
   /** Calls that were given up although they may still take effect. None may be overtaken. */
   private final List<Call> inDoubt = new ArrayList<>();
 
+  private final Holdback holdback = new Holdback();
+
+  private long added;
   private int inFlight;
   private int failures;
   private boolean resting;
@@ -49,13 +54,16 @@ final class Line {
     if (isEmpty()) {
       inDoubt.clear();
     }
+    call.place = ++added;
+    holdback.added(call);
     waiting.add(call);
   }
 
-  /** Whether nothing is left to order: each call is over, and the caller knows of each doubt. */
+  /** Whether nothing is left to order: each call is over, and the caller knows of each failure. */
   boolean isEmpty() {
     return waiting.isEmpty()
         && inFlight == 0
+        && holdback.isReported()
         && (inDoubt.isEmpty() || inDoubt.stream().allMatch(Call::reported));
   }
 
@@ -67,7 +75,8 @@ final class Line {
     if (waiting.isEmpty() || resting || mustRewind) {
       return false;
     }
-    return inFlight == 0 || (chained && waiting.getFirst().provesOrder);
+    return inFlight == 0
+        || (chained && waiting.getFirst().provesOrder && !holdback.covers(waiting.getFirst()));
   }
 
   /** Moves calls into {@code batch} while they fit and can keep their order. */
@@ -78,7 +87,7 @@ final class Line {
     while (!waiting.isEmpty() && batch.fits(waiting.getFirst())) {
       Call call = waiting.getFirst();
       boolean query = call.idempotencyKey.isEmpty();
-      if ((pipelining && !call.provesOrder) || (behindQuery && !query)) {
+      if ((pipelining && !call.provesOrder) || (behindQuery && !query) || holdback.covers(call)) {
         return;
       }
       behindQuery = query;
@@ -96,7 +105,7 @@ final class Line {
     inFlight--;
     call.heard(answer);
     if (call.settled()) {
-      noteDoubt(call);
+      noteFailure(call);
       // A call that failed leaves no key for the next to name.
       mustRewind |= !answer.succeeded() && !answer.says(422);
       failures = mustRest ? failures : 0;
@@ -146,15 +155,20 @@ final class Line {
         call.giveUp();
       } else if (!inDoubt.isEmpty()) {
         call.abandon();
+      } else if (holdback.covers(call)) {
+        call.holdBack();
       } else {
         return;
       }
-      noteDoubt(call);
+      noteFailure(call);
       settled.add(waiting.removeFirst());
     }
   }
 
-  private void noteDoubt(Call call) {
+  private void noteFailure(Call call) {
+    if (call.awaitsRepeat()) {
+      holdback.failed(call, added);
+    }
     if (call.inDoubt()) {
       inDoubt.add(call);
     }

@@ -384,12 +384,43 @@ class CallsTest {
               : cluster.batch(request);
         };
     try (SkaldClient client = connect()) {
-      client.async().call(new Append(1), "a");
-      client.async().call(new Append(2), "a", "fails");
-      client.async().call(new Append(3), "a", "follows");
+      client.async().call(new Append(1), "a", "alone");
+      client.async().call(new Append(2), "a");
+      client.async().call(new Append(3), "a");
       queued.countDown();
     }
     assertThat(cluster.numbers("a")).containsExactly(1, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noCallPassesOneThatFailedUnderItsOwnKey(boolean laterHasOwnKey) {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          return request.body().size() == 2
+              ? new Reply(200, List.of(Reply.problem(500), Reply.problem(429)))
+              : cluster.batch(request);
+        };
+    try (SkaldClient client = connect()) {
+      append(client, 1, true);
+      var failed = append(client, 2, true);
+      var later = append(client, 3, laterHasOwnKey);
+      queued.countDown();
+      assertThatThrownBy(failed::join).hasCauseInstanceOf(SkaldException.class);
+      assertThatThrownBy(later::join).hasMessageContaining("held back");
+
+      append(client, 2, true).join();
+      append(client, 3, laterHasOwnKey).join();
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2, 3);
+  }
+
+  private static CompletableFuture<?> append(SkaldClient client, int number, boolean ownKey) {
+    return ownKey
+        ? client.async().call(new Append(number), "a", "key" + number)
+        : client.async().call(new Append(number), "a");
   }
 
   @Test
