@@ -192,6 +192,13 @@ def test_nothing_overtakes_a_call_that_stays_in_doubt(client, nodes):
     assert len(nodes.attempts) == 1 + 1000
 
 
+@pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)  # Java's batches form by timing.
+def test_the_unsent_half_of_a_batch_is_not_called_too_large(client, nodes):
+    nodes.will(proxy(413), problem(500))
+    outcomes = client.append_all([("a", 0), ("a", 1)])
+    assert [each["status"] for each in outcomes] == [500, 429]
+
+
 @pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)  # Java has no list to send again.
 @pytest.mark.parametrize(("failure", "behind"), [(500, 429), (403, 412)])
 def test_a_failed_call_holds_back_only_its_own_object(client, nodes, failure, behind):

@@ -68,7 +68,7 @@ async function settle(transport: Transport, batch: Entry[], halted: Set<string>)
     // One call may be at fault, or just their number. An error that this client made up says neither.
     mustHalve = open.length > 1 && [400, 413].includes(whole.status) && (whole.fromSkald || whole.unknown);
     open.forEach((entry, index) => {
-      const share = shareOf(whole, index, open.length);
+      const share = mustHalve ? { ...HELD_BACK, unknown: whole.unknown } : shareOf(whole, index, open.length);
       const own = says(share, 412) ? HELD_BACK : share;
       entry.last = entry.last.unknown ? { ...own, unknown: true } : own;
     });

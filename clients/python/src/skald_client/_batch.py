@@ -94,6 +94,8 @@ def _settle(transport: Transport, batch: list[Entry], halted: set[str]) -> bool:
         # One call may be at fault, or just their number. An error that this client made up says neither.
         must_halve = len(sent) > 1 and whole.status in (400, 413) and (whole.from_skald or whole.unknown)
         for entry, own in zip(sent, _shares(whole, len(sent)), strict=True):
+            if must_halve:
+                own = HELD_BACK.after(own.unknown)
             entry.last = (HELD_BACK if own.says(412) else own).after(entry.last.unknown)
         if must_halve:
             return whole

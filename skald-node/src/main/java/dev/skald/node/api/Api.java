@@ -255,6 +255,9 @@ public final class Api implements Router {
       throw new Rejection(
           400, "A batch takes no Idempotency-Key; give each call an idempotencyKey");
     }
+    if (!in.key(AFTER).isEmpty()) {
+      throw new Rejection(400, "A batch takes no Skald-After; give each call its own after");
+    }
     String trace = in.trace();
     String history = in.parameter("history");
     return (body, done) -> {

@@ -85,6 +85,7 @@ class RoutesTest extends ApiFixture {
     "POST /v1/objects/t/k/h, Content-Encoding: gzip, 415",
     "POST /v1/objects/t/k/h, Content-Length: 5, 400",
     "POST /v1/batch, Idempotency-Key: k, 400",
+    "POST /v1/batch?history=another, Skald-After: k, 400",
     "POST /v1/batch?history=another, X: 1, 503",
     "GET /v1/objects/t/bob, Skald-Path: /v1/objects/t/x%2F..%2Fbob, 400",
     "GET /v1/objects/t/k/journal, Skald-Path: /v1/objects/t/k%2Fjournal, 400",
