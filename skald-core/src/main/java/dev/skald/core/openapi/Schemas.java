@@ -136,6 +136,12 @@ final class Schemas {
         schema.withArrayProperty("required").add(field.name());
       }
     }
+    // A node passes over these in a request, and a kept result may be older than they are.
+    for (RecordField field : RecordField.derivedOf(type)) {
+      ObjectNode value = of(field.type());
+      properties.set(
+          field.name(), (field.nullable() ? orNull(value) : value).put("readOnly", true));
+    }
     schema.put("additionalProperties", false);
   }
 

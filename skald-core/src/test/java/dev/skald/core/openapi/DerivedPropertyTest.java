@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.model.json.Json;
-import dev.skald.testsupport.OpenBug;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -25,9 +24,8 @@ class DerivedPropertyTest {
 
     JsonNode api = Json.tree(OpenApi.of(App.named("shop").object("basket", new Basket(0))));
     var described = api.at("/components/schemas").findParent("net").propertyNames();
-    OpenBug.expect(
-        "the description lacks a derived property",
-        () -> assertThat(described).containsExactlyInAnyOrder("net", "gross"),
-        () -> assertThat(described).containsExactly("net"));
+    assertThat(described).containsExactlyInAnyOrder("net", "gross");
+    assertThat(api.findValue("gross").path("readOnly").asBoolean()).isTrue();
+    assertThat(api.findValues("required")).noneMatch(names -> names.toString().contains("gross"));
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.Added;
 import dev.skald.api.Unknown;
 import java.lang.reflect.RecordComponent;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,26 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
                     component.isAnnotationPresent(Added.class)
                         ? component.getAnnotation(Added.class).value()
                         : null))
+        .toList();
+  }
+
+  /** The properties that its annotated methods add to its JSON. */
+  public static List<RecordField> derivedOf(JavaType record) {
+    Map<String, String> components = jsonNames(record.getRawClass());
+    return Annotations.describe(record).findProperties().stream()
+        .filter(property -> property.hasGetter() && !components.containsValue(property.getName()))
+        .map(
+            property ->
+                new RecordField(
+                    property.getName(),
+                    property.getGetter().getType(),
+                    property
+                        .getGetter()
+                        .getAnnotated()
+                        .getAnnotatedReturnType()
+                        .isAnnotationPresent(Nullable.class),
+                    null))
+        .sorted(Comparator.comparing(RecordField::name))
         .toList();
   }
 
