@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.App;
 import dev.skald.api.Index;
 import dev.skald.api.Saga;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An index of sagas, after a build that filed one of them wrongly. */
@@ -28,11 +26,8 @@ class EndedSagaTermsTest {
     sim.upgrade(inCents(2, 100));
 
     Index<Void> index = byAmount(sale(2, Cents.class));
-    List<String> right = sim.find(index, 2500);
-    OpenBug.expect(
-        "an ended saga whose plan is gone keeps the terms that a faulty migration gave it",
-        () -> assertThat(right).containsExactly("s"),
-        () -> assertThat(sim.find(index, 250)).containsExactly("s"));
+    assertThat(sim.find(index, 2500)).containsExactly("s");
+    assertThat(sim.find(index, 250)).isEmpty();
   }
 
   private static <I> Saga<I, Boolean> sale(int version, Class<I> input) {

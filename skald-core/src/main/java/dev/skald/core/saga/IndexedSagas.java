@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.context.TurnContext;
@@ -30,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Works out sagas' terms, and posts them as the sagas go on. */
 final class IndexedSagas implements Owners {
   private static final int MOST_REMEMBERED = 1024;
+  private static final int MARKS_FORMAT = 5;
 
   /** All that an index sees of a saga and that can change. */
   private record Phase(String status, List<String> signals) {}
@@ -89,7 +91,7 @@ final class IndexedSagas implements Owners {
       postings.set(saga.address, termsOf(saga), NEVER);
       return;
     }
-    List<Term> terms = new ArrayList<>(termsOf(saga));
+    List<Term> terms = finalTermsOf(saga, planOf(saga), store.origin(saga).input());
     for (IndexModel index : context.catalog.indexesOf(saga.address.type())) {
       // The filling may come to it only once its input has gone.
       if (!postings.isWhole(index)
@@ -120,9 +122,53 @@ final class IndexedSagas implements Owners {
         indexes.stream().anyMatch(IndexModel::readsInput)
             ? requireNonNullElse(repeats.inputOf(saga), Bytes.EMPTY)
             : Bytes.EMPTY;
-    return plan != null && input.length > 0
-        ? new Owners.Reading(termsOf(saga, plan, input), saga.expiresAt)
-        : readWithoutCode(saga, indexes, input);
+    if (plan != null && input.length > 0) {
+      return new Owners.Reading(finalTermsOf(saga, plan, input), saga.expiresAt);
+    }
+    SagaModel newest = requireNonNull(context.catalog.saga(owner.type()));
+    if (input.length > 0 && wasReadAs(saga, newest, indexes)) {
+      try {
+        return new Owners.Reading(finalTermsOf(saga, newest, input), saga.expiresAt);
+      } catch (Failure unreadable) {
+        // A build need not be able to read a retired plan's inputs.
+      }
+    }
+    return readWithoutCode(saga, indexes, input);
+  }
+
+  /**
+   * An ended saga's terms, with marks by which its input's migrations are found once its plan has
+   * gone. One that has neither a term nor a migrated input is spared a row.
+   */
+  private List<Term> finalTermsOf(SagaRow saga, SagaModel plan, byte[] input) throws Failure {
+    List<Term> terms = new ArrayList<>(termsOf(saga, plan, input));
+    if (context.agreement().format() < MARKS_FORMAT) {
+      return terms;
+    }
+    int version = plan.input().version();
+    if (!terms.isEmpty()
+        || (version > 0 && (!Stored.isVersioned(input) || Stored.version(input, 0) < version))) {
+      for (IndexModel index : context.catalog.indexesOf(saga.address.type())) {
+        if (index.readsInput()) {
+          terms.add(Postings.readAs(index, plan.saga().inputType(), version));
+        }
+      }
+    }
+    return terms;
+  }
+
+  /** Whether its input is of the plan's class, which has migrations, and all that it had then. */
+  private boolean wasReadAs(SagaRow saga, SagaModel plan, List<IndexModel> indexes) {
+    int newest = plan.input().version();
+    for (IndexModel index : indexes) {
+      List<Term> filed = postings.termsIn(index, saga.address);
+      for (int version = 0; newest > 0 && version <= newest; version++) {
+        if (filed.contains(Postings.readAs(index, plan.saga().inputType(), version))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**
