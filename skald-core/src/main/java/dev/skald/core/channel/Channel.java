@@ -26,6 +26,7 @@ final class Channel {
   private static final int LEAST_BULK_WINDOW = 1 << 10;
   private static final int MOST_BULK_WINDOW = 1 << 20;
   private static final int PROMPT_MILLIS = 10;
+  private static final int SLOW_MILLIS = 100;
 
   final Backlog backlog;
 
@@ -89,6 +90,9 @@ final class Channel {
   private long bulkBytes;
   private long bulkBefore;
   private int bulkWindow = LEAST_BULK_WINDOW;
+
+  /** When a full window begins to show a slow receiver, unless that is prompt before then. */
+  private long slowAt = Long.MAX_VALUE;
 
   /** The bytes of live work's messages that the receiver has yet to be told of. */
   private long liveBytes;
@@ -154,6 +158,9 @@ final class Channel {
     if (bulk) {
       bulkBytes += bytes;
       bulkBefore = backlog.next;
+      if (slowAt == Long.MAX_VALUE && hasEnoughBulk()) {
+        slowAt = context.loop.millis() + SLOW_MILLIS;
+      }
     } else {
       liveBytes += bytes;
     }
@@ -308,6 +315,7 @@ final class Channel {
   }
 
   private void confirmBulk(boolean promptly) {
+    slowAt = promptly ? Long.MAX_VALUE : slowAt;
     if (!promptly || bulkBytes == 0) {
       bulkWindow = Math.max(LEAST_BULK_WINDOW, bulkWindow / 2);
     } else if (hasEnoughBulk()) {
@@ -340,6 +348,11 @@ final class Channel {
   /** Whether its receiver has all the bulk work that it can take, until the next receipt. */
   boolean hasEnoughBulk() {
     return bulkBytes > bulkWindow;
+  }
+
+  /** Whether its window filled some time ago, and its receiver has not been prompt since. */
+  boolean isSlow(long now) {
+    return now >= slowAt;
   }
 
   /** How long it has been owed a receipt. */

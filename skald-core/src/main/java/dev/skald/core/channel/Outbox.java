@@ -344,6 +344,12 @@ public final class Outbox {
     }
   }
 
+  /** Whether bulk work that sent to that object would then have a long wait. */
+  public boolean isSlow(Address to, Lane lane) {
+    Channel channel = routes[lane.ordinal()].carrying(to.hash());
+    return channel != null && stopsBulk(channel, false) && channel.isSlow(context.loop.millis());
+  }
+
   /** Whether each of those receivers has room again, or is down. */
   public boolean hasRoomIn(FullWindows full) {
     for (Channel channel : full.channels) {

@@ -116,6 +116,8 @@ public final class Leader {
             task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
             bulkThatSends(objects::anyScheduleDue, objects::fireSchedules),
+            bulkThatSends(sagas::anyTimerAside, sagas::runTimersAside),
+            bulkThatSends(objects::anyScheduleAside, objects::fireSchedulesAside),
             bulkThatSends(objects::anyEventDue, objects::runParkedEvents),
             bulkThatSends(indexes::hasWork, indexes::run),
             task(WorkClass.BULK, census::isDue, census::countPage),

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.api.Recurrence;
 import dev.skald.api.Refusal;
+import dev.skald.core.channel.Lane;
+import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
@@ -25,6 +27,7 @@ final class Alarms {
 
   private final TurnContext context;
   private final Turns turns;
+  private final Outbox outbox;
   private final ScheduleBook schedules;
   private final SlowTurns slow;
   private final Spacing spacing;
@@ -33,27 +36,59 @@ final class Alarms {
   private int readAhead;
 
   Alarms(
-      TurnContext context, Turns turns, ScheduleBook schedules, SlowTurns slow, Spacing spacing) {
+      TurnContext context,
+      Turns turns,
+      Outbox outbox,
+      ScheduleBook schedules,
+      SlowTurns slow,
+      Spacing spacing) {
     this.slow = slow;
     this.spacing = spacing;
     this.context = context;
     this.turns = turns;
+    this.outbox = outbox;
     this.schedules = schedules;
   }
 
   void run() {
     while (schedules.anyDue() && context.hasRoom()) {
-      if (readAhead-- <= 0) {
-        List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
-        ObjectRow.readAhead(context.rows, next);
-        readAhead = next.size() - 1;
+      if (schedules.aside().isFull()) {
+        fireOldestAside();
+      } else {
+        fireFirst();
       }
-      ScheduleBook.Due due = schedules.firstDue();
-      fire(due.timer(), due.schedule());
     }
   }
 
-  private void fire(ScheduleBook.Timer timer, Schedule schedule) {
+  /** Fires those that send to a slow receiver. */
+  void runAside() {
+    while (!schedules.aside().isEmpty() && context.hasRoom()) {
+      fireOldestAside();
+    }
+  }
+
+  private void fireFirst() {
+    if (readAhead-- <= 0) {
+      List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
+      ObjectRow.readAhead(context.rows, next);
+      readAhead = next.size() - 1;
+    }
+    ScheduleBook.Due due = schedules.firstDue();
+    if (schedules.aside().hasAnyOf(due.timer().object())) {
+      schedules.setAside(due.timer(), due.schedule()); // An object's schedules keep their order.
+    } else {
+      fire(due.timer(), due.schedule(), true);
+    }
+  }
+
+  private void fireOldestAside() {
+    ScheduleBook.Due due = schedules.release();
+    if (due != null) {
+      fire(due.timer(), due.schedule(), false);
+    }
+  }
+
+  private void fire(ScheduleBook.Timer timer, Schedule schedule, boolean maySetAside) {
     ObjectRow object = ObjectRow.load(context.rows, timer.object());
     if (object.life != timer.life()) {
       schedules.replace(timer, schedule, null);
@@ -89,6 +124,10 @@ final class Alarms {
               turns.handler(timer.object(), schedule.handler()),
               schedule.body(),
               turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
+      if (maySetAside && sendsToSlowReceiver(done)) {
+        schedules.setAside(timer, schedule);
+        return;
+      }
       consume(timer, schedule, recurrence, occurrence);
       turns.applyFounding(
           object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""), object.foundingSteps);
@@ -110,10 +149,19 @@ final class Alarms {
     }
   }
 
+  private boolean sendsToSlowReceiver(Turns.Done done) {
+    for (Effect effect : done.turn().effects()) {
+      if (effect instanceof Effect.Post post && outbox.isSlow(post.to(), Lane.EVENTS)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void fireIfTaken(ScheduleBook.Timer timer) {
     Schedule schedule = schedules.getTaken(timer);
     if (schedule != null) {
-      fire(timer, schedule);
+      fire(timer, schedule, false);
     }
   }
 

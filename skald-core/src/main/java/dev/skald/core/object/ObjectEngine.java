@@ -60,7 +60,7 @@ public final class ObjectEngine {
     clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
-    alarms = new Alarms(context, turns, schedules, slow, spacing);
+    alarms = new Alarms(context, turns, outbox, schedules, slow, spacing);
   }
 
   public Response call(Address address, Request.Call request) throws Failure {
@@ -183,6 +183,14 @@ public final class ObjectEngine {
 
   public boolean anyScheduleDue() {
     return schedules.anyDue();
+  }
+
+  public boolean anyScheduleAside() {
+    return !schedules.aside().isEmpty();
+  }
+
+  public void fireSchedulesAside() {
+    alarms.runAside();
   }
 
   public void fireSchedules() {

@@ -7,6 +7,7 @@ import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Scan;
@@ -42,7 +43,6 @@ import dev.skald.model.wire.Input;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
@@ -59,6 +59,7 @@ public final class SagaEngine {
   private final Redactor redactor;
   private final RefusedMessages refused;
   private final SagaStore store;
+  private final Outbox outbox;
   private final Planner planner;
   private final Waiters waiters;
   private final SagaMachine machine;
@@ -82,6 +83,7 @@ public final class SagaEngine {
     this.journal = journal;
     this.refused = refused;
     redactor = new Redactor(context, journal);
+    this.outbox = outbox;
     copies = new PurgedCopies(context, outbox, redactor);
     waiters = new Waiters(context, this::describe);
     store = new SagaStore(context, journal, redactor, waiters::takeFrom);
@@ -599,7 +601,9 @@ public final class SagaEngine {
   /** Acts on the deadlines of sagas that are under way, while there is room. */
   public void runDeadlines() {
     store.spillIdle();
-    wakeEach(store::firstPastDeadline);
+    for (Address address; (address = store.firstPastDeadline()) != null && context.hasRoom(); ) {
+      wake(running(address), false);
+    }
   }
 
   public boolean anyTimerDue() {
@@ -608,11 +612,45 @@ public final class SagaEngine {
 
   /** Acts on time-outs, retries and any other deadlines, the oldest first, while there is room. */
   public void runTimers() {
-    wakeEach(store::firstDue);
+    for (Address address; (address = store.firstDue()) != null && context.hasRoom(); ) {
+      if (store.aside.isFull()) {
+        wakeOldestAside();
+        continue;
+      }
+      SagaRow saga = running(address);
+      if (hasSlowReceiver(saga)) {
+        store.setAside(address);
+      } else {
+        wake(saga, false);
+      }
+    }
   }
 
-  private void wakeEach(Supplier<@Nullable Address> due) {
-    for (Address address; (address = due.get()) != null && context.hasRoom(); ) {
+  private boolean hasSlowReceiver(SagaRow saga) {
+    for (Branch branch : saga.branches) {
+      if (branch.kind == Branch.Kind.OBJECT
+          && (outbox.isSlow(branch.target, Lane.URGENT)
+              || outbox.isSlow(branch.target, saga.lane()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean anyTimerAside() {
+    return !store.aside.isEmpty();
+  }
+
+  /** As {@link #runTimers}, for the sagas that have a step on a slow shard. */
+  public void runTimersAside() {
+    while (anyTimerAside() && context.hasRoom()) {
+      wakeOldestAside();
+    }
+  }
+
+  private void wakeOldestAside() {
+    Address address = store.release();
+    if (address != null) {
       wake(running(address), false);
     }
   }

@@ -17,6 +17,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
+import dev.skald.core.state.SetAside;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
@@ -100,6 +101,7 @@ final class SagaStore {
   private final Journal journal;
   private final Redactor redactor;
   private final DueQueue timers;
+  final SetAside aside;
 
   /**
    * The timers that this leader has set for sagas that wait for no signal. They need not queue
@@ -127,6 +129,7 @@ final class SagaStore {
     warmer = new SagaWarmer(resident);
     running = new RunningSagas(rows, resident);
     timers = context.newQueue(Table.SAGA_TIMER.key());
+    aside = new SetAside(timers, context.settings.queueWindow());
     context.beforeSplit(() -> resident.forEach(this::spill));
   }
 
@@ -404,6 +407,17 @@ final class SagaStore {
 
   @Nullable Address firstDue() {
     Key key = timers.firstDue(context.passed());
+    return key == null ? null : Address.read(timers.rest(key));
+  }
+
+  /** Passes over the saga that {@link #firstDue} has just given. */
+  void setAside(Address first) {
+    aside.add(requireNonNull(timers.firstDue(context.passed())), first);
+  }
+
+  /** The oldest that was set aside, unless its timer has changed since. */
+  @Nullable Address release() {
+    Key key = aside.release();
     return key == null ? null : Address.read(timers.rest(key));
   }
 

@@ -6,12 +6,14 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.SetAside;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +38,12 @@ public final class ScheduleBook {
 
   private final TurnContext context;
   private final DueQueue timers;
+  private final SetAside aside;
 
   public ScheduleBook(TurnContext context) {
     this.context = context;
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
+    aside = new SetAside(timers, context.settings.queueWindow());
   }
 
   public @Nullable Schedule get(Timer timer) {
@@ -82,7 +86,24 @@ public final class ScheduleBook {
 
   /** There must be {@link #anyDue}. */
   public Due firstDue() {
-    Key key = requireNonNull(timers.firstDue(context.passed()));
+    return dueAt(requireNonNull(timers.firstDue(context.passed())));
+  }
+
+  public SetAside aside() {
+    return aside;
+  }
+
+  public void setAside(Timer timer, Schedule schedule) {
+    aside.add(timerKey(timer, schedule.due()), timer.object());
+  }
+
+  /** The oldest that was set aside, unless it has been replaced or cancelled since. */
+  public @Nullable Due release() {
+    Key key = aside.release();
+    return key == null ? null : dueAt(key);
+  }
+
+  private Due dueAt(Key key) {
     return new Due(readTimer(timers.rest(key)), context.rows.require(key, Schedule::read));
   }
 
@@ -105,11 +126,15 @@ public final class ScheduleBook {
 
   /** For each type among the first schedules that are due, how late its oldest is. */
   public void findLate(int limit, ObjLongConsumer<String> lateMillis) {
+    Consumer<Key> report =
+        key ->
+            lateMillis.accept(
+                readTimer(timers.rest(key)).object().type(), context.passed() - timers.due(key));
+    if (!aside.isEmpty()) {
+      report.accept(aside.oldest());
+    }
     if (anyDue()) {
-      for (Key key : timers.peek(context.passed(), limit)) {
-        lateMillis.accept(
-            readTimer(timers.rest(key)).object().type(), context.passed() - timers.due(key));
-      }
+      timers.peek(context.passed(), limit).forEach(report);
     }
   }
 
