@@ -39,6 +39,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -228,6 +229,25 @@ class RestoredCoursesTest {
     assertThat(pay("a")).isEqualTo("running");
     assertThat(ledger).hasSize(1);
     assertThat(stalled().findValuesAsString("call")).hasSize(1);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFinalStepWaitsForTheOperatorWithoutStoppingItsShard() throws IOException {
+    restore(
+        backUpNew(
+            Saga.of(
+                "bill",
+                Boolean.class,
+                plan ->
+                    plan.pointOfNoReturn()
+                        .finish("wallet", (in, done) -> new Wallet.Debit().to("ada"))
+                        .onRefused("card", (in, done, reason) -> new Cards.Charge())
+                        .fellBack())));
+
+    assertThat(pay("a")).isEqualTo("running");
+    dismiss(stalled().get(0));
+    assertThat(pay("a")).isEqualTo("completed");
   }
 
   @Test

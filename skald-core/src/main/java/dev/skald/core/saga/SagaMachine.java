@@ -488,8 +488,14 @@ final class SagaMachine {
         stall(saga, Planner.lacking(saga));
         return;
       }
-      if (saga.status == SagaRow.Status.PREPARED || !inDoubt.whyWaiting(saga).isEmpty()) {
+      if (saga.status == SagaRow.Status.PREPARED) {
         saga.stall = "";
+        return;
+      }
+      if (!inDoubt.whyWaiting(saga).isEmpty()) {
+        saga.stall = "";
+        // Between final stages it has a timer, which must not be due again at once.
+        saga.retryAt = context.time.after(SagasInDoubt.RECHECK_MILLIS);
         return;
       }
       try {

@@ -29,6 +29,9 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
   /** Nodes of an earlier format can't read a message whose epoch is {@link Restores#RENAMED}. */
   private static final int RENAMES_FROM_FORMAT = 5;
 
+  /** A saga that waits is woken by the dismissal, so it need seldom look for itself. */
+  static final long RECHECK_MILLIS = 300_000;
+
   private static final String COMPARE =
       ": once it has ended, see that just the calls which stand here are in effect at their services, and dismiss this";
 
