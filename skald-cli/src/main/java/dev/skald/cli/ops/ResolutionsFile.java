@@ -29,6 +29,7 @@ final class ResolutionsFile {
           "afterAttempt",
           "what",
           "body",
+          "otherKeys",
           "reason",
           "since",
           "failures",

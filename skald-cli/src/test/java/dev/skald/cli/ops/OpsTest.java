@@ -396,7 +396,7 @@ class OpsTest {
     answer(200, "{}");
     Path file = dir.resolve("outcomes.jsonl");
     String good =
-        "\uFEFF{'type':'t','key':'1','call':'k1','reason':'x','applied':true,'result':'ch'}\r\n\r\n";
+        "\uFEFF{'type':'t','key':'1','call':'k1','reason':'x','otherKeys':{},'applied':true,'result':'ch'}\r\n\r\n";
     String bad = "{'type':'t','key':'2','call':'k2','applied':'no'}";
     Files.writeString(file, (good + bad).replace('\'', '"'));
     assertThat(run("bulk", "resolve", "--file=" + file, "--yes").err())
