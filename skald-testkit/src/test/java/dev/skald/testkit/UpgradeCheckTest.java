@@ -18,6 +18,7 @@ import dev.skald.api.Turn;
 import dev.skald.api.Work;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.SagaRun.Status;
 import dev.skald.testkit.cluster.Cluster;
@@ -267,6 +268,67 @@ class UpgradeCheckTest {
             List.of(
                 Request.call(
                     "clerk", "of" + id, "approve", Json.write(new Clerk.Approve(id)), id)));
+  }
+
+  private static <T> Saga<String, T> approval(int version, Class<T> signal) {
+    return Saga.of(
+        "approval",
+        version,
+        String.class,
+        plan -> plan.awaitSignal("go", signal, Duration.ofDays(1)));
+  }
+
+  @Test
+  void aSignalThatHadNoBodyDoesNotGainOne() {
+    Sim sim = Sim.of(OLD.saga(approval(1, Void.class)));
+
+    assertThatThrownBy(() -> sim.upgrade(OLD.saga(approval(1, Amount.class))))
+        .hasMessageContaining("the body of the signal go");
+  }
+
+  @Test
+  void aPlanStaysWhileAKeptSignalNamesIt() throws Exception {
+    App office = OLD.object("clerk", new Clerk());
+    Sim sim = Sim.of(office.saga(APPROVAL));
+    sim.send(new Clerk.Approve("unstarted"), "ada");
+
+    assertThatThrownBy(() -> sim.upgrade(office.saga(approval(2, Amount.class))))
+        .hasMessageContaining("the signals of plan 1 of approval");
+  }
+
+  @Test
+  void aKindThatTheRunningBuildHasDroppedBarsNoLaterBuild() {
+    Saga<String, Void> buy = twice(new New.Fee().to("a"), Duration.ofDays(1));
+    Cluster cluster = new Cluster(OLD, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, EnumSet.noneOf(Fault.class), 1000));
+    cluster.time().runFor(5000);
+    new Deployment(cluster, caller, NEW.saga(buy)).finish(); // Unannounced, as by a restore.
+    caller.expectSuccess(Request.start("buy", "b", Json.write(""), 0));
+
+    App next = NEW.saga(buy).saga(APPROVAL);
+    Deployment roll = new Deployment(cluster, caller, next);
+    roll.check(new Catalog(next).manifest(), false);
+    roll.finish();
+
+    assertThat(caller.stalled()).isEmpty();
+  }
+
+  @Test
+  void aRetiredTypeKeepsItsPlacementByPrefix() {
+    Cluster cluster =
+        new Cluster(
+            OLD.saga(RESERVING).placeByPrefix("buy"),
+            new Layout(1, 1, 3, Settings.DEFAULT),
+            1,
+            null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, EnumSet.noneOf(Fault.class), 1000));
+    caller.expectSuccess(Request.start("buy", "a:1", Json.write(""), 0));
+    cluster.time().runFor(10_000);
+
+    new Deployment(cluster, caller, OLD).finish();
+
+    assertThat(caller.expectSuccess(Request.inspect("buy", "a:1")).path("status").asString())
+        .isEqualTo("completed");
   }
 
   private static void assertSlowRollCompletes(

@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
 import dev.skald.api.Command;
@@ -149,6 +150,44 @@ class WideFinalStagesTest {
                 cluster.ask(node, Request.inspect("mailing", "m")).body(), StandardCharsets.UTF_8))
         .contains("completed", "3 up to 2");
     assertThat(storedParts(node)).isZero();
+  }
+
+  public record Bare(int letters) {
+    public record TakeNothing() implements Command<Bare, Integer> {
+      @Override
+      public Reply<Bare, Integer> apply(Bare desk, Turn<Bare> turn) {
+        return turn.reply(desk, 0);
+      }
+    }
+  }
+
+  @Test
+  void anUpgradeKeepsTheHandlersOfPagesThatHaveYetToRun() {
+    List<FinalWork<Integer>> work =
+        IntStream.range(0, 6000)
+            .<FinalWork<Integer>>mapToObj(
+                i ->
+                    i == 0
+                        ? new Desk.Take().to("a")
+                        : i < 5000 ? new Bare.TakeNothing().to("a") : new Desk.Count(i).to("a"))
+            .toList();
+    Saga<Run, ?> saga =
+        Saga.of(
+            "mailing",
+            Run.class,
+            plan -> {
+              var first =
+                  plan.pointOfNoReturn()
+                      .finish("first", (run, done) -> new Bare.TakeNothing().to("a"));
+              return plan.finishAll(
+                  "all", (run, done) -> work.subList(done.get(first), work.size()));
+            });
+    Sim sim = Sim.of(app(saga).object("bare", new Bare(0)));
+    sim.start(saga, "m", new Run(0, 0));
+    sim.advance(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> sim.upgrade(App.named("mail").object("bare", new Bare(0)).saga(saga)))
+        .hasMessageContaining("handler desk.count, needed by 1000");
   }
 
   @Test

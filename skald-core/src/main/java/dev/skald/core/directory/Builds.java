@@ -265,7 +265,7 @@ public final class Builds {
     }
     Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
     builds.forEach(build -> everywhere.retainAll(build.parts()));
-    Set<String> staying = next != null && next.firm() ? stayingIn(next.build()) : null;
+    Set<String> staying = next != null && next.firm() ? stayingIn(next.build(), nodes) : null;
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
     KeptKeys keys = agreement.keys();
@@ -317,9 +317,10 @@ public final class Builds {
    * The parts of {@code build} that may be used until every node runs it. Only sagas store work for
    * a command, so one whose result changes is left out, which holds back none of its clients.
    */
-  private Set<String> stayingIn(Manifest build) {
+  private Set<String> stayingIn(Manifest build, Set<Integer> nodes) {
     Set<String> parts = new HashSet<>(build.parts());
-    history.commandsUnreadableBy(build.schema()).forEach(parts::remove);
+    List<Schema> running = buildsOf(nodes).stream().map(Manifest::schema).toList();
+    history.commandsUnreadableBy(build.schema(), running).forEach(parts::remove);
     return parts;
   }
 
@@ -433,7 +434,7 @@ public final class Builds {
     Set<String> leaving = new TreeSet<>();
     if (next != null) {
       buildsOf(counted).forEach(build -> leaving.addAll(build.parts()));
-      leaving.removeAll(stayingIn(next.build()));
+      leaving.removeAll(stayingIn(next.build(), counted));
     }
     List<BuildsView.Node> nodes = new ArrayList<>();
     digestByNode.forEach(

@@ -175,12 +175,16 @@ public final class Worker {
   /** The same, but waits for sagas end within a second once {@code hurried} is true. */
   public void submit(
       List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done) {
-    gateway().submit(Placing.place(requests, env.catalog()), hurried, done);
+    gateway().submit(place(requests), hurried, done);
   }
 
   /** See {@link Gateway#refusesBatch}. */
   public boolean refusesBatch(List<Request.Call> first) {
-    return gateway().refusesBatch(Placing.place(first, env.catalog()));
+    return gateway().refusesBatch(place(first));
+  }
+
+  private <R extends Request> List<R> place(List<R> requests) {
+    return Placing.place(requests, env.catalog(), env.clusterMap().agreement().placements());
   }
 
   /** Made on first use, because only the loop's own thread may draw its random numbers. */

@@ -116,7 +116,7 @@ final class Dispatcher {
 
   /** Runs one request of the group with that id, and answers it now or later. */
   void run(Request request, long group, Consumer<Response> answer) throws Failure {
-    if (!Placing.isPlaced(request, context.catalog)) {
+    if (!Placing.isPlaced(request, context.catalog, context.agreement().placements())) {
       throw new Failure(ResultCode.BUSY, "the node that took it does not have that type yet");
     }
     switch (request) {

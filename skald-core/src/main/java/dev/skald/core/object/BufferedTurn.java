@@ -338,6 +338,7 @@ final class BufferedTurn implements Turn<Object> {
     SagaModel named = modelOf(saga);
     byte[] json = encode(named.codecFor(name, value), value);
     int version = catalog.toSignal(named, name, context.agreement()).saga().version();
+    requireStaying(Parts.signals(saga.name(), version));
     Address to = address(saga.name(), "A saga's id", id);
     add(
         new Effect.Post(new Envelope.Signal(object.address, to, version, name, json, replyTo), to),

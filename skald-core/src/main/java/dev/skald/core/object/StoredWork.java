@@ -46,7 +46,12 @@ public final class StoredWork {
             Parts.plan(start.saga().type(), start.terms().version(), start.terms().shape()));
         callbackNeeds(start.replyTo(), needed);
       }
-      case Envelope.Signal signal -> callbackNeeds(signal.replyTo(), needed);
+      case Envelope.Signal signal -> {
+        if (!signal.from().equals(signal.saga())) { // A saga's own is only listed.
+          needed.accept(Parts.signals(signal.saga().type(), signal.version()));
+        }
+        callbackNeeds(signal.replyTo(), needed);
+      }
       case Envelope.Cancel cancel -> callbackNeeds(cancel.replyTo(), needed);
       case Envelope.ChildStart start ->
           needed.accept(

@@ -2,19 +2,22 @@ package dev.skald.core.request;
 
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Placements;
 import java.util.List;
 
 /**
  * Clients name only a type and a key. The node that takes a request marks its address if the type
- * is placed by prefix, and the leader checks that mark.
+ * is placed by prefix, and the leader checks that mark. A type that the build lacks keeps the
+ * placement that the cluster has agreed.
  */
 public final class Placing {
   private Placing() {}
 
   @SuppressWarnings("unchecked") // A placed request is of the same record.
-  public static <R extends Request> List<R> place(List<R> requests, Catalog catalog) {
-    return catalog.hasPrefixes()
-        ? requests.stream().map(request -> (R) place(request, catalog)).toList()
+  public static <R extends Request> List<R> place(
+      List<R> requests, Catalog catalog, Placements agreed) {
+    return catalog.hasPrefixes() || agreed.byPrefix().containsValue(true)
+        ? requests.stream().map(request -> (R) place(request, catalog, agreed)).toList()
         : requests;
   }
 
@@ -22,20 +25,27 @@ public final class Placing {
    * False if the node that took it lacks its type or places it otherwise, and so may have sent it
    * to the wrong shard.
    */
-  public static boolean isPlaced(Request request, Catalog catalog) {
+  public static boolean isPlaced(Request request, Catalog catalog, Placements agreed) {
     return switch (request) {
-      case Request.Addressed r -> r.address().byPrefix() == catalog.byPrefix(r.address().type());
-      case Request.Find r -> !catalog.hasPrefixes() || r.hash() == place(r, catalog).hash();
+      case Request.Addressed r when r.address().byPrefix() ->
+          byPrefix(r.address().type(), catalog, agreed);
+      case Request.Addressed r -> !catalog.byPrefix(r.address().type());
+      case Request.Find r -> r.hash() == place(r, catalog, agreed).hash();
       default -> true;
     };
   }
 
-  private static Request place(Request request, Catalog catalog) {
+  private static boolean byPrefix(String type, Catalog catalog, Placements agreed) {
+    return catalog.byPrefix(type) || agreed.byPrefix().getOrDefault(type, false);
+  }
+
+  private static Request place(Request request, Catalog catalog, Placements agreed) {
     return switch (request) {
-      case Request.Addressed r when catalog.byPrefix(r.address().type()) ->
+      case Request.Addressed r when byPrefix(r.address().type(), catalog, agreed) ->
           readdress(r, Address.byPrefix(r.address().type(), r.address().key()));
-      case Request.Find r when r.search() instanceof Search.OfObject of ->
-          new Request.Find(catalog.address(of.type(), of.key()).hash(), of, r.cursor(), r.limit());
+      case Request.Find r
+          when r.search() instanceof Search.OfObject of && byPrefix(of.type(), catalog, agreed) ->
+          new Request.Find(Address.byPrefix(of.type(), of.key()).hash(), of, r.cursor(), r.limit());
       default -> request;
     };
   }

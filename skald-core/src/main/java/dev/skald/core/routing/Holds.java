@@ -5,6 +5,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Agreement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -59,7 +60,8 @@ final class Holds {
       return false;
     }
     int refused = 0;
-    for (Request call : Placing.place(List.copyOf(calls), catalog)) {
+    for (Request call :
+        Placing.place(List.copyOf(calls), catalog, Agreement.INITIAL.placements())) {
       int shard = topology.shardOf(call.hash()).id();
       if (all.contains(new Held(shard, call, Share.BATCHES)) || refuses(shard, call)) {
         refused++;

@@ -7,8 +7,11 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a handler's signal with its saga until a build that can judge it leads the shard. Later
@@ -73,8 +76,18 @@ final class DeferredMessages {
   }
 
   Envelope first(SagaRow saga) {
-    Key key = key(saga, requireNonNull(saga.deferred).first);
-    return Envelope.read(new Input(context.rows.require(key, Row.Raw::read).bytes()));
+    return read(context.rows, saga, requireNonNull(saga.deferred).first);
+  }
+
+  static List<Envelope> all(Rows rows, SagaRow saga) {
+    Queue queue = saga.deferred;
+    return queue == null
+        ? List.of()
+        : IntStream.range(queue.first, queue.end).mapToObj(n -> read(rows, saga, n)).toList();
+  }
+
+  private static Envelope read(Rows rows, SagaRow saga, int number) {
+    return Envelope.read(new Input(rows.require(key(saga, number), Row.Raw::read).bytes()));
   }
 
   void removeFirst(SagaRow saga) {

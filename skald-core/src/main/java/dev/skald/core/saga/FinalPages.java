@@ -98,6 +98,14 @@ record FinalPages(int done, int left, int first) {
     return pages.left == 1 ? List.of() : queued(rows, saga, pages.done + 1);
   }
 
+  /** The work of the pages after the running one. */
+  static Stream<Planner.Piece> queued(Rows rows, SagaRow saga) {
+    int left = saga.pages == null ? 0 : saga.pages.left;
+    return IntStream.range(1, left)
+        .boxed()
+        .flatMap(later -> queued(rows, saga, doneIn(saga) + later).stream());
+  }
+
   private static List<Planner.Piece> queued(Rows rows, SagaRow saga, int page) {
     return stored(rows, saga, page).list(FinalPages::readPiece);
   }

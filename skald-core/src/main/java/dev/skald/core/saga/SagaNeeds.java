@@ -3,6 +3,7 @@ package dev.skald.core.saga;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.object.StoredWork;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.model.catalog.Address;
@@ -45,6 +46,9 @@ public final class SagaNeeds {
                 needed.accept(done.branch().part(detail.name()));
               }
             });
+    FinalPages.queued(rows, saga)
+        .forEach(piece -> needed.accept(piece.branch().part(piece.name())));
+    DeferredMessages.all(rows, saga).forEach(message -> StoredWork.partsNeeded(message, needed));
     UnusedSignals.partsNeeded(rows, saga, needed);
     ReplyTo callback = saga.hasCallback ? SagaStore.origin(rows, saga).replyTo() : null;
     if (callback != null) {

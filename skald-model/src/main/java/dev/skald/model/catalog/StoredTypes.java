@@ -48,6 +48,9 @@ record StoredTypes(Schema schema) {
       String what = plan.step(step).kind().waits() ? "the signal " : "the results of step ";
       String signal = what + plan.step(step).name() + " of " + plan.part();
       add(signal, Use.MESSAGE, plan.signalCodec(step));
+      if (plan.step(step).kind().waits()) {
+        schema.addSignal(signal, !plan.signalCodec(step).type().hasRawClass(Void.class));
+      }
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.skald.model.deploy;
 
-/** Something that stored work may rely on a handler or an action for. The names are stored. */
+/**
+ * Something that stored work may rely on a handler, an action or a wait for. The names are stored.
+ */
 public enum Duty {
   /** To run as an event or a schedule. */
   EVENT,
@@ -9,5 +11,7 @@ public enum Duty {
   STEP,
   UNDO,
   /** To need no result, where none was stored. */
-  NO_RESULT
+  NO_RESULT,
+  /** The same for the wait that takes a signal. */
+  NO_BODY
 }

@@ -18,6 +18,8 @@ public final class Parts {
   private static final String ACTION = "action ";
   private static final String PLAN = "plan ";
 
+  private static final String SIGNALS = "the signals of ";
+
   private static final Pattern OF_TYPE =
       Pattern.compile("(?:handler|plan \\d+ of|prefix of) ([\\w-]+)");
 
@@ -48,6 +50,22 @@ public final class Parts {
   /** Whether that version is among the parts, whatever its steps. */
   public static boolean hasPlan(Collection<String> parts, String sagaType, int version) {
     return parts.stream().anyMatch(part -> part.startsWith(startOfPlan(sagaType, version)));
+  }
+
+  /**
+   * What a handler's signal needs. No manifest lists it, since any plan of that version will do.
+   */
+  public static String signals(String sagaType, int version) {
+    return SIGNALS + PLAN + version + " of " + sagaType;
+  }
+
+  /** Whether a build with these parts has what stored work has named. */
+  public static boolean include(Collection<String> parts, String needed) {
+    if (!needed.startsWith(SIGNALS)) {
+      return parts.contains(needed);
+    }
+    String start = needed.substring(SIGNALS.length()) + " (";
+    return parts.stream().anyMatch(part -> part.startsWith(start));
   }
 
   static boolean isPlan(String part) {

@@ -135,11 +135,17 @@ public record Schema(
    * constants are, so a build may add to them, but drops one only once no work needs the part.
    */
   public void addDuties(String part, Set<Duty> duties) {
+    addDuties(DUTIES + part, Use.COMMAND_RESULT, duties);
+  }
+
+  /** A signal that has had no body can never gain one, since sagas may hold it without. */
+  public void addSignal(String signal, boolean hasBody) {
+    addDuties("the body of " + signal, Use.MESSAGE, hasBody ? Set.of() : Set.of(Duty.NO_BODY));
+  }
+
+  private void addDuties(String what, Use use, Set<Duty> duties) {
     String id = ShapeGraph.addConstants(duties.stream().map(Duty::name).toList(), shapes);
-    values.put(
-        DUTIES + part,
-        new Value(
-            Use.COMMAND_RESULT, List.of(new TreeSet<>(Set.of(id))), List.of(new TreeSet<>())));
+    values.put(what, new Value(use, List.of(new TreeSet<>(Set.of(id))), List.of(new TreeSet<>())));
   }
 
   /**
@@ -224,10 +230,20 @@ public record Schema(
    * the handlers and actions of which it drops a duty.
    */
   public List<String> commandsUnreadableBy(Schema build) {
+    return commandsUnreadableBy(build, List.of());
+  }
+
+  /**
+   * The same, less the values that {@code build} has just as all the {@code running} builds do. It
+   * can strand no work by those, whatever forms they once had.
+   */
+  public List<String> commandsUnreadableBy(Schema build, List<Schema> running) {
     List<String> commands = new ArrayList<>();
     build.values.forEach(
         (what, next) -> {
           if (next.use == Use.COMMAND_RESULT
+              && (running.isEmpty()
+                  || running.stream().anyMatch(now -> !next.equals(now.values.get(what))))
               && (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty())) {
             commands.add(what.substring(RESULT.length()));
           }

@@ -143,7 +143,7 @@ public final class UpgradeCheck {
   }
 
   private boolean lacks(String part) {
-    return !build.parts().contains(part);
+    return !Parts.include(build.parts(), part);
   }
 
   private String describe(String part) {

@@ -1,0 +1,9 @@
+# After a restore with newer code, `upgrade` refused sound builds
+
+**Found by** an independent tester. Our check of handlers' kinds made it.
+
+**Cause.** The cluster forgets a handler's former kind or result only when an announced upgrade ends. A restore, or an upgrade of a stopped cluster, left it in the history, so each later build seemed to drop it.
+
+**Fix.** A build is not checked for a value that it has just as every running build does. That covers every way in which a build can arrive unannounced, and histories that are already stale.
+
+**Test.** `UpgradeCheckTest.aKindThatTheRunningBuildHasDroppedBarsNoLaterBuild`.
