@@ -85,6 +85,20 @@ public final class RequestBody {
         });
   }
 
+  /** Does for a stored value what {@link #read} does for a client's. */
+  public void hashIfStored(Codec<Object> codec) {
+    if (stored == null) {
+      return;
+    }
+    try {
+      valueHash = readAs(codec, codec.version(), RequestDigest.NONE).hash();
+      version = codec.version();
+      shape = codec.hashShape();
+    } catch (Failure unreadable) {
+      // A later build may have written it. It is still taken, with only the hash of its text.
+    }
+  }
+
   /** What to store, for {@link #repeats}. */
   public RequestDigest digest() {
     return new RequestDigest(version, shape, handlerHash(), textHash(), valueHash);

@@ -67,6 +67,11 @@ final class Interventions {
     SagaRow saga = openToClients(request.address());
     machine.unusedSignals.checkFormat(request);
     wakeIfDue(saga);
+    SagaRow.Signal earlier = saga.signal(request.name());
+    if (request.offer() != null && earlier != null && earlier.ofEvent()) {
+      // The ledger answers that event's repeats, so this is another, whatever its value.
+      throw new Failure(ResultCode.CONFLICT, "that signal has come already, from another event");
+    }
     int version = request.planVersion();
     RequestBody body =
         version > 0
@@ -311,7 +316,8 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
     byte[] stored = value.of(plan, step);
-    RequestDigest digest = body.digest(); // A stored value has only the hash of its text.
+    body.hashIfStored(plan.signalCodec(step));
+    RequestDigest digest = body.digest();
     // Whoever can ask again has been told that this is final, so no later build may judge it anew.
     Key passedOver =
         canAskAgain

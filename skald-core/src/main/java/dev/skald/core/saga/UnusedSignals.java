@@ -79,10 +79,6 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
    */
   void acknowledge(SagaRow saga, Request.Signal request) throws Failure {
     Signal signal = requireNonNull(saga.signal(request.name()));
-    if (request.offer() != null && signal.ofEvent()) {
-      // The ledger answers that event's repeats, so this is another, however like it.
-      throw new Failure(ResultCode.CONFLICT, "that signal has come already, from another event");
-    }
     boolean early = !saga.ended() && waitOf(saga, signal) == null;
     if (!request.mayBeEarly() && (early || (saga.ended() && signal.use() == Use.NONE))) {
       int step = signal.step();
@@ -147,7 +143,15 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
         && (saga.branches.stream().anyMatch(branch -> branch.stage > first.stage)
             || saga.branches.stream()
                 .filter(branch -> branch.stage == first.stage && !branch.isWait())
-                .allMatch(branch -> branch.state == Branch.State.APPLIED));
+                .allMatch(branch -> isApplied(saga, branch)));
+  }
+
+  /** Whether its work is applied, by it or by a later try. */
+  private static boolean isApplied(SagaRow saga, Branch branch) {
+    return branch.attempt == null || branch.attempt.last()
+        ? branch.state == Branch.State.APPLIED
+        : saga.branches.stream()
+            .anyMatch(other -> other.step == branch.step && other.state == Branch.State.APPLIED);
   }
 
   /** Whether the saga's undoing may run any of the application's code, in it or outside it. */

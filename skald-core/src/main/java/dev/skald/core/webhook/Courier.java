@@ -69,7 +69,7 @@ public final class Courier {
   }
 
   public void start() {
-    if (event.calls().isEmpty() || agreement.format() < KeptKeys.LEDGER_FORMAT) {
+    if (event.eventId() == null || agreement.format() < KeptKeys.LEDGER_FORMAT) {
       visit(null, 0);
     } else {
       recall(event.calls().stream().filter(c -> agreement.keys().mayCover(c.created())).toList());

@@ -9,15 +9,18 @@ import dev.skald.model.wire.Output;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A provider's event, as one build has translated it.
  *
  * @param others the names of that build's other webhooks
+ * @param eventId that of its first call, even if that can't be sent; or null if it has none
  * @param stops what to try, each only if the one before is turned down
  */
-public record WebhookEvent(String route, List<String> others, long build, List<Stop> stops) {
+public record WebhookEvent(
+    String route, List<String> others, @Nullable String eventId, long build, List<Stop> stops) {
   /** One delivery. */
   public sealed interface Stop {}
 
@@ -33,13 +36,12 @@ public record WebhookEvent(String route, List<String> others, long build, List<S
   /** A delivery that can't be sent, which matters only if it is reached. */
   public record Unsendable(Response answer) implements Stop {}
 
-  /** Only calls name the event, and the first does so for all. */
   List<ToObject> calls() {
     return stops.stream().filter(ToObject.class::isInstance).map(ToObject.class::cast).toList();
   }
 
   String id() {
-    return calls().getFirst().eventId();
+    return Objects.requireNonNull(eventId);
   }
 
   /** The shard that has an event's round also takes the offer to ignore it. */

@@ -107,7 +107,21 @@ final class Translator<E> {
         break;
       }
     }
-    return new WebhookEvent(webhook.name(), others, catalog.digest(), stops);
+    return new WebhookEvent(webhook.name(), others, idOf(deliveries), catalog.digest(), stops);
+  }
+
+  private static @Nullable String idOf(List<Delivery> deliveries) {
+    for (Delivery delivery : deliveries) {
+      if (delivery instanceof Delivery.Call call) {
+        try {
+          Address.checkKey("The event's id", call.eventId());
+          return call.eventId();
+        } catch (IllegalArgumentException unfit) {
+          return null; // That fails the event only if the call is needed.
+        }
+      }
+    }
+    return null;
   }
 
   private static Stream<Delivery> flatten(Delivery delivery) {

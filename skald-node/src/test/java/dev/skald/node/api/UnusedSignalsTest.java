@@ -27,6 +27,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A payment that was acknowledged is used, given back once, or listed. */
@@ -105,6 +107,18 @@ class UnusedSignalsTest extends ApiFixture {
             return paid;
           });
 
+  private static final Saga<String, Long> SECOND_TRY =
+      Saga.of(
+          "second-try",
+          String.class,
+          plan -> {
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            plan.step("keep", (in, done) -> new Wallet.Keep(100, true).to("ann"))
+                .orElse("again", (in, done) -> new Wallet.Keep(100, false).to("ann"));
+            plan.require("never", (in, done) -> false, "it must be undone");
+            return paid;
+          });
+
   private static final App SHOP =
       App.named("shop")
           .object("wallet", new Wallet(0))
@@ -112,7 +126,8 @@ class UnusedSignalsTest extends ApiFixture {
           .saga(PAYMENT)
           .saga(TREE)
           .saga(REFUND_FIRST)
-          .saga(HALVES);
+          .saga(HALVES)
+          .saga(SECOND_TRY);
   private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
   private static final Request CANCEL = Request.cancel("sale", "s");
 
@@ -174,6 +189,33 @@ class UnusedSignalsTest extends ApiFixture {
 
     assertThat(Json.tree(send(Request.read("wallet", "ann")).body()).at("/state/cents").asLong())
         .isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondPaymentGetsItsFallbackThoughTheFirstValueIsGone(boolean firstHasId)
+      throws IOException {
+    begin("");
+    send(Request.start("payment", "s", Json.write(""), 0));
+    Delivery first = Delivery.signal(PAYMENT, "s", "paid", 7L);
+    delivery =
+        firstHasId
+            ? first.orElse(Delivery.call(new Wallet.Deposit(7), "ann", "e0", Instant.now()))
+            : first;
+    assertThat(pay()).isEqualTo(200);
+    assertThat(send(new Request.Purge(new Address("payment", "s"), "")).status()).isEqualTo(200);
+    delivery = Delivery.signal(PAYMENT, "s", "paid", 100L).orElse(refund);
+
+    assertThat(pay()).isEqualTo(200);
+
+    assertRefundedOnce();
+  }
+
+  @Test
+  void aStepThatIsAppliedByItsFallbackUsesTheSignal() throws IOException {
+    startAndPay("second-try", SECOND_TRY, "s");
+
+    assertRefundedOnce();
   }
 
   @Test

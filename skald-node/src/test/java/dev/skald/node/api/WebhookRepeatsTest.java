@@ -287,6 +287,18 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void butItStillNamesTheEvent() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    assertThat(post("psp", paid(100).orElse(add(null, 100)))).isEqualTo(200);
+
+    serve(shop(0).object("purse", new Purse(0)), "psp");
+
+    assertThat(post("psp", paid(101).orElse(add("t1", 100)))).isEqualTo(200);
+    assertThat(cents("t1")).isZero();
+  }
+
+  @Test
   void theKeysOfFormat4TellTheirRepeatsUnderOtherNames() throws IOException {
     AtomicBoolean rolling = new AtomicBoolean(true); // The format stays until all have reported.
     cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
