@@ -35,6 +35,9 @@ final class ServiceQueue implements Row {
 
   private static final int KEYS_PER_PAGE = 1024;
 
+  /** A rate with a fraction is saved as that of a shard so many times the size. */
+  private static final int FRACTION_SCALE = 1024;
+
   /** A new call that has waited this long spills. */
   private static final long RESIDENT_WAIT_MILLIS = 1000;
 
@@ -74,7 +77,7 @@ final class ServiceQueue implements Row {
    */
   private @Nullable Key uncounted;
 
-  private int normalRate;
+  private double normalRate;
 
   /** When the pacer's recovery ends, or 0 if there is none. It is odd after an outage. */
   private long recoveredAt;
@@ -140,7 +143,7 @@ final class ServiceQueue implements Row {
     long savedHashes = in.varlong();
     recoveredAt = in.varlong();
     // After a split, the totals are those of both halves.
-    normalRate = (int) Math.ceil((double) savedRate * hashes() / savedHashes);
+    normalRate = (double) savedRate * hashes() / savedHashes;
     if (savedHashes != hashes()) {
       uncounted = firstRow();
     }
@@ -178,8 +181,8 @@ final class ServiceQueue implements Row {
   @Override
   public void writeTo(Output out) {
     // Partial counts are saved as those of a shard twice the size, so that no leader trusts them.
-    long scale = isCounting() ? 2 : 1;
-    out.varint(scale * normalRate).varint(scale * hashes()).varint(recoveredAt);
+    long scale = normalRate % 1 != 0 ? FRACTION_SCALE : isCounting() ? 2 : 1;
+    out.varint(Math.round(scale * normalRate)).varint(scale * hashes()).varint(recoveredAt);
     for (CallLine line : lines.values()) {
       if (line.id < KINDS.length) {
         out.varint(line.count);
@@ -202,7 +205,8 @@ final class ServiceQueue implements Row {
   /** Saves the state, if it has changed enough to matter. So an idle shard writes nothing. */
   void savePace(Pacer.State state) {
     long end = state.recoveryMillis() == 0 ? 0 : context.passed() + state.recoveryMillis();
-    if (Math.abs(state.normalRate() - normalRate) > normalRate / 64
+    double negligible = Math.max(normalRate / 64, Math.min(normalRate / 8, 0.5));
+    if (Math.abs(state.normalRate() - normalRate) > negligible
         || Math.abs(end - recoveredAt) > 1000
         || state.afterOutage() != afterOutage()) {
       normalRate = state.normalRate();
@@ -450,6 +454,10 @@ final class ServiceQueue implements Row {
   /** Whether any call waits for an attempt, or may do so. */
   boolean hasAnyToTry() {
     return !fresh.isEmpty() || hasRowsToTry();
+  }
+
+  int rowsToTry() {
+    return rowsToTry;
   }
 
   boolean hasRowsToTry() {

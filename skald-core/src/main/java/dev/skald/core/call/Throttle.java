@@ -97,7 +97,7 @@ final class Throttle {
               }
             });
     inherited = calls.size(CallQueue.RETRIES);
-    int normalRate = calls.inheritedPace().normalRate();
+    double normalRate = calls.inheritedPace().normalRate();
     inheritedMillis =
         normalRate == 0
             ? 0
@@ -118,8 +118,10 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
+    double phase = share * context.shard.id() / (context.shard.end() - context.shard.id());
     pacer =
-        new Pacer(calls.inheritedPace(), context.time.idleMillis(), share, permits != null, now);
+        new Pacer(
+            calls.inheritedPace(), context.time.idleMillis(), share, phase, permits != null, now);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
 
@@ -432,6 +434,7 @@ final class Throttle {
     if (refused) {
       pacer.refused(backlogMillis, admission.retriesWait(), now);
     }
+    pacer.unsettled(calls.rowsToTry());
     pacer.silence(silenceMillis, now);
     pacer.tick(backlogMillis > Pacer.HOLD_UP_MILLIS, now);
     calls.savePace(pacer.state(now));

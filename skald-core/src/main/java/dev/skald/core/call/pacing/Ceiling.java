@@ -18,6 +18,9 @@ public final class Ceiling {
   /** A bunch is made up for, as far as this many seconds of the pace. */
   private static final double MOST_DEBT_SECONDS = 0.5;
 
+  /** Under this many calls a second, rounding down would take much of the pace, or all of it. */
+  private static final double FEW = 4;
+
   private final LastSecond lastSecond;
   private double perSecond;
   private double tokens;
@@ -81,7 +84,8 @@ public final class Ceiling {
   void advance(long now, double ceiling) {
     perSecond = ceiling;
     double earned = pace() * (now - filledAt) / 1000;
-    tokens = Math.clamp(tokens + earned, -2 * chance(), 1 + pace() * BURST_SECONDS);
+    double mostOwed = perSecond < FEW ? 1 : 2 * chance();
+    tokens = Math.clamp(tokens + earned, -mostOwed, 1 + pace() * BURST_SECONDS);
     debt = Math.clamp(debt + left - earned, 0, 1 + pace() * MOST_DEBT_SECONDS);
     lastSecond.add(now, left);
     left = 0;
@@ -89,8 +93,9 @@ public final class Ceiling {
   }
 
   /** Quiet shards that begin to catch up together must not each have a whole call in hand. */
-  void empty() {
-    tokens = Math.min(tokens, BURST_SECONDS * pace() + 0.5);
+  void empty(double partOfACall) {
+    double most = BURST_SECONDS * pace() + partOfACall;
+    tokens = perSecond < FEW ? most : Math.min(tokens, most);
   }
 
   /** Calls a second, of all kinds together. */
@@ -114,7 +119,8 @@ public final class Ceiling {
   }
 
   private boolean hasRoom(double spareTokens, double mostInASecond) {
-    return tokens >= 1 + spareTokens && lastSecond.count() + marked < Math.round(mostInASecond);
+    double most = perSecond < FEW ? Math.ceil(mostInASecond) : (double) Math.round(mostInASecond);
+    return tokens >= 1 + spareTokens && lastSecond.count() + marked < most;
   }
 
   /** How many new calls may wait for room: two bursts, or what chance brings a quiet shard. */

@@ -7,6 +7,9 @@ package dev.skald.core.call.pacing;
  * which is a multiple of the {@link NormalRate}. Clients that waited out a fault look new, so a
  * fault is followed by a <em>recovery</em>, of a multiple of its length, in which new calls keep
  * under the ceiling too. Those that find no room are held back, so that newer ones pass them.
+ *
+ * <p>A <em>quiet</em> shard makes so few calls that the ceiling holds only for many shards
+ * together. So each takes its turns, and ends its recovery, at a moment of its own.
  */
 public final class Pacer {
   /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */
@@ -38,16 +41,27 @@ public final class Pacer {
   /** Retries that fail may add this part of the normal rate. */
   private static final double FAILED_RETRIES = 0.25;
 
-  // Under this many calls a second, from the shard or the cluster, there is no rate to go by.
-  private static final double LEAST_FOR_A_SHARD = 3;
+  /** A service that gets fewer calls a second than this is not paced. */
   private static final double LEAST_FOR_THE_CLUSTER = 30;
+
+  /** A quiet shard uses this part of the room above its rate, and leaves the rest to chance. */
+  private static final double QUIET_ROOM = 0.8;
+
+  /** Under a lower ceiling, the few calls that chance brings together would miss deadlines. */
+  private static final double LOWEST_CEILING = 0.2;
+
+  /** The calls a second that a backlog is first expected to get, if no more is known. */
+  private static final double LEAST_EXPECTED = 3;
+
+  /** With no fault, a quiet shard's retries are not paced while it has no more than this. */
+  private static final int STRAY_RETRIES = 1;
 
   /**
    * What a leader leaves for the next.
    *
    * @param recoveryMillis what is left of a recovery, or 0
    */
-  public record State(int normalRate, long recoveryMillis, boolean afterOutage) {
+  public record State(double normalRate, long recoveryMillis, boolean afterOutage) {
     static final State NONE = new State(0, 0, false);
   }
 
@@ -56,6 +70,12 @@ public final class Pacer {
   private final NormalRate normal;
   private final double share;
   private final boolean limited;
+
+  /** Where the shard's turns fall among other shards', from 0 to 1. */
+  private final double phase;
+
+  /** Whether it has more than stray retries, or what is left of those or of a recovery. */
+  private boolean draining;
 
   // This second. All times are on the loop's clock.
   private long secondEnd;
@@ -74,6 +94,7 @@ public final class Pacer {
   private boolean recovering;
   private boolean afterOutage;
   private long faultBegan;
+  private long longestFault;
   private long endsAt;
   private long settlesAt;
   private long callsSinceFault;
@@ -97,9 +118,11 @@ public final class Pacer {
   /**
    * @param gapMillis how long the shard went without a leader
    * @param share the shard's part of all hashes
+   * @param phase the part of all hashes that come before the shard's
    * @param limited whether the service has a declared limit, which takes the place of pacing
    */
-  public Pacer(State saved, long gapMillis, double share, boolean limited, long now) {
+  public Pacer(State saved, long gapMillis, double share, double phase, boolean limited, long now) {
+    this.phase = phase;
     this.share = share;
     this.limited = limited;
     normal = new NormalRate(saved.normalRate);
@@ -114,27 +137,48 @@ public final class Pacer {
     advance(now);
   }
 
+  /** For a shard whose turns fall in the middle. */
+  Pacer(State saved, long gapMillis, double share, boolean limited, long now) {
+    this(saved, gapMillis, share, 0.5, limited, now);
+  }
+
+  private double rateToSave() {
+    if (normal.quiet()) {
+      return hasRate() ? normal.perSecond() : 0;
+    }
+    return (double) Math.round(normal.perSecond());
+  }
+
   public State state(long now) {
-    return new State(
-        (int) Math.round(normal.perSecond()), recovering ? endsAt - now : 0, afterOutage);
+    return new State(rateToSave(), recovering ? Math.max(1, endsAt - now) : 0, afterOutage);
   }
 
   /** Whether there is a ceiling at all. */
   public boolean applies() {
-    return !limited && normal.perSecond() >= leastRate();
+    return hasRate() && (!normal.quiet() || recovering || draining);
+  }
+
+  private boolean hasRate() {
+    return !limited && normal.reaches(share * LEAST_FOR_THE_CLUSTER);
   }
 
   private double factor() {
     return afterOutage ? CEILING_AFTER_OUTAGE : CEILING;
   }
 
-  private double leastRate() {
-    return Math.max(LEAST_FOR_A_SHARD, share * LEAST_FOR_THE_CLUSTER);
+  /**
+   * Shards that a fault has left with under a call each need only spread those over the time in
+   * which the ceiling makes up for it, however low their rates.
+   */
+  private double lowestCeiling() {
+    return recovering && normal.quiet()
+        ? Math.max(LOWEST_CEILING, normal.perSecond() + (factor() - 1) * 1000 / longestFault)
+        : LOWEST_CEILING;
   }
 
   /** The calls a second that a backlog can expect at first. It is never 0. */
   public double pace() {
-    return Math.max(ceiling.pace(), leastRate());
+    return Math.max(ceiling.pace(), Math.max(LEAST_EXPECTED, share * LEAST_FOR_THE_CLUSTER));
   }
 
   public boolean recovering() {
@@ -151,7 +195,7 @@ public final class Pacer {
 
   /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
   public boolean hasRoomForRetry(double chance) {
-    return chance < FAILED_RETRIES || failures > 0 || !applies();
+    return chance < FAILED_RETRIES || failures > 0 || !applies() || normal.quiet();
   }
 
   public void retried(double chance) {
@@ -179,9 +223,13 @@ public final class Pacer {
     if (!recovering) {
       return;
     }
+    // A rate under the least is a low reading of a paced service, or else nothing should be paced.
+    double least = share * LEAST_FOR_THE_CLUSTER;
+    boolean doubtful = normal.perSecond() < least;
     // No fault explains more calls than it kept away, give or take three standard deviations.
-    double expected = normal.perSecond() * (now - faultBegan) / 1000;
+    double expected = (doubtful ? least : normal.perSecond()) * (now - faultBegan) / 1000;
     if (++callsSinceFault > BURST * expected + 3 * Math.sqrt(expected)) {
+      afterOutage &= !doubtful;
       recovering = afterOutage;
       bursting = true;
       lastDelayedAt = Long.MIN_VALUE;
@@ -190,7 +238,7 @@ public final class Pacer {
 
   /** For so long until now the shard has had no leader, stood still or been unable to commit. */
   public void heldUp(long millis, long now) {
-    if (millis > HOLD_UP_MILLIS && applies()) {
+    if (millis > HOLD_UP_MILLIS && hasRate()) {
       normal.raiseForBacklog(lastBurst);
       if (millis >= OUTAGE_MILLIS) {
         afterOutage = true;
@@ -210,7 +258,7 @@ public final class Pacer {
   public void silence(long millis, long now) {
     if (millis < silenceMillis) {
       heldUp(silenceMillis, now);
-    } else if (millis > HOLD_UP_MILLIS && applies()) {
+    } else if (millis > HOLD_UP_MILLIS && hasRate()) {
       disturbed = true;
       delayedUntil = now - HOLD_UP_MILLIS;
     }
@@ -244,15 +292,16 @@ public final class Pacer {
   }
 
   private void recover(long faultMillis, long forMillis, long now) {
-    if (!applies()) {
+    if (!hasRate()) {
       return;
     }
+    longestFault = Math.max(recovering ? longestFault : HOLD_UP_MILLIS, faultMillis);
     if (!recovering) {
       recovering = true;
       faultBegan = endsAt = now;
       callsSinceFault = 0;
       advance(now);
-      ceiling.empty();
+      ceiling.empty(normal.quiet() ? phase : 0.5);
     }
     disturbed = true;
     faultBegan = Math.min(faultBegan, now - faultMillis);
@@ -263,10 +312,16 @@ public final class Pacer {
   /** Brings the room for calls up to date. */
   public void advance(long now) {
     double rate = normal.atLeast(share);
-    ceiling.advance(now, rate * factor());
+    double extra = (factor() - 1) * (normal.quiet() ? QUIET_ROOM : 1);
+    ceiling.advance(now, Math.max(rate * (1 + extra), lowestCeiling()));
     double perMilli = FAILED_RETRIES * rate / 1000;
     failures = Math.min(failures + perMilli * (now - advancedAt), perMilli * HOLD_UP_MILLIS);
     advancedAt = now;
+  }
+
+  /** So many calls are held back, or have failed. */
+  public void unsettled(int held) {
+    draining = held > (draining || recovering ? 0 : STRAY_RETRIES);
   }
 
   /** {@code backlog} says whether calls that are due have been kept waiting. */
@@ -277,7 +332,9 @@ public final class Pacer {
       endSecond(backlog, now);
     }
     settlesAt = backlog ? now + SETTLED_MILLIS : settlesAt;
-    if (recovering && (now >= Math.min(endsAt, settlesAt) || !applies())) {
+    // New calls that still wait go as it ends, so quiet shards that have any spread their ends.
+    long later = normal.quiet() && backlog ? (long) (phase * SETTLED_MILLIS) : 0;
+    if (recovering && (now >= Math.min(endsAt, settlesAt) + later || !hasRate())) {
       if (afterOutage) {
         // What it has held back of a burst drains by the demand since the outage began.
         normal.raiseForBacklog(1000.0 * callsSinceFault / (now - faultBegan));
@@ -295,10 +352,11 @@ public final class Pacer {
     if (starved) {
       fault(starvedMillis, now);
     }
-    boolean burst = calls > CEILING * normal.perSecond() + 2 * Math.sqrt(normal.perSecond());
+    double chance = Math.max(3, 2 * Math.sqrt(normal.perSecond()));
+    boolean burst = calls > CEILING * normal.perSecond() + chance;
     lastBurst = burst && !recovering && !serviceSlow ? calls : 0;
     // A first rate may be learnt in trouble, but not while part of the load is cut off.
-    boolean calm = applies() ? !(disturbed || serviceSlow) : silenceMillis <= HOLD_UP_MILLIS;
+    boolean calm = hasRate() ? !(disturbed || serviceSlow) : silenceMillis <= HOLD_UP_MILLIS;
     normal.secondEnded(calls, calm, backlog);
     ceiling.secondEnded();
     secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
