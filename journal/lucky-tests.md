@@ -24,7 +24,7 @@ So a test that fails one time in twenty may well have been missed. Shares below 
 | --- | --- | --- | --- | --- |
 | `SlowHostTest.aSlowHostServesAndLeads…` | 8 of 101 | That an election fits in 1.5 s, on a disk whose every sync may stall for 720 ms. | The same limits on an evenly slow disk. A second test keeps the stalls, and waits for the leaders. | 0 of 151 |
 | `SlowHostTest.aSlowHostLeadsNothing…` | 3 of 31 | That the node is unready at the instant of its last hand-over. | Both must hold within the same 5 s. | 0 of 40 |
-| `ColdReadsTest.aCachedObject…` | 10 of 10 | That a checkpoint empties the object cache. | It restarts the nodes. A read that happens to be very quick probably explains the rest. | 2 of 101 |
+| `ColdReadsTest.aCachedObject…` | 10 of 10 | That a checkpoint empties the object cache. | It restarts the nodes. The rest are the drawn length of the cold read. Of 6 failures in 200 shifts, it took under 6 ms in four, and in two so long that the follower was refused. | 2 of 101 |
 | `OverloadTest.aShardWhoseLoopIsFull…` | 4 of 8 | That the seed picks quick handlers. | It measures capacity by what was accepted, and waits for a busy loop's status. | 0 of 15 |
 | `GrowthTest.aNodeThatOnlyItsPeersHear…` | 2 of 8 | That a random node can reach the directory. | It asks one that can. | 0 of 31 |
 | `MovingTest.aBystanderFindsANewLeader…` | 1 of 8 | That the bystander hears nothing of the first move. | It is deaf from the start. | 0 of 31 |

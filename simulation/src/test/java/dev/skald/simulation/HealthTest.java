@@ -16,6 +16,7 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +225,31 @@ class HealthTest {
             assertThat(stage.time.runUntil(() -> !allSayHealthy(stage), 15_000)).isFalse();
           }
         });
+  }
+
+  @Test
+  void aLeaderIsNotSafeToStopWhileItsFollowersAreCutFromEachOther() {
+    Stage.play(
+        1,
+        stage -> {
+          Node leader = stage.leader(0);
+          List<Integer> followers = stage.others(leader).stream().map(Node::index).toList();
+          stage.time.runFor(2000);
+          for (List<Integer> link : List.of(followers, followers.reversed())) {
+            assertThat(isSafeToStop(stage, leader)).isTrue();
+            Runnable mend = stage.network.cut(link.subList(0, 1), link.subList(1, 2));
+
+            assertThat(isSafeToStop(stage, leader)).isFalse();
+            assertThat(stage.others(leader)).allMatch(node -> isSafeToStop(stage, node));
+            mend.run();
+          }
+        });
+  }
+
+  private static boolean isSafeToStop(Stage stage, Node node) {
+    CompletableFuture<Boolean> answer = node.host().safeToStop();
+    assertThat(stage.time.runUntil(answer::isDone, 1000)).isTrue();
+    return answer.join();
   }
 
   @Test

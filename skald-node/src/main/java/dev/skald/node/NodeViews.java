@@ -109,8 +109,8 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public boolean safeToStop() {
-    return node.host.health().safeToStop();
+  public CompletableFuture<Boolean> safeToStop() {
+    return node.host.safeToStop();
   }
 
   @Override
@@ -138,7 +138,8 @@ final class NodeViews implements Views {
           view.putPOJO("keys", clusterMap.agreement().keys());
           view.put("history", clusterMap.history().toString());
           view.putPOJO("unrelated", node.host.unrelatedPeers().stream().map(this::name).toList());
-          view.put("slow", node.host.health().slow()).put("safeToStop", safeToStop());
+          view.put("slow", node.host.health().slow())
+              .put("safeToStop", node.host.health().safeToStop());
           view.put("outdated", clusterMap.agreement().outdated().contains(self));
           Runtime runtime = Runtime.getRuntime();
           Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);

@@ -182,6 +182,13 @@ public final class Host {
     return health.steady();
   }
 
+  /** What {@code /health/safe-to-stop} answers. */
+  public CompletableFuture<Boolean> safeToStop() {
+    return health.safeToStop()
+        ? routers.getFirst().peersReachEachOther().thenApply(reach -> reach && health.safeToStop())
+        : CompletableFuture.completedFuture(false);
+  }
+
   /** The node believed to lead a shard. */
   public int leaderOf(int shard) {
     return env.leaders().of(shard);

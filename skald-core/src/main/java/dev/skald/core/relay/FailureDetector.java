@@ -2,6 +2,7 @@ package dev.skald.core.relay;
 
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.Liveness;
 import dev.skald.core.routing.Liveness.Peer;
@@ -86,6 +87,10 @@ public final class FailureDetector {
 
   Grid grid() {
     return grid;
+  }
+
+  List<ShardSpec> ownShards() {
+    return clusterMap.topology().shardsOn(self);
   }
 
   Liveness liveness() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +49,9 @@ public final class FrameRouter {
   private final Owner owner;
   private final WriteBatcher batcher;
 
+  /** Only the first loop's is used. */
+  private final LinkCheck links;
+
   /** This round's frames for peers that other loops write to, by loop. */
   private final List<List<Outgoing>> forLoops;
 
@@ -72,6 +76,7 @@ public final class FrameRouter {
     liveness = detector.liveness();
     grid = detector.grid();
     batcher = new WriteBatcher(loop, owner::stamped);
+    links = new LinkCheck(self, detector::ownShards, this::pingThroughOnly);
     forLoops =
         new ArrayList<>(Stream.<List<Outgoing>>generate(ArrayList::new).limit(loops).toList());
   }
@@ -155,6 +160,7 @@ public final class FrameRouter {
     framesMade = 0;
     if (index == 0) {
       detector.tick(this::ping, this::overdue);
+      links.tick();
       grid.tick(forLoops.size(), this::probeAtOnce);
     }
     if (batcher.waitingPeers() >= Grid.LONG_LINE) {
@@ -181,6 +187,17 @@ public final class FrameRouter {
     } else {
       probeBy(relay, true, node, Probe.PING, relay + 1L);
     }
+  }
+
+  /** See {@link LinkCheck}. Any thread may ask the first loop's router. */
+  public CompletableFuture<Boolean> peersReachEachOther() {
+    return CompletableFuture.supplyAsync(links::ask, loop::execute).thenCompose(round -> round);
+  }
+
+  private void pingThroughOnly(int node, int relay, long number) {
+    pass(
+        relay,
+        new Relayed(self, node, 1, true, false, Probe.PING.toFrame(writerFor(node), number)));
   }
 
   /** Either end's grid may be losing the frames. */
@@ -237,7 +254,14 @@ public final class FrameRouter {
     long number = frame.varlong();
     switch (probe) {
       case PING -> probeBy(lastRelay, detour, origin, Probe.PONG, number);
-      case PONG -> detector.ponged(origin, (int) number - 1);
+      case PONG -> {
+        if (number >= LinkCheck.FIRST_NUMBER) {
+          FrameRouter first = owner.router(0);
+          first.loop.execute(() -> first.links.answered(number));
+        } else {
+          detector.ponged(origin, (int) number - 1);
+        }
+      }
       case LEASE_REQUEST -> {
         if (willingToRelay) {
           probeAtOnce(origin, Probe.LEASE, number);

@@ -109,7 +109,7 @@ public final class Api implements Router {
     routes.add(GET, "v1/openapi.json", TOKEN, in -> later(loop, views::openApi));
     routes.add(GET, "v1/routes", TOKEN, in -> now(views.routes(in.parameter("known"))));
 
-    new HealthRoutes(views).addTo(routes);
+    new HealthRoutes(views, loop).addTo(routes);
     routes.add(
         GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
     routes.add(GET, "console", ANYONE, Api::console);

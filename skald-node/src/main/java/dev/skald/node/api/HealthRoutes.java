@@ -1,18 +1,24 @@
 package dev.skald.node.api;
 
 import static dev.skald.node.api.Access.ANYONE;
+import static dev.skald.node.api.Actions.later;
 import static dev.skald.node.api.Actions.now;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
 import dev.skald.node.http.Answer;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /** The routes under {@code /health}, which need no token. */
-record HealthRoutes(Views views) {
+record HealthRoutes(Views views, Executor loop) {
   void addTo(RouteTable routes) {
     routes.add(GET, "health", ANYONE, in -> now(health()));
     routes.add(GET, "health/alive", ANYONE, in -> now(liveness()));
-    routes.add(GET, "health/safe-to-stop", ANYONE, in -> now(safetyToStop()));
+    routes.add(
+        GET,
+        "health/safe-to-stop",
+        ANYONE,
+        in -> later(loop, () -> views.safeToStop().thenApply(HealthRoutes::safetyToStop)));
     routes.add(GET, "health/steady", ANYONE, in -> now(steadiness()));
   }
 
@@ -28,10 +34,12 @@ record HealthRoutes(Views views) {
         : Answer.problem(503, "One of this node's event loops is stuck");
   }
 
-  private Answer safetyToStop() {
-    return views.safeToStop()
+  private static Answer safetyToStop(boolean safe) {
+    return safe
         ? Answer.json(Map.of("safeToStop", true))
-        : Answer.problem(503, "One of this node's shards has a replica that is down or behind");
+        : Answer.problem(
+            503,
+            "One of this node's shards has a replica that is down, behind or cut off from another");
   }
 
   private Answer steadiness() {

@@ -20,7 +20,7 @@ public interface Views {
 
   boolean alive();
 
-  boolean safeToStop();
+  CompletableFuture<Boolean> safeToStop();
 
   CompletableFuture<Answer> openApi();
 

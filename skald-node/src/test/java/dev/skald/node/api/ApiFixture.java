@@ -95,7 +95,10 @@ abstract class ApiFixture {
                             ? CATALOG
                             : method.getReturnType() == String.class
                                 ? method.getName()
-                                : CompletableFuture.completedFuture(Answer.json(method.getName())));
+                                : CompletableFuture.completedFuture(
+                                    method.getName().equals("safeToStop")
+                                        ? true
+                                        : Answer.json(method.getName())));
     Core fake =
         new Core() {
           @Override

@@ -1,0 +1,92 @@
+package dev.skald.core.relay;
+
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.routing.Leaders;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether the two other replicas of each of this node's shards reach each other, by
+ * pinging one through the other. Followers exchange nothing by themselves, so nobody knows until
+ * asked.
+ */
+final class LinkCheck {
+  /** Its pings have numbers from here on. The failure detector's are lower. */
+  static final long FIRST_NUMBER = 1L << 32;
+
+  private static final int RESEND_TICKS = 200 / Leaders.TICK_MILLIS;
+  private static final int ROUND_TICKS = 4 * RESEND_TICKS;
+
+  interface Pinger {
+    void ping(int node, int relay, long number);
+  }
+
+  private final int self;
+  private final Supplier<List<ShardSpec>> shards;
+  private final Pinger pinger;
+
+  /** The pairs of nodes that have yet to answer, by the number of their ping. */
+  private final Map<Long, List<Integer>> unanswered = new LinkedHashMap<>();
+
+  private long nextNumber = FIRST_NUMBER;
+  private int ticks;
+  private @Nullable CompletableFuture<Boolean> round;
+
+  /** All who ask during one round share the next, so that no answer is older than its question. */
+  private @Nullable CompletableFuture<Boolean> nextRound;
+
+  LinkCheck(int self, Supplier<List<ShardSpec>> shards, Pinger pinger) {
+    this.self = self;
+    this.shards = shards;
+    this.pinger = pinger;
+  }
+
+  CompletableFuture<Boolean> ask() {
+    if (nextRound == null) {
+      nextRound = new CompletableFuture<>();
+    }
+    return nextRound;
+  }
+
+  void answered(long number) {
+    unanswered.remove(number);
+  }
+
+  void tick() {
+    if (round == null && nextRound != null) {
+      begin();
+    }
+    CompletableFuture<Boolean> current = round;
+    if (current == null) {
+      return;
+    }
+    if (unanswered.isEmpty() || ticks == ROUND_TICKS) {
+      round = null;
+      current.complete(unanswered.isEmpty());
+    } else if (ticks++ % RESEND_TICKS == 0) {
+      unanswered.forEach(this::pingBothWays);
+    }
+  }
+
+  /** Either answer will do, since this node may reach only one of the two. */
+  private void pingBothWays(long number, List<Integer> pair) {
+    pinger.ping(pair.getFirst(), pair.getLast(), number);
+    pinger.ping(pair.getLast(), pair.getFirst(), number);
+  }
+
+  private void begin() {
+    round = nextRound;
+    nextRound = null;
+    ticks = 0;
+    unanswered.clear();
+    shards.get().stream()
+        .map(shard -> shard.nodes().stream().filter(node -> node != self).sorted().toList())
+        .filter(others -> others.size() == 2)
+        .distinct()
+        .forEach(pair -> unanswered.put(nextNumber++, pair));
+  }
+}
