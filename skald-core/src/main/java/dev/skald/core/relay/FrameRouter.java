@@ -191,7 +191,7 @@ public final class FrameRouter {
 
   /** See {@link LinkCheck}. Any thread may ask the first loop's router. */
   public CompletableFuture<Boolean> peersReachEachOther() {
-    return CompletableFuture.supplyAsync(links::ask, loop::execute).thenCompose(round -> round);
+    return CompletableFuture.supplyAsync(links::ask, loop).thenCompose(round -> round);
   }
 
   private void pingThroughOnly(int node, int relay, long number) {
