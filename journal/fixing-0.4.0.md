@@ -17,7 +17,8 @@ Two pass only because the harm is now listed: `restore-completes-refunded-checko
 
 Of later finds, `guard-misses-cut-between-followers`, `refused-pause-takes-effect`, `lost-note-hides-lost-records` and `new-key-refused-during-attempt` were not attempted. A fix made the last.
 
-[A drill](recovery-drill.diff) that takes the whole test application through a restore is unfinished. It fails on 0.4.0 at seeds 89 and 103. Five other seeds passed with the fixes, but two sweeps timed out, for no cause that we found.
+`RecoveryDrill` takes the whole test application through a restore. It fails on 0.4.0 at seeds 89 and 103. Its first sweeps timed out, because it had found [a hang of our own making](bugs/restored-final-step-hangs-loop.md).
+Seed 89 also failed with the fixes, since the drill's operator looked a charge up under its old key, where the manual says that one resolved as applied counts under the new. So that seed's failure on 0.4.0 proves less than we thought.
 
 ## What the fixes cost
 

@@ -53,6 +53,11 @@ final class Run {
   /** As many, those with this remainder, end by losing writes with a node. */
   private static final int LOSES = 3;
 
+  /** One seed in this many is run again, and then restored with all its kinds of work. */
+  private static final int RECOVERY_EVERY = 14;
+
+  private static final int RECOVERS = 5;
+
   /** One seed in this many has indexes. */
   private static final int INDEX_EVERY = 3;
 
@@ -89,6 +94,10 @@ final class Run {
       if (seed % RESTORE_EVERY == LOSES && LossDrill.suits(recipe, run.world.cluster())) {
         new LossDrill(run.world).run();
       }
+      if (seed % RECOVERY_EVERY == RECOVERS && RecoveryDrill.suits(recipe)) {
+        new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), indexed, reader))
+            .playAndRecover(reader);
+      }
       return new Verdict(seed, null, run.world.cluster().trace().hash(), run.nemesis.injected());
     } catch (Violation e) {
       return new Verdict(seed, e, 0, Map.of());
@@ -96,6 +105,20 @@ final class Run {
       return new Verdict(
           seed, new Violation(Invariant.NO_INTERNAL_ERROR, e.toString(), e), 0, Map.of());
     }
+  }
+
+  private void playAndRecover(@Nullable Consumer<String> reader) {
+    watchForRunaway();
+    List<Load> loads = chooseLoads(false);
+    RecoveryDrill drill = new RecoveryDrill(world);
+    upsetProvider();
+    nemesis.start();
+    drive(loads, drill::backUpFor);
+    nemesis.heal();
+    world.provider().setMoods(() -> Provider.Mood.NORMAL);
+    settle();
+    finishWork(loads);
+    drill.restoreAndAudit(reader);
   }
 
   private void play(boolean restores, @Nullable Consumer<String> reader) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lab {
   private static final ThreadLocal<Lab> CURRENT = new ThreadLocal<>();
 
-  private final Timeline time;
+  private Timeline time;
   private final Map<String, Integer> runs = new HashMap<>();
   private final Set<String> mended = new HashSet<>();
 
@@ -57,6 +57,11 @@ public final class Lab {
   /** Starts a new run on this thread. */
   public static void open(Timeline time) {
     CURRENT.set(new Lab(time));
+  }
+
+  /** Goes on with this thread's run in another cluster. */
+  public static void moveTo(Timeline time) {
+    current().time = time;
   }
 
   /** How often a handler with the flaw of that tag has run. */

@@ -23,11 +23,16 @@ public record Trip(Leg first, List<Leg> spread, String card, Leg last, Leg seal)
   public static final String SIGNAL = "approval";
 
   /** Gives the first step's result. The last step is given it too. */
-  public static final Saga<Trip, Integer> DIRECT = Saga.of("trip", Trip.class, p -> plan(p, false));
+  public static final Saga<Trip, Integer> DIRECT =
+      Saga.of("trip", Trip.class, p -> plan(p, false, "charge"));
 
   /** The last step is given the signal's value instead. */
   public static final Saga<Trip, Integer> APPROVED =
-      Saga.of("approvedTrip", Trip.class, p -> plan(p, true));
+      Saga.of("approvedTrip", Trip.class, p -> plan(p, true, "charge"));
+
+  /** A later version of {@link #APPROVED}, whose charge has another name. */
+  public static final Saga<Trip, Integer> RENAMED =
+      Saga.of(APPROVED.name(), 2, Trip.class, p -> plan(p, true, "pay"));
 
   /** Where one step goes, and how it behaves there. */
   public record Leg(String account, boolean refuse, Flaw flaw, Flaw undoFlaw) {
@@ -40,7 +45,7 @@ public record Trip(Leg first, List<Leg> spread, String card, Leg last, Leg seal)
     }
   }
 
-  private static Result<Integer> plan(Plan<Trip> plan, boolean needsApproval) {
+  private static Result<Integer> plan(Plan<Trip> plan, boolean needsApproval, String charge) {
     plan.deadline(DEADLINE);
     Result<Integer> first = plan.step("first", (trip, done) -> trip.first.hold(done, "first", 0));
     plan.all(
@@ -51,7 +56,7 @@ public record Trip(Leg first, List<Leg> spread, String card, Leg last, Leg seal)
                 .toList());
     plan.alongside()
         .stepIf(
-            "charge",
+            charge,
             (trip, done) -> !trip.card.isEmpty(),
             (trip, done) -> new Payments.Charge(done.id(), 1, trip.card));
     Result<Integer> given =

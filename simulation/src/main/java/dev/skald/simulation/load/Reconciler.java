@@ -27,6 +27,9 @@ public final class Reconciler {
   /** Whether the lists say that a charge is to stand, by its key or the id of its child saga. */
   private final Map<String, Boolean> corrections = new HashMap<>();
 
+  /** A charge that was resolved as applied counts under that call's key, whichever it has. */
+  private final Map<String, String> resolvedUnder = new HashMap<>();
+
   public Reconciler(Client client, Provider provider, Post post) {
     this.client = client;
     this.provider = provider;
@@ -58,9 +61,11 @@ public final class Reconciler {
     if (row.path("call").asString().contains("-undo")) {
       return charges.getFirst().stands() ? REPEAT : applied("");
     }
-    return !charges.isEmpty()
-        ? applied(charges.getFirst().id())
-        : provider.keys(reference).isEmpty() ? REPEAT : REFUSED;
+    if (charges.isEmpty()) {
+      return provider.keys(reference).isEmpty() ? REPEAT : REFUSED;
+    }
+    resolvedUnder.put(reference, row.path("call").asString());
+    return applied(charges.getFirst().id());
   }
 
   private static Map<String, Object> applied(String result) {
@@ -105,7 +110,7 @@ public final class Reconciler {
   private void audit(String reference) {
     List<Provider.Charge> charges = provider.charges(reference);
     Invariant.STEPS_APPLY_ONCE.requireEqual("The charges of " + reference, charges.size(), 1);
-    String key = provider.keys(reference).iterator().next();
+    String key = resolvedUnder.getOrDefault(reference, provider.keys(reference).iterator().next());
     boolean stands =
         corrections.getOrDefault(
             key, correctionOfChild(reference).orElse(charges.getFirst().stands()));
