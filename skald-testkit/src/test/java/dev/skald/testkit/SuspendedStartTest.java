@@ -26,13 +26,27 @@ class SuspendedStartTest {
 
   @Test
   void aSagaThatStartsBeforeAnyPeerIsHeardHasItsWholeTime() {
+    assertThat(startAfterSuspension(5000)).isEqualTo("running");
+  }
+
+  @Test
+  void evenIfAPeerDiesJustAsTheLeaderIsSuspended() {
+    String status = startAfterSuspension(0);
+
+    OpenBug.expect(
+        "a saga expires early if a peer died as its leader was suspended",
+        () -> assertThat(status).isEqualTo("running"),
+        () -> assertThat(status).isEqualTo("compensated"));
+  }
+
+  private static String startAfterSuspension(long peerDeadMillis) {
     Cluster cluster =
         new Cluster(App.named("shop").saga(ORDER), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);
     Node leader = cluster.node(cluster.leaders().get(0).leader());
     cluster.node((leader.index() + 1) % 3).crash();
-    cluster.time().runFor(5000);
+    cluster.time().runFor(peerDeadMillis);
     Network.Trap loss = cluster.network().trap(frame -> frame.to() != frame.from());
     leader.suspend(3_600_000);
     Request start = Request.start("order", "o", Json.write(1), 0);
@@ -42,12 +56,6 @@ class SuspendedStartTest {
     cluster.node((leader.index() + 1) % 3).start();
     cluster.time().runFor(20_000);
 
-    var saga = Json.tree(cluster.ask(leader, start).body());
-    OpenBug.expect(
-        "a saga that starts just after a suspension expires early",
-        () -> assertThat(saga.path("status").asString()).isEqualTo("running"),
-        () ->
-            assertThat(saga.path("reason").asString())
-                .isEqualTo("its signal did not come in time"));
+    return Json.tree(cluster.ask(leader, start).body()).path("status").asString();
   }
 }

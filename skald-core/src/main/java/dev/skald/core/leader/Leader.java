@@ -251,6 +251,9 @@ public final class Leader {
   /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */
   public List<Task> beginRound() {
     context.time.readClocks();
+    if (!hasChanges()) {
+      context.time.batchIsEmpty();
+    }
     return context.time.awaitsPeers() ? List.of() : tasks;
   }
 
@@ -315,7 +318,12 @@ public final class Leader {
 
   /** What a round trip must show before the open batch may take effect, if anything. */
   public @Nullable BooleanSupplier takeTimeCheck() {
-    return context.time.takeCheck();
+    BooleanSupplier turns = context.time.takeCheck();
+    BooleanSupplier waits = hasChanges() ? context.time.checkOfWaits() : null;
+    if (turns == null || waits == null) {
+      return turns != null ? turns : waits;
+    }
+    return () -> turns.getAsBoolean() && waits.getAsBoolean();
   }
 
   /** Whether the open batch changes anything. */

@@ -187,6 +187,19 @@ public final class ShardClock {
     return false;
   }
 
+  /** Whether a peer is silent, so that no other leader could be elected while this one slept. */
+  boolean missesPeer() {
+    long at = loop.millis();
+    return !others.isEmpty()
+        && (freshReading(peers[0], at) == UNKNOWN || freshReading(peers[1], at) == UNKNOWN);
+  }
+
+  /** The latest time that a peer which is being heard has reported. */
+  long latestReading() {
+    long at = loop.millis();
+    return Math.max(0, Math.max(freshReading(peers[0], at), freshReading(peers[1], at)));
+  }
+
   /** Whether a floor and a ceiling are so close that a stopwatch could do no better. */
   static boolean agree(long passed, long now) {
     return now - passed <= Stopwatch.SLACK_MILLIS;

@@ -38,6 +38,11 @@ public final class ShardTime {
   /** The least such offset of a time that a handler has read in the open batch, or NONE. */
   private long leastOffsetRead = NONE;
 
+  /**
+   * The least offset that any work of the open batch may have counted a wait or a lifetime from.
+   */
+  private long leastOffset = NONE;
+
   private long earliest;
   private boolean certain = true;
   private long doubtedAt;
@@ -58,6 +63,7 @@ public final class ShardTime {
     ShardClock.Estimate time = clock.estimate(passed);
     now = Math.max(passed, time.now());
     offset = now - loop.millis();
+    leastOffset = Math.min(leastOffset, offset);
     earliest = Math.max(passed, time.earliest());
     if (certain && !time.certain()) {
       doubtedAt = loop.millis();
@@ -94,6 +100,28 @@ public final class ShardTime {
     long read = leastOffsetRead;
     leastOffsetRead = NONE;
     return read == NONE ? null : () -> stillFits(read);
+  }
+
+  /** The open batch holds nothing, so nothing rests on earlier times. */
+  public void batchIsEmpty() {
+    leastOffset = offset;
+  }
+
+  /**
+   * As {@link #takeCheck}, for the deadlines and lifetimes that the open batch may have begun.
+   * Those need only not count from the past. While both peers are heard it gives null, since they
+   * would replace a suspended leader, and its batch would never commit.
+   */
+  public @Nullable BooleanSupplier checkOfWaits() {
+    long used = leastOffset;
+    batchIsEmpty();
+    return clock.missesPeer() ? () -> wasNotBehind(used) : null;
+  }
+
+  private boolean wasNotBehind(long offsetUsed) {
+    ShardClock.Estimate time = clock.estimate(passed);
+    long reached = time.certain() ? time.earliest() : clock.latestReading();
+    return reached - loop.millis() <= offsetUsed + ShardClock.DISPUTE_MILLIS;
   }
 
   private boolean stillFits(long offsetRead) {
