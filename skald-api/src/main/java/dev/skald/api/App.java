@@ -2,7 +2,9 @@ package dev.skald.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * An application: its object types, sagas, services and webhooks. Each method returns a new one.
@@ -17,7 +19,8 @@ public record App(
     List<Webhook<?>> webhooks,
     List<String> placedByPrefix,
     List<Index<?>> indexes,
-    List<String> inFeed) {
+    List<String> inFeed,
+    List<Webhook.Former> formerWebhooks) {
   public App {
     Names.check("application", name);
     objects = List.copyOf(objects);
@@ -29,7 +32,17 @@ public record App(
     placedByPrefix = List.copyOf(placedByPrefix);
     indexes = List.copyOf(indexes);
     inFeed = List.copyOf(inFeed);
-    if (webhooks.stream().map(Webhook::name).distinct().count() < webhooks.size()) {
+    formerWebhooks = List.copyOf(formerWebhooks);
+    List<String> routes = webhooks.stream().map(Webhook::name).toList();
+    for (Webhook.Former former : formerWebhooks) {
+      if (former.renamedTo() != null && !routes.contains(former.renamedTo())) {
+        throw new IllegalArgumentException(
+            "Add the webhook " + former.renamedTo() + " before its former names");
+      }
+    }
+    Stream<String> formerRoutes = formerWebhooks.stream().map(Webhook.Former::name);
+    if (Stream.concat(routes.stream(), formerRoutes).distinct().count()
+        < routes.size() + formerWebhooks.size()) {
       throw new IllegalArgumentException("Two webhooks have the same name");
     }
   }
@@ -37,7 +50,7 @@ public record App(
   public static App named(String name) {
     return new App(
         name, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-        List.of(), List.of());
+        List.of(), List.of(), List.of());
   }
 
   /** Adds an object type, whose objects start in the state {@code initial}. */
@@ -56,7 +69,8 @@ public record App(
         webhooks,
         placedByPrefix,
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   /** Adds a saga. Of several versions, clients start the highest that every node has. */
@@ -71,7 +85,8 @@ public record App(
         webhooks,
         placedByPrefix,
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   public App service(Service<?> service) {
@@ -85,7 +100,8 @@ public record App(
         webhooks,
         placedByPrefix,
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   /**
@@ -106,7 +122,8 @@ public record App(
         webhooks,
         placedByPrefix,
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   /**
@@ -130,7 +147,8 @@ public record App(
         webhooks,
         placedByPrefix,
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   /**
@@ -155,7 +173,33 @@ public record App(
         with(webhooks, added),
         placedByPrefix,
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
+  }
+
+  /** Says that the webhook {@code route} once had another name, whose events' ids are its own. */
+  public App renamedWebhook(String formerRoute, String route) {
+    return former(new Webhook.Former(formerRoute, Objects.requireNonNull(route, "route")));
+  }
+
+  /** Says that a webhook has gone, and that its events' ids mean nothing to any other. */
+  public App retiredWebhook(String route) {
+    return former(new Webhook.Former(route, null));
+  }
+
+  private App former(Webhook.Former webhook) {
+    return new App(
+        name,
+        objects,
+        sagas,
+        services,
+        migrations,
+        conversions,
+        webhooks,
+        placedByPrefix,
+        indexes,
+        inFeed,
+        with(formerWebhooks, webhook));
   }
 
   /**
@@ -174,7 +218,8 @@ public record App(
         webhooks,
         with(placedByPrefix, type),
         indexes,
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   /** Adds an index. One that is new or has changed is filled in the background. */
@@ -189,7 +234,8 @@ public record App(
         webhooks,
         placedByPrefix,
         with(indexes, index),
-        inFeed);
+        inFeed,
+        formerWebhooks);
   }
 
   /** Has the feed of changes carry each new state of an object type, or each outcome of a saga. */
@@ -204,7 +250,8 @@ public record App(
         webhooks,
         placedByPrefix,
         indexes,
-        with(inFeed, type));
+        with(inFeed, type),
+        formerWebhooks);
   }
 
   private static <T> List<T> with(List<T> list, T last) {

@@ -3,6 +3,7 @@ package dev.skald.api;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The route {@code POST /v1/webhooks/NAME}, as {@link App#webhook} declares it. */
 public record Webhook<E>(
@@ -10,6 +11,13 @@ public record Webhook<E>(
     WebhookVerifier verifier,
     Class<E> bodyType,
     Function<? super E, Delivery> mapping) {
+  /** A route that the application no longer has. {@code renamedTo} is null if it was retired. */
+  public record Former(String name, @Nullable String renamedTo) {
+    public Former {
+      Names.check("webhook", name);
+    }
+  }
+
   public Webhook {
     Names.check("webhook", name);
     requireNonNull(verifier, "verifier");

@@ -11,6 +11,9 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.usercode.Failure;
+import dev.skald.model.json.Json;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Finds the answers that format 4 has stored for a webhook's event, under the client's key {@code
@@ -24,7 +27,7 @@ public final class KeyedEvents {
   /** Reads one key for each route and handler that the object has had events from. */
   public static Response recall(TurnContext context, Request.RecallEvent request) throws Failure {
     Key all = ClientCalls.keyOf(request.address(), Offer.CALLER);
-    int applied = 0;
+    List<String> appliedBy = new ArrayList<>();
     int refused = 0;
     int emptyPages = 0;
     for (Key from = all; from != null; ) {
@@ -48,7 +51,7 @@ public final class KeyedEvents {
           ClientCalls.answerUnder(context, request.address(), prefix + request.eventId());
       if (answer != null && !request.others().contains(parts[0])) {
         if (answer.code().succeeded()) {
-          applied++;
+          appliedBy.add(parts[0]);
         } else {
           refused++;
         }
@@ -56,6 +59,9 @@ public final class KeyedEvents {
       from = ClientCalls.keyOf(request.address(), prefix).endOfPrefix();
     }
     return Response.ok(
-        new JsonObject().number("applied", applied).number("refused", refused).toBytes());
+        new JsonObject()
+            .json("appliedBy", Json.write(appliedBy))
+            .number("refused", refused)
+            .toBytes());
   }
 }

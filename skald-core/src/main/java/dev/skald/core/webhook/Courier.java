@@ -91,11 +91,14 @@ public final class Courier {
     tooOld |= agreement.keys().mayHaveForgotten(stop.created(), now);
     Address object = stop.call().address();
     ask(
-        new Request.RecallEvent(object, stop.eventId(), event.others()),
+        new Request.RecallEvent(object, stop.eventId(), event.names().others()),
         response -> {
           JsonNode found = Json.tree(response.body());
-          if (found.path("applied").asInt() > 0) {
-            done.accept(DELIVERED);
+          List<String> routes =
+              found.path("appliedBy").valueStream().map(JsonNode::asString).toList();
+          if (!routes.isEmpty()) {
+            boolean own = routes.stream().anyMatch(this::isOwn);
+            done.accept(own ? DELIVERED : takenByUnknown(routes.getFirst()));
           } else {
             refusals.put(object, found.path("refused").asInt());
             recall(calls.subList(1, calls.size()));
@@ -110,7 +113,7 @@ public final class Courier {
     }
     Itinerary own = event.itinerary();
     ask(
-        new Request.OpenEvent(event.id(), event.route(), event.others(), own, settledBelow),
+        new Request.OpenEvent(event.id(), event.route(), event.names().others(), own, settledBelow),
         response -> {
           Round round = requireNonNull(Json.read(response.body(), Round.class));
           Itinerary stored = round.itinerary();
@@ -194,15 +197,26 @@ public final class Courier {
         });
   }
 
-  /** A webhook that this build lacks may be a new one, and not this one by its former name. */
+  private boolean isOwn(String route) {
+    return event.names().own().contains(route);
+  }
+
   private boolean mayBeAnotherEvents(Round round) {
-    Itinerary own = event.itinerary();
-    return round.route().equals(event.route())
-        ? round.itinerary().contradicts(own)
-        : round.itinerary().messages() != own.messages();
+    return !isOwn(round.route()) || round.itinerary().contradicts(event.itinerary());
+  }
+
+  /** Nothing but the application can say whether that was this event. */
+  private static Response takenByUnknown(String route) {
+    return Response.problem(
+        ResultCode.CONFLICT,
+        "The webhook %s, which this build lacks, has delivered that id. Unless it is being added, declare it with renamedWebhook or retiredWebhook"
+            .formatted(route));
   }
 
   private Response takenBefore(Round round, int receiver) {
+    if (!isOwn(round.route())) {
+      return takenByUnknown(round.route());
+    }
     if (mayBeAnotherEvents(round)) {
       return Response.problem(
           ResultCode.CONFLICT,

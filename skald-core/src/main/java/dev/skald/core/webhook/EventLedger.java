@@ -108,7 +108,7 @@ public final class EventLedger {
     return response;
   }
 
-  /** A webhook that the asker's build lacks may be this one under an earlier name. */
+  /** A webhook that the asker has not ruled out may be this one under an earlier name. */
   private static @Nullable Round roundOf(Request.OpenEvent request, List<Round> rounds)
       throws Failure {
     List<Round> possible = rounds.stream().filter(r -> r.route().equals(request.route())).toList();
@@ -117,7 +117,8 @@ public final class EventLedger {
     }
     if (possible.size() > 1) {
       throw new Failure(
-          ResultCode.CONFLICT, "several webhooks that this build lacks have had that id");
+          ResultCode.CONFLICT,
+          "several webhooks that this build lacks have had that id. Declare each that has gone with retiredWebhook");
     }
     return possible.isEmpty() ? null : possible.getFirst();
   }

@@ -15,12 +15,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A provider's event, as one build has translated it.
  *
- * @param others the names of that build's other webhooks
  * @param eventId that of its first call, even if that can't be sent; or null if it has none
  * @param stops what to try, each only if the one before is turned down
  */
 public record WebhookEvent(
-    String route, List<String> others, @Nullable String eventId, long build, List<Stop> stops) {
+    String route, RouteNames names, @Nullable String eventId, long build, List<Stop> stops) {
   /** One delivery. */
   public sealed interface Stop {}
 

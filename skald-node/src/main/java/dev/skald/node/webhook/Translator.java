@@ -6,6 +6,7 @@ import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.webhook.RouteNames;
 import dev.skald.core.webhook.WebhookEvent;
 import dev.skald.core.webhook.WebhookEvent.Stop;
 import dev.skald.model.catalog.Address;
@@ -42,13 +43,13 @@ final class Translator<E> {
   private final Webhook<E> webhook;
   private final Catalog catalog;
   private final String sender;
-  private final List<String> others;
+  private final RouteNames names;
 
-  Translator(Webhook<E> webhook, List<String> others, Catalog catalog) {
+  Translator(Webhook<E> webhook, RouteNames names, Catalog catalog) {
     this.webhook = webhook;
     this.catalog = catalog;
     sender = Offer.CALLER + webhook.name();
-    this.others = others;
+    this.names = names;
   }
 
   /** Throws what the mapping throws, or IllegalArgumentException if its result can't be sent. */
@@ -107,7 +108,7 @@ final class Translator<E> {
         break;
       }
     }
-    return new WebhookEvent(webhook.name(), others, idOf(deliveries), catalog.digest(), stops);
+    return new WebhookEvent(webhook.name(), names, idOf(deliveries), catalog.digest(), stops);
   }
 
   private static @Nullable String idOf(List<Delivery> deliveries) {

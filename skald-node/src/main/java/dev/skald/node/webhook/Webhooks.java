@@ -3,6 +3,7 @@ package dev.skald.node.webhook;
 import dev.skald.api.App;
 import dev.skald.api.Plan;
 import dev.skald.api.Webhook;
+import dev.skald.core.webhook.RouteNames;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.deploy.Agreement;
@@ -29,12 +30,7 @@ public final class Webhooks implements AutoCloseable {
     }
     Catalog catalog = new Catalog(app);
     for (Webhook<?> webhook : app.webhooks()) {
-      List<String> others =
-          app.webhooks().stream()
-              .map(Webhook::name)
-              .filter(name -> !name.equals(webhook.name()))
-              .toList();
-      var translator = new Translator<>(webhook, others, catalog);
+      var translator = new Translator<>(webhook, RouteNames.of(app, webhook.name()), catalog);
       endpoints.put(webhook.name(), new Endpoint(webhook.name(), translator, agreement, timeout));
     }
     for (SagaModel plan : catalog.sagas()) {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,7 @@ class WebhookRepeatsTest extends ApiFixture {
   private final Cluster cluster =
       new Cluster(shop(0), new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
 
+  private UnaryOperator<App> formerRoutes = app -> app;
   private volatile Delivery delivery;
   private Instant created = Instant.now();
 
@@ -89,7 +91,12 @@ class WebhookRepeatsTest extends ApiFixture {
 
     deploy(shop(0).object("purse", new Purse(0)), "provider");
 
+    assertThat(post("provider", add("t1", 5))).as("undeclared").isEqualTo(409);
+    formerRoutes = app -> app.renamedWebhook("psp", "provider");
+    serve(shop(0).object("purse", new Purse(0)), "provider");
     assertThat(post("provider", add("t1", 5))).isEqualTo(200);
+    assertThat(post("provider", credit("t1", 5))).isEqualTo(200);
+    formerRoutes = app -> app;
     serve(shop(0).object("purse", new Purse(0)), "psp");
     assertThat(post("psp", credit("t1", 5))).isEqualTo(200);
     assertThat(cents("t1")).isEqualTo(5);
@@ -108,6 +115,20 @@ class WebhookRepeatsTest extends ApiFixture {
     serve(later, "psp", "bank");
     assertThat(post("psp", add("t2", 5))).isEqualTo(200);
     assertThat(cents("t2")).isEqualTo(5);
+  }
+
+  @Test
+  void aRetiredWebhookSwallowsNoEventThatIsJustLikeItsOwn() throws IOException {
+    begin("bank", "psp");
+    assertThat(post("bank", add("t1", 5))).isEqualTo(200);
+    serve(shop(0), "psp");
+    assertThat(post("psp", add("t1", 5))).isEqualTo(409);
+
+    formerRoutes = app -> app.retiredWebhook("bank");
+    serve(shop(0), "psp");
+
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(10);
   }
 
   @Test
@@ -311,6 +332,9 @@ class WebhookRepeatsTest extends ApiFixture {
     begin("provider");
     agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
 
+    assertThat(post("provider", add("t1", 5))).as("undeclared").isEqualTo(409);
+    formerRoutes = app -> app.renamedWebhook("psp", "provider");
+    serve(shop(0), "provider");
     assertThat(post("provider", add("t2", 1))).as("refused then").isEqualTo(422);
     assertThat(post("provider", add("t3", 1).orElse(credit("t1", 5)))).isEqualTo(200);
     assertThat(send(keyed("t1", "add", 1, "late")).code()).isEqualTo(ResultCode.BUSY);
@@ -371,7 +395,8 @@ class WebhookRepeatsTest extends ApiFixture {
       build = build.webhook(route, (header, body, now) -> true, byte[].class, body -> delivery);
     }
     webhooks.close();
-    webhooks = new Webhooks(build, () -> agreement.get(), Duration.ofMinutes(1));
+    webhooks =
+        new Webhooks(formerRoutes.apply(build), () -> agreement.get(), Duration.ofMinutes(1));
     start(Limits.of(100, 2 << 20), null);
   }
 
