@@ -148,7 +148,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
 
   /** Whether its work is applied, by it or by a later try. */
   private static boolean isApplied(SagaRow saga, Branch branch) {
-    return branch.attempt == null || branch.attempt.last()
+    return (branch.attempt == null || branch.attempt.last())
         ? branch.state == Branch.State.APPLIED
         : saga.branches.stream()
             .anyMatch(other -> other.step == branch.step && other.state == Branch.State.APPLIED);
