@@ -9,6 +9,7 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
@@ -284,6 +285,56 @@ class UpgradeCheckTest {
 
     assertThatThrownBy(() -> sim.upgrade(OLD.saga(approval(1, Amount.class))))
         .hasMessageContaining("the body of the signal go");
+  }
+
+  record Answering() {
+    record Fee() implements Event<Answering> {
+      @Override
+      public Answering apply(Answering state, Turn<Answering> turn) {
+        return state;
+      }
+    }
+
+    record Reserve() implements StepWithResult<Answering, Amount> {
+      @Override
+      public Reply<Answering, Amount> apply(Answering state, Turn<Answering> turn) {
+        return turn.reply(state, new Amount(1));
+      }
+
+      @Override
+      public Answering undo(Answering state, Amount held, Turn<Answering> turn) {
+        return state;
+      }
+    }
+  }
+
+  record Gate() {
+    record Pass() implements Event<Gate> {
+      @Override
+      public Gate apply(Gate gate, Turn<Gate> turn) throws Refusal {
+        throw new Refusal("it is shut");
+      }
+    }
+  }
+
+  @Test
+  void aStepGainsNoResultWhileADecidedSagaLacksIt() {
+    Saga<String, Void> ship =
+        Saga.of(
+            "ship",
+            String.class,
+            plan -> {
+              plan.step("reserve", (in, done) -> new Old.Reserve().to("a"));
+              return plan.pointOfNoReturn().finish("pass", (in, done) -> new Gate.Pass().to("a"));
+            });
+    App rest = App.named("shop").object("gate", new Gate()).saga(ship);
+    Sim sim = Sim.of(rest.object("desk", new Old()));
+    sim.start(ship, "s", "");
+    sim.advance(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> sim.upgrade(rest.object("desk", new Answering())))
+        .hasMessageContaining("no result from handler desk.reserve");
+    sim.upgrade(rest.object("desk", new New())); // It may go altogether.
   }
 
   @Test

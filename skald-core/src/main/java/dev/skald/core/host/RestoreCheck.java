@@ -9,7 +9,6 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
 import dev.skald.model.deploy.Manifest;
-import dev.skald.model.deploy.Parts;
 import dev.skald.model.deploy.Placements;
 import dev.skald.model.deploy.Schema;
 import java.util.ArrayList;
@@ -50,7 +49,7 @@ public final class RestoreCheck {
   public List<String> obstacles() {
     List<String> obstacles = new ArrayList<>(unreadable);
     for (String part : needed) {
-      if (!Parts.include(build.parts(), part)) {
+      if (!build.meets(part)) {
         obstacles.add("Stored work needs " + part + ".");
       } else if (changedCommands.contains(part)) {
         obstacles.add(

@@ -672,6 +672,10 @@ final class SagaMachine {
         if (finishing) {
           store.putDetail(
               saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
+        } else if (model.saga().firstFinalStage() < model.stages()) {
+          // Its object forgets the step at the decision, after which only this names the handler.
+          store.putDetail(
+              saga, index, new SagaStore.Detail(piece.name(), Bytes.EMPTY, Bytes.EMPTY));
         }
       }
       case CALL -> {

@@ -32,18 +32,15 @@ public final class SagaNeeds {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
-        SagaStore.Detail detail = SagaStore.detail(rows, saga, i);
-        if (needs(saga, branch, detail)) {
-          needed.accept(branch.part(detail.name()));
-        }
+        ofBranch(saga, branch, SagaStore.detail(rows, saga, i), needed);
       }
     }
     FinalPages.applied(saga, page -> FinalPages.stored(rows, saga, page))
         .forEach(
             done -> {
               SagaStore.Detail detail = done.detail(rows, saga);
-              if (detail != null && needs(saga, done.branch(), detail)) {
-                needed.accept(done.branch().part(detail.name()));
+              if (detail != null) {
+                ofBranch(saga, done.branch(), detail, needed);
               }
             });
     FinalPages.queued(rows, saga)
@@ -54,6 +51,12 @@ public final class SagaNeeds {
     if (callback != null) {
       needed.accept(Parts.handler(callback.object().type(), callback.handler()));
     }
+  }
+
+  private static void ofBranch(
+      SagaRow saga, Branch branch, SagaStore.Detail detail, Consumer<String> needed) {
+    String part = branch.part(detail.name());
+    needed.accept(needs(saga, branch, detail) ? part : Parts.noResult(part));
   }
 
   /** Whether it may send the branch's work again or undo it, or its plan may read the result. */

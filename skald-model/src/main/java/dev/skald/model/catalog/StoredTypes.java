@@ -44,12 +44,13 @@ record StoredTypes(Schema schema) {
 
   void add(SagaModel plan) {
     add("the input of " + plan.part(), Use.MESSAGE, plan.input());
+    schema.addBody("the input of " + plan.part(), !plan.input().type().hasRawClass(Void.class));
     for (int step = 0; step < plan.saga().steps().size(); step++) {
       String what = plan.step(step).kind().waits() ? "the signal " : "the results of step ";
       String signal = what + plan.step(step).name() + " of " + plan.part();
       add(signal, Use.MESSAGE, plan.signalCodec(step));
       if (plan.step(step).kind().waits()) {
-        schema.addSignal(signal, !plan.signalCodec(step).type().hasRawClass(Void.class));
+        schema.addBody(signal, !plan.signalCodec(step).type().hasRawClass(Void.class));
       }
     }
   }

@@ -24,6 +24,13 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
         && Schema.empty().union(schema).union(next.schema).unreadableBy(schema).isEmpty();
   }
 
+  /** Whether this build has what stored work has named. */
+  public boolean meets(String need) {
+    return need.startsWith(Parts.NO_RESULT)
+        ? !schema.values().containsKey(Schema.resultOf(need.substring(Parts.NO_RESULT.length())))
+        : Parts.include(parts, need);
+  }
+
   /** Equal for builds that differ in nothing that a manifest lists. */
   public long digest() {
     byte[] json = toJson();

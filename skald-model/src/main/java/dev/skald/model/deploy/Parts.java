@@ -20,6 +20,8 @@ public final class Parts {
 
   private static final String SIGNALS = "the signals of ";
 
+  static final String NO_RESULT = "no result from ";
+
   private static final Pattern OF_TYPE =
       Pattern.compile("(?:handler|plan \\d+ of|prefix of) ([\\w-]+)");
 
@@ -57,6 +59,11 @@ public final class Parts {
    */
   public static String signals(String sagaType, int version) {
     return SIGNALS + PLAN + version + " of " + sagaType;
+  }
+
+  /** What a finishing saga needs of a handler or an action that gave it no result. */
+  public static String noResult(String part) {
+    return NO_RESULT + part;
   }
 
   /** Whether a build with these parts has what stored work has named. */

@@ -138,9 +138,11 @@ public record Schema(
     addDuties(DUTIES + part, Use.COMMAND_RESULT, duties);
   }
 
-  /** A signal that has had no body can never gain one, since sagas may hold it without. */
-  public void addSignal(String signal, boolean hasBody) {
-    addDuties("the body of " + signal, Use.MESSAGE, hasBody ? Set.of() : Set.of(Duty.NO_BODY));
+  /**
+   * An input or a signal that has had no body can never gain one, since sagas may hold it without.
+   */
+  public void addBody(String what, boolean hasBody) {
+    addDuties("the body of " + what, Use.MESSAGE, hasBody ? Set.of() : Set.of(Duty.NO_BODY));
   }
 
   private void addDuties(String what, Use use, Set<Duty> duties) {

@@ -143,7 +143,7 @@ public final class UpgradeCheck {
   }
 
   private boolean lacks(String part) {
-    return !Parts.include(build.parts(), part);
+    return !build.meets(part);
   }
 
   private String describe(String part) {
