@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.Retry;
 import dev.skald.simulation.PrintShop.Kind;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** A service is never sent more than its declared limits, and gets most of what they allow. */
+/** A service never sees more than its declared limits, and gets most of what they allow. */
 class DeclaredLimitsTest {
   private int open;
   private int mostOpen;
@@ -77,27 +76,56 @@ class DeclaredLimitsTest {
     assertThat(returned).as("the 20 calls, and the attempts that timed out").isEqualTo(24);
   }
 
-  @ParameterizedTest
-  @CsvSource({"20, 900", "20, 2500", "400, 900"})
-  void requestsLeaveAtTheRateThoughTheyAreHeldUpOnTheirWay(
-      long millisToAnswer, long blockedMillis) {
+  @Test
+  void requestsThatAreHeldUpOnTheirWayDoNotBunch() {
+    assertThat(shortestTimeFor(100, heldUpArrivals(20, 900, 3000))).isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  void requestsToASlowServiceThatAreHeldUpDoNotBunch() {
+    assertThat(shortestTimeFor(100, heldUpArrivals(400, 900, 3000))).isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  void requestsThatAreHeldUpForSecondsNowAndThenDoNotBunch() {
+    assertThat(shortestTimeFor(100, heldUpArrivals(20, 4000, 12_000))).isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  void requestsThatAreHeldUpForSecondsDoNotBunch() {
+    List<Long> arrivals = heldUpArrivals(20, 2500, 3000);
+    OpenBug.expect(
+        "A way that is blocked most of the time is taken for a slow service",
+        () -> assertThat(shortestTimeFor(100, arrivals)).isGreaterThanOrEqualTo(1000),
+        () -> assertThat(shortestTimeFor(300, arrivals)).isGreaterThanOrEqualTo(1000));
+  }
+
+  private static long shortestTimeFor(int calls, List<Long> times) {
+    return IntStream.range(calls, times.size())
+        .mapToLong(i -> times.get(i) - times.get(i - calls))
+        .min()
+        .orElseThrow();
+  }
+
+  /** The way is blocked for the last part of every period. */
+  private static List<Long> heldUpArrivals(long millisToAnswer, long blockedMillis, long period) {
     PrintShop shop = new PrintShop(4, service -> service.withLimits(100, 0));
     List<Long> departures = new ArrayList<>();
+    List<Long> arrivals = new ArrayList<>();
     long start = shop.time.trueMillis();
     shop.serve(
         request -> {
-          // The way is blocked for the last part of every three seconds.
-          long phase = (shop.time.trueMillis() - start) % 3000;
-          long heldUp = phase < 3000 - blockedMillis ? 0 : 3000 - phase;
+          long phase = (shop.time.trueMillis() - start) % period;
+          long heldUp = phase < period - blockedMillis ? 0 : period - phase;
           departures.add(shop.time.trueMillis());
+          arrivals.add(shop.time.trueMillis() + heldUp);
           return shop.answerAfter(heldUp + millisToAnswer, 200);
         });
     IntStream.range(0, 1000).forEach(job -> shop.submit("job" + job, Kind.PRINT));
     shop.time.runFor(25_000);
-    assertThat(departures).hasSize(1000);
-    for (int i = 100; i < departures.size(); i++) {
-      assertThat(departures.get(i) - departures.get(i - 100)).isGreaterThanOrEqualTo(1000);
-    }
+    assertThat(arrivals).hasSize(1000);
+    assertThat(shortestTimeFor(100, departures)).isGreaterThanOrEqualTo(1000);
+    return arrivals;
   }
 
   @Test

@@ -38,6 +38,7 @@ class LeasesTest {
     final Map<String, Long> submittedAt = new HashMap<>();
     final List<Long> departures = new ArrayList<>();
     final List<Long> waits = new ArrayList<>();
+    long answerMillis = 300;
     int accepted;
     int frames;
     int server;
@@ -62,7 +63,7 @@ class LeasesTest {
             String job = new FakeRequest(request).json(Printer.Print.class).job();
             departures.add(shop.time.micros());
             waits.add(shop.time.micros() - requireNonNull(submittedAt.get(job)));
-            return shop.answerAfter(300, 200);
+            return shop.answerAfter(answerMillis, 200);
           });
       shop.time.runFor(2500);
     }
@@ -133,17 +134,23 @@ class LeasesTest {
     rush.assertLimitHeld();
   }
 
-  @Test
-  void manyNodesShareATinyLimit() {
+  /**
+   * A node's first call may have spent all its time connecting. If that was over 250 ms, the call
+   * that comes 1,250 ms later must wait, or six could arrive in a second.
+   */
+  @ParameterizedTest
+  @CsvSource({"200, 50000", "300, 300000"})
+  void manyNodesShareATinyLimit(long answerMillis, long mostMicros) {
     Rush rush = new Rush(24, 1, 5, 1);
+    rush.answerMillis = answerMillis;
     for (int i = 0; i < 20; i++) {
       rush.submit();
       rush.shop.time.runFor(250);
     }
-    assertThat(rush.waits).hasSize(20).allMatch(micros -> micros < 50_000);
+    assertThat(rush.waits).hasSize(20).allMatch(micros -> micros < mostMicros);
     rush.run(100, 1000);
     rush.run(0, 10_000);
-    assertThat(rush.waits).hasSizeGreaterThan(45);
+    assertThat(rush.waits).hasSizeGreaterThan(40);
     rush.assertLimitHeld();
   }
 

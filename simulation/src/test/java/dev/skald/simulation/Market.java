@@ -151,6 +151,9 @@ final class Market {
   /** How many of the next keys are to fail for ever. */
   int keysToBreak;
 
+  /** Requests sent before this time are held up, and all arrive then. */
+  long heldUntil;
+
   /** How long a refund takes to fail, or 0 if refunds work. */
   long refundsFailAfterMillis;
 
@@ -368,7 +371,12 @@ final class Market {
     if (request.uri().getPath().equals(DEBITS)) {
       return new CompletableFuture<>();
     }
-    return serve(request);
+    if (now() >= heldUntil) {
+      return serve(request);
+    }
+    CompletableFuture<Http.Request> arrival = new CompletableFuture<>();
+    time.afterMillis(heldUntil - now(), () -> arrival.complete(request));
+    return arrival.thenCompose(this::serve);
   }
 
   private CompletionStage<Http.Response> serve(Http.Request request) {

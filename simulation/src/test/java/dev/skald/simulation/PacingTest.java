@@ -434,6 +434,21 @@ class PacingTest {
     assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 2000})
+  void theLimitHoldsAtTheServiceThoughCallsAreHeldUpOnTheWay(int latencyMillis) {
+    Market market = new Market(seed, 3, 3, Duration.ofDays(1), 300, 0);
+    market.latencyMillis = latencyMillis;
+    market.rate = 400;
+    for (int i = 0; i < 5; i++) {
+      market.run(2.1);
+      market.heldUntil = market.now() + 150;
+    }
+    market.run(2);
+
+    assertThat(market.peak(0)).isBetween(250, 300);
+  }
+
   @Test
   void aNewServerOfPermitsWaitsOutItsPredecessorsSecond() {
     Market market = warm(3, 1, Duration.ofDays(1), 300);

@@ -7,6 +7,7 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
@@ -18,6 +19,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Outside;
 import dev.skald.testkit.cluster.Timeline;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -28,6 +30,7 @@ public final class PrintShop {
   public enum Kind {
     PRINT,
     STAPLE,
+    ENGRAVE,
     BIND
   }
 
@@ -43,6 +46,14 @@ public final class PrintShop {
     public record Print(String job) implements Order {}
 
     public record Staple(String job) implements Order {}
+
+    /** It has a time-out of its own. */
+    public record Engrave(String job) implements Order {
+      @Override
+      public Retry retry(Retry usual) {
+        return usual.withTimeout(Duration.ofMinutes(1));
+      }
+    }
   }
 
   /** It is posted to a path that is its action's name. */
@@ -70,6 +81,7 @@ public final class PrintShop {
             switch (kind) {
               case PRINT -> new Printer.Print(name);
               case STAPLE -> new Printer.Staple(name);
+              case ENGRAVE -> new Printer.Engrave(name);
               case BIND -> new Printer.Bind(name);
             });
         return job;

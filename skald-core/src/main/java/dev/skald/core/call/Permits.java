@@ -3,21 +3,22 @@ package dev.skald.core.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.context.Context;
+import dev.skald.core.lease.Arrivals;
 import dev.skald.core.lease.Lease;
+import dev.skald.core.lease.PermitReport;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Gives each of one leader's attempts at a limited service a permit from its node's {@link Lease}.
  */
 final class Permits {
+  private final Context context;
   private final Loop loop;
   private final Lease lease;
   private final Lease.Claim claim;
@@ -25,7 +26,7 @@ final class Permits {
   /** The permits of the attempts that wait for their marks to commit. */
   private final Map<InFlightCall, Long> marked = new HashMap<>();
 
-  private final Set<InFlightCall> departed = new HashSet<>();
+  private final Map<InFlightCall, Arrivals.Trip> departed = new HashMap<>();
 
   /** The attempts that have ended, or lost their leader, but may still be busying the service. */
   private final List<InFlightCall> lingering = new ArrayList<>();
@@ -34,6 +35,7 @@ final class Permits {
   private long next = Lease.NONE;
 
   Permits(Context context, String service) {
+    this.context = context;
     loop = context.loop;
     lease =
         context
@@ -51,6 +53,9 @@ final class Permits {
   }
 
   void use(InFlightCall flight) {
+    if (context.rows.format() >= PermitReport.TIMEOUT_FORMAT) {
+      lease.mayStayOpen(flight.timeout());
+    }
     marked.put(flight, next);
     next = Lease.NONE;
   }
@@ -58,7 +63,13 @@ final class Permits {
   /** Whether the attempt may begin now. It may not if the lease has run out since its mark. */
   boolean depart(InFlightCall flight) {
     Long permit = marked.remove(flight);
-    return permit != null && lease.depart(permit, loop.millis()) && departed.add(flight);
+    long now = loop.millis();
+    if (permit == null || !lease.depart(permit, now)) {
+      return false;
+    }
+    Call call = flight.call();
+    departed.put(flight, lease.begin(call.action(), call.purpose() == Call.Purpose.UNDO, now));
+    return true;
   }
 
   void ended(InFlightCall flight) {
@@ -70,8 +81,9 @@ final class Permits {
   }
 
   private void release(InFlightCall flight) {
-    if (departed.remove(flight)) {
-      lease.end();
+    Arrivals.Trip trip = departed.remove(flight);
+    if (trip != null) {
+      lease.end(trip, loop.millis());
     } else if (marked.remove(flight) != null) {
       lease.drop(1);
     }

@@ -127,6 +127,7 @@ public final class Worker {
       case RELAY -> router.receiveRelayed(node, in);
       case PROBE -> router.receiveProbe(node, in);
       case RUNNER_QUESTION -> loop.send(node, RunnerInquiries.answer(env, in));
+      case PERMIT -> env.leases().receive(node, in, loop, target, env.catalog());
       case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
       case MAP_UPDATE -> hear(node, MapUpdate.read(in));
       case ADD_LEARNER -> {

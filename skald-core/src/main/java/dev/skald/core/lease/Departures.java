@@ -3,7 +3,7 @@ package dev.skald.core.lease;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts the attempts that began in the last second. It rounds their times up. */
+/** Counts the attempts of the last second. It rounds their times up. */
 public final class Departures {
   private static final int SLOT_MILLIS = 10;
   static final int SLOTS = 1000 / SLOT_MILLIS + 1;
@@ -26,7 +26,14 @@ public final class Departures {
     addAged(0, attempts);
   }
 
-  /** Adds another node's latest attempts. Any beyond its {@link #ages} began over a second ago. */
+  void addEarlier(long now, long millisAgo) {
+    advance(now);
+    if (millisAgo / SLOT_MILLIS < SLOTS) {
+      addAged((int) (millisAgo / SLOT_MILLIS), 1);
+    }
+  }
+
+  /** Adds another node's latest attempts. Any beyond its {@link #ages} are over a second old. */
   public void add(long now, long attempts, List<Integer> ages) {
     advance(now);
     long left = attempts;

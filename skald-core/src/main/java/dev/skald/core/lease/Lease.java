@@ -46,6 +46,7 @@ public final class Lease {
   private final List<Claim> claims = new ArrayList<>();
   private final Line<Claim> line = new Line<>();
   private final Departures departures;
+  private final Arrivals arrivals;
   private PermitReport reported;
   private int holders = 1;
   private long endsAt;
@@ -59,16 +60,20 @@ public final class Lease {
   private boolean valid;
   private int spare;
   private long received;
-  private long departed;
   private long unused;
   private long ended;
+  private boolean departedSinceReport;
+
+  /** The longest time-out that an attempt has had, or 0 if none had more than the service's. */
+  private long timeoutMillis;
 
   Lease(Service<?> service, long run, ServerLink server, long now) {
     this.service = service;
     this.server = server;
     departures = new Departures(now);
+    arrivals = new Arrivals(now);
     evenAt = now;
-    reported = new PermitReport(run, now - MILLIS, 0, 0, 0, 0, List.of(), 0, 0, 0);
+    reported = new PermitReport(run, now - MILLIS, 0, 0, 0, 0, List.of(), 0, 0, 0, 0);
   }
 
   /** The leader of the shard with this hash runs the service's permit server. */
@@ -115,7 +120,7 @@ public final class Lease {
   }
 
   /**
-   * Whether an attempt may begin now, and then must {@link #end}. If not, its permit is dropped.
+   * Whether an attempt may begin now, and then must {@link #begin}. If not, its permit is dropped.
    */
   public synchronized boolean depart(long permit, long now) {
     expire(now);
@@ -123,12 +128,25 @@ public final class Lease {
       drop(1);
       return false;
     }
-    departed++;
+    departedSinceReport = true;
     departures.add(now, 1);
     return true;
   }
 
-  public synchronized void end() {
+  /** The attempt's permit counts against the rate until it has arrived. It must {@link #end}. */
+  public synchronized Arrivals.Trip begin(String action, boolean undo, long now) {
+    return arrivals.begin(action, undo, now);
+  }
+
+  /** Should this node fall silent, an attempt of it may stay open for so long. */
+  public synchronized void mayStayOpen(long millis) {
+    if (millis > service.retry().timeout().toMillis()) {
+      timeoutMillis = Math.max(timeoutMillis, millis);
+    }
+  }
+
+  public synchronized void end(Arrivals.Trip trip, long now) {
+    arrivals.end(trip, now);
     ended++;
   }
 
@@ -138,6 +156,7 @@ public final class Lease {
   }
 
   private void expire(long now) {
+    arrivals.advance(now);
     if (valid && now >= endsAt) {
       valid = false;
       term++;
@@ -214,13 +233,15 @@ public final class Lease {
             reported.run(),
             Math.max(now, reported.sentAt()),
             received,
-            departed,
+            arrivals.total(),
             unused,
             ended,
-            departures.ages(now),
+            arrivals.ages(now),
             line.wanted(),
             line.urgent(),
-            enough - spare);
+            enough - spare,
+            timeoutMillis);
+    departedSinceReport = false;
     evenAt = Math.clamp(evenAt, now, now + REPORTS_AHEAD * gapMillis()) + gapMillis();
     server.send(reported, loop, shard);
   }
@@ -241,6 +262,11 @@ public final class Lease {
 
   private boolean isDue(long now, int enough) {
     long sinceLast = now - reported.sentAt();
+    // A node that leads nothing may be about to stop, and what it keeps would count as in flight.
+    if (timeoutMillis > reported.timeoutMillis()
+        || (claims.isEmpty() && (spare > 0 || ended > reported.ended()))) {
+      return true;
+    }
     if (sinceLast >= RENEW_MILLIS) {
       return reported.ended() < received || reported.wanted() > 0 || line.wanted() > 0;
     }
@@ -253,7 +279,7 @@ public final class Lease {
         || line.urgent() > 2 * Math.max(0, reported.urgent() - come)
         || (spare < enough / 3
             && now >= evenAt
-            && departed > reported.departed()
+            && departedSinceReport
             && sinceLast >= Leaders.TICK_MILLIS)
         || (service.maxInFlight() > 0
             && ended - reported.ended() > service.maxInFlight() / (16 * holders));

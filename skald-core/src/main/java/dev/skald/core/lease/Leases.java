@@ -4,6 +4,8 @@ import dev.skald.api.Service;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.wire.Input;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,11 +30,13 @@ public final class Leases {
   }
 
   /** Takes the rest of a frame from a server. It has a {@link Grant}, or asks for a report. */
-  public void receive(int server, Input frame, Loop loop, int shard) {
-    Lease lease = byService.get(frame.string());
-    if (lease == null) {
+  public void receive(int server, Input frame, Loop loop, int shard, Catalog catalog) {
+    ServiceModel model = catalog.service(frame.string());
+    if (model == null) {
       return;
     }
+    // Even a process that has made no call reports, which shows that its predecessor has ended.
+    Lease lease = of(model.service(), loop.millis());
     if (frame.bool()) {
       lease.receive(Grant.read(frame), loop.millis());
     } else {

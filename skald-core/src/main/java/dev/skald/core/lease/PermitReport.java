@@ -11,13 +11,14 @@ import java.util.List;
  *
  * @param run names the node's process
  * @param sentAt on that process's monotonic clock
- * @param departed the permits whose attempts have begun
+ * @param departed the permits whose attempts have {@linkplain Arrivals reached the service}
  * @param unused those that it will never use
  * @param ended those of the departed and the unused that are no longer in flight
- * @param ages how many departed in each part of the last second
+ * @param ages how many of the departed arrived in each part of the last second
  * @param wanted how many more it has calls waiting for
  * @param urgent how many of those are new calls
  * @param spare how many it would like beyond those, for calls to come
+ * @param timeoutMillis its attempts' longest time-out, or 0 for the service's
  */
 public record PermitReport(
     long run,
@@ -29,7 +30,11 @@ public record PermitReport(
     List<Integer> ages,
     int wanted,
     int urgent,
-    int spare) {
+    int spare,
+    long timeoutMillis) {
+  /** From this format on, a report and its account may end with a time-out. */
+  public static final int TIMEOUT_FORMAT = 5;
+
   static final int MOST_WANTED = 1 << 14;
 
   public static PermitReport read(Input in) {
@@ -44,7 +49,8 @@ public record PermitReport(
             in.list(Input::varint),
             in.varint(),
             in.varint(),
-            in.varint());
+            in.varint(),
+            in.remaining() > 0 ? in.varlong() : 0);
     if (report.ended > report.departed + report.unused
         || report.departed + report.unused > report.received
         || report.ages.size() > Departures.SLOTS) {
@@ -53,7 +59,7 @@ public record PermitReport(
     return report;
   }
 
-  /** How many had departed over a second before it was sent. */
+  /** How many had arrived over a second before it was sent. */
   public long aged() {
     return Math.max(0, departed - ages.stream().mapToLong(Integer::longValue).sum());
   }
@@ -62,6 +68,7 @@ public record PermitReport(
     out.i64(run).i64(sentAt).varint(received).varint(departed).varint(unused).varint(ended);
     out.varint(ages.size());
     ages.forEach(out::varint);
-    return out.varint(wanted).varint(urgent).varint(spare);
+    out.varint(wanted).varint(urgent).varint(spare);
+    return timeoutMillis == 0 ? out : out.varint(timeoutMillis);
   }
 }

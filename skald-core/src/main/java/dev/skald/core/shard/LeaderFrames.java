@@ -44,7 +44,6 @@ final class LeaderFrames {
           leader.receivePermitRequest(node, frame);
         }
       }
-      case PERMIT -> env.leases().receive(node, frame, loop, shard);
       case RUNNER_ANSWER -> {
         if (leader != null) {
           leader.receiveRunnerAnswer(node, frame);

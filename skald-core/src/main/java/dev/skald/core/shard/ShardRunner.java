@@ -127,6 +127,9 @@ public final class ShardRunner {
       RequestFrames.Caller.read(node, frame).notLeader(loop, other, "");
     } else if (kind.isRedirected()) {
       loop.send(node, Frames.redirect(frame.i32(), shard, other));
+    } else if (kind == Frames.Kind.REDIRECT) {
+      // The node's leases go on reporting in the name of a replica that has left.
+      env.leaders().doubt(frame.i32(), node, frame.varint() - 1);
     }
   }
 

@@ -12,16 +12,25 @@ import dev.skald.model.wire.Output;
  *
  * @param replyTo the shard through which the node last reported
  * @param askedAt when it sent that report, on its own clock
- * @param aged the permits whose attempts had begun over a second before that
+ * @param aged the permits whose attempts had arrived over a second before that
+ * @param timeoutMillis its attempts' longest time-out, or 0 for the service's
  */
 public record PermitAccount(
-    long run, int node, int replyTo, long askedAt, long granted, long aged, long unused, long ended)
+    long run,
+    int node,
+    int replyTo,
+    long askedAt,
+    long granted,
+    long aged,
+    long unused,
+    long ended,
+    long timeoutMillis)
     implements Row {
   /** No node has this run. It stands for those whose leases have just lapsed. */
   static final long LAPSED = 0;
 
   static PermitAccount ofLapsed(int permits) {
-    return new PermitAccount(LAPSED, 0, 0, 0, permits, 0, 0, permits);
+    return new PermitAccount(LAPSED, 0, 0, 0, permits, 0, 0, permits, 0);
   }
 
   static Output keysOf(String service) {
@@ -45,12 +54,16 @@ public record PermitAccount(
         in.varlong(),
         in.varlong(),
         in.varlong(),
-        in.varlong());
+        in.varlong(),
+        in.remaining() > 0 ? in.varlong() : 0);
   }
 
   @Override
   public void writeTo(Output out) {
     out.i64(run).varint(node).i32(replyTo).i64(askedAt);
     out.varint(granted).varint(aged).varint(unused).varint(ended);
+    if (timeoutMillis > 0) {
+      out.varint(timeoutMillis);
+    }
   }
 }

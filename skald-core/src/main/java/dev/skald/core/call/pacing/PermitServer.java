@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * Holds the whole cluster to one service's limits, by leasing permits to nodes. A permit counts
- * against the rate from its grant until a second after its attempt began, and as in flight until
+ * against the rate from its grant until a second after its attempt arrived, and as in flight until
  * that has ended. It runs in the leader of the shard that the service's name hashes to. Each grant
  * is logged before it is sent, so the next leader carries on from the same {@link PermitAccount}s.
  */
@@ -30,6 +30,9 @@ public final class PermitServer {
 
   /** By when a lease has surely run out, though its node's clock may run a little slower. */
   private static final long LAPSE_MILLIS = Lease.MILLIS + 10;
+
+  /** How long after its time-out a node may take to close an attempt. */
+  private static final long CLOSING_MILLIS = 300;
 
   /** The most permits that a node gets in one turn while others wait. */
   private static final int LARGEST_BLOCK = 16;
@@ -54,6 +57,15 @@ public final class PermitServer {
     long aged;
     long unused;
     long ended;
+    long timeoutMillis;
+
+    /** Whether its lease has lapsed, so that only its attempts in flight still count. */
+    boolean silent;
+
+    /** Whether a later run of its node has been heard since then. */
+    boolean replaced;
+
+    long polledAt;
 
     /** What {@link #granted} would be with all the spare permits that it last asked for. */
     long ample;
@@ -79,10 +91,12 @@ public final class PermitServer {
       departed = aged = account.aged();
       unused = account.unused();
       ended = account.ended();
+      timeoutMillis = account.timeoutMillis();
     }
 
     PermitAccount toAccount() {
-      return new PermitAccount(run, node, replyTo, askedAt, granted, aged, unused, ended);
+      return new PermitAccount(
+          run, node, replyTo, askedAt, granted, aged, unused, ended, timeoutMillis);
     }
   }
 
@@ -91,6 +105,9 @@ public final class PermitServer {
   private final double rate;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
   private final Line<Holder> line = new Line<>();
+
+  /** Those that were silent at the last tick. */
+  private final Set<Holder> silent = new LinkedHashSet<>();
 
   /** Those that have reported, or been granted more, in this round. */
   private final Set<Holder> owedAnswer = new LinkedHashSet<>();
@@ -131,8 +148,13 @@ public final class PermitServer {
     mayDepart += holder.granted - holder.departed - holder.unused;
     inFlight += holder.granted - holder.ended;
     if (holder.run != PermitAccount.LAPSED) {
-      context.loop.send(holder.node, frameTo(holder).bool(false).toBytes());
+      askForReport(holder, now);
     }
+  }
+
+  private void askForReport(Holder holder, long now) {
+    holder.polledAt = now;
+    context.loop.send(holder.node, frameTo(holder).bool(false).toBytes());
   }
 
   private Output frameTo(Holder holder) {
@@ -146,12 +168,20 @@ public final class PermitServer {
   public void receive(int node, int shard, Input frame) {
     PermitReport report = PermitReport.read(frame);
     Holder holder = holders.get(report.run());
-    if (holder == null) {
+    if (holder != null && report.sentAt() < holder.askedAt) {
+      return;
+    }
+    if (holder == null || holder.silent) {
+      inFlight -= holder == null ? 0 : holder.granted - holder.ended;
       holder = new Holder(node, report);
       holders.put(holder.run, holder);
       inFlight += holder.granted - holder.ended;
-    } else if (report.sentAt() < holder.askedAt) {
-      return;
+    }
+    for (Holder earlier : silent) {
+      earlier.replaced |= earlier.node == node;
+    }
+    if (context.rows.format() >= PermitReport.TIMEOUT_FORMAT) {
+      holder.timeoutMillis = report.timeoutMillis();
     }
     long now = context.loop.millis();
     holder.replyTo = shard;
@@ -201,7 +231,8 @@ public final class PermitServer {
   }
 
   private void serveLine(long now) {
-    bucket.fill(now, rate, 1 + BURST_SECONDS * rate);
+    // It holds at least two, or one permit that comes back late would put off all the rest.
+    bucket.fill(now, rate, Math.max(2, 1 + BURST_SECONDS * rate));
     int block = Math.clamp(Lease.scarcest(service) / (4L * holders.size() + 16), 1, LARGEST_BLOCK);
     while (line.wanted() > 0
         && room(now) > 0
@@ -255,29 +286,52 @@ public final class PermitServer {
     answers.clear();
   }
 
-  /**
-   * Forgets the holders whose leases have lapsed, which may have used all their permits just now.
-   */
+  /** Forgets the holders whose leases have lapsed, once their attempts must have ended. */
   public void tick() {
     long now = context.loop.millis();
     // While this loop stood still, it could hear nobody, and their attempts are still in flight.
     long deaf = now - tickedAt > Lease.MILLIS / 3 ? now - tickedAt : 0;
     tickedAt = now;
+    silent.clear();
     for (var each = holders.values().iterator(); each.hasNext(); ) {
       Holder holder = each.next();
       holder.heardAt = Math.min(now, holder.heardAt + deaf);
-      if (now - holder.heardAt > LAPSE_MILLIS) {
-        long departed = holder.granted - holder.unused;
-        departures.add(now, (int) (departed - holder.departed));
-        lapsed.add(now, (int) (departed - holder.departed));
-        account(holder, departed, holder.unused, holder.granted);
-        line.set(holder, 0, 0);
-        owedAnswer.remove(holder);
+      if (!holder.silent && now - holder.heardAt > LAPSE_MILLIS) {
+        lapse(holder, now);
+      }
+      if (holder.silent && mayHaveAttemptsOpen(holder, now)) {
+        silent.add(holder);
+        if (now - holder.polledAt >= Lease.MILLIS) {
+          askForReport(holder, now);
+        }
+      } else if (holder.silent) {
+        inFlight -= holder.granted - holder.ended;
         each.remove();
         context.rows.delete(keyOf(holder.run));
       }
     }
     logLapsed(lapsed.count(now));
+  }
+
+  /** It may have used all its permits just now. */
+  private void lapse(Holder holder, long now) {
+    long departed = holder.granted - holder.unused;
+    departures.add(now, (int) (departed - holder.departed));
+    lapsed.add(now, (int) (departed - holder.departed));
+    account(holder, departed, holder.unused, holder.ended);
+    line.set(holder, 0, 0);
+    owedAnswer.remove(holder);
+    holder.silent = true;
+    holder.polledAt = holder.heardAt;
+  }
+
+  /** A node that is paused or cut off can't be told from a dead one, and its requests stay open. */
+  private boolean mayHaveAttemptsOpen(Holder holder, long now) {
+    long timeout = Math.max(holder.timeoutMillis, service.retry().timeout().toMillis());
+    return service.maxInFlight() > 0
+        && holder.ended < holder.granted
+        && !holder.replaced
+        && now - holder.heardAt - LAPSE_MILLIS - CLOSING_MILLIS <= timeout;
   }
 
   private void logLapsed(int permits) {
