@@ -33,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Loses acknowledged writes with a node, has an operator give that node up, and brings it back with
  * its disk amid other faults. Whatever was acknowledged after the operator's word must stay, and
- * whatever was gone then must stay gone. The shard of a saga that is torn apart must be listed.
+ * whatever was gone then must stay gone. A saga that is torn apart must be listed.
  */
 final class LossDrill {
   private static final int TAPES = 8;
@@ -105,7 +105,7 @@ final class LossDrill {
     List<JsonNode> listed = endRecovery();
     checkouts.audit(listed);
     client.stalled().stream()
-        .filter(row -> row.path("what").asString().matches("reconcile|reconcile-loss-\\d+"))
+        .filter(row -> row.path("what").asString().matches("reconcile|reconcile-loss-.+"))
         .forEach(client::dismiss);
     finishWork();
     FinalState.check(cluster);

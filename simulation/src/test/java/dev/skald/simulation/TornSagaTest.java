@@ -2,43 +2,151 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.channel.Lane;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testsupport.OpenBug;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Pace;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
-/** A saga whose own shard loses writes, while the shard of its steps keeps them. */
+/** Sagas of which the first shard loses its side, while the third keeps its own. */
 class TornSagaTest {
+  private static final Layout LAYOUT =
+      new Layout(4, 1, 4, new Settings(Stage.RETENTION, 4 << 10, 8));
+
   @Test
   void aRepeatOfALostSagaAppliesNoStepAgain() {
     Stage.play(
-        new Layout(4, 1, 4, new Settings(Stage.RETENTION, 4 << 10, 8)),
-        1,
+        LAYOUT,
         stage -> {
           String id = stage.keyOn(0, Trip.DIRECT.name());
           String account = stage.keyOn(2, "account");
-          Runnable travel =
-              () -> {
-                stage.startTrip(id, account);
-                stage.await(
-                    () ->
-                        stage.status(Trip.DIRECT, id).equals("completed")
-                            || stage.report(Trip.DIRECT, id).has("decided"));
-              };
-          HistoriesTest.lose(stage, travel).start();
-          stage.world.awaitHealth();
-          stage.client.askOk(new Request.ReleaseCalls(0));
+          lose(stage, () -> travel(stage, id, account));
 
-          travel.run();
+          stage.startTrip(id, account);
+          stage.blackout();
+          new Pace(stage.cluster).advance(Duration.ofMinutes(20));
 
-          List<String> effects = stage.effects(account);
-          OpenBug.expect(
-              "giving up a node loses a saga but keeps its steps",
-              () -> assertThat(effects).containsOnlyOnce("first"),
-              () -> assertThat(effects).filteredOn("first"::equals).hasSize(2));
+          assertThat(stage.effects(account)).containsOnlyOnce("first");
+          assertThat(stage.report(Trip.DIRECT, id).path("stalled").asString())
+              .contains("lost with a node");
+          JsonNode entry = entriesOf(stage, id).getFirst();
+          assertThat(entry.at("/body/with/0").asString()).isEqualTo("account/" + account);
+          stage.client.dismiss(entry);
+          stage.await(() -> stage.effects(account).lastIndexOf("first") > 0);
         });
+  }
+
+  @Test
+  void noSagaBeginsUntilEveryShardHasAnswered() {
+    Stage.play(
+        LAYOUT,
+        stage -> {
+          String id = stage.keyOn(0, Trip.DIRECT.name());
+          String fresh = stage.keyOn(0, Trip.DIRECT.name());
+          String account = stage.keyOn(2, "account");
+          HistoriesTest.lose(stage, () -> travel(stage, id, account)).start();
+          Network.Trap reports =
+              stage.network.trap(
+                  frame -> frame.kind() == Frames.Kind.PARCEL && frame.target() == 0);
+          stage.world.awaitHealth();
+
+          stage.startTrip(id, account);
+          String other = stage.keyOn(2, "account");
+          stage.startTrip(fresh, other);
+          stage.blackout();
+          stage.time.runFor(2000);
+          assertThat(stage.effects(other)).isEmpty();
+          reports.open();
+
+          stage.await(() -> stage.effects(other).contains("first"));
+          stage.time.runFor(10_000);
+          assertThat(stage.effects(account)).containsOnlyOnce("first");
+          assertThat(entriesOf(stage, id)).hasSize(1);
+          assertThat(entriesOf(stage, fresh)).isEmpty();
+        });
+  }
+
+  @Test
+  void aSagaWhoseStepsAreLostIsListedAndNoOtherIs() {
+    Stage.play(
+        LAYOUT,
+        stage -> {
+          String account = stage.keyOn(0, "account");
+          String id = stage.keyOn(2, Trip.DIRECT.name());
+          String earlier = stage.keyOn(2, Trip.DIRECT.name());
+          String kept = stage.keyOn(0, Trip.DIRECT.name());
+          travel(stage, earlier, stage.keyOn(0, "account"));
+          travel(stage, kept, stage.keyOn(2, "account"));
+          stage.time.runFor(2000);
+          for (int shard = 0; shard < 4; shard++) {
+            stage.append(stage.keyOn(shard, "tape"), 1, 1);
+          }
+
+          lose(stage, () -> travel(stage, id, account));
+          stage.await(() -> !stage.stalled().contains("has not ended"));
+
+          assertThat(stage.status(Trip.DIRECT, id)).isEqualTo("completed");
+          assertThat(stage.effects(account)).isEmpty();
+          assertThat(entriesOf(stage, id))
+              .extracting(entry -> entry.at("/body/with/0").asString())
+              .contains("account/" + account);
+          assertThat(entriesOf(stage, earlier)).isEmpty();
+          assertThat(entriesOf(stage, kept)).isEmpty();
+        });
+  }
+
+  @Test
+  void aSagaWhoseReplyIsLostIsListed() {
+    Stage.play(
+        LAYOUT,
+        stage -> {
+          String id = stage.keyOn(0, Trip.DIRECT.name());
+          Network.Trap replies = stage.trap(2, 0, Lane.URGENT);
+          stage.start(
+              Trip.DIRECT,
+              id,
+              Stage.trip(
+                  Trip.Leg.to(stage.keyOn(2, "account")), Trip.Leg.to(stage.keyOn(0, "account"))));
+          stage.time.runFor(2000);
+          stage.append(stage.keyOn(0, "tape"), 1, 1);
+
+          lose(
+              stage,
+              () -> {
+                replies.open();
+                stage.awaitEnd(Trip.DIRECT, id);
+              });
+          stage.await(() -> !stage.stalled().contains("has not ended"));
+
+          assertThat(stage.status(Trip.DIRECT, id)).isEqualTo("running");
+          assertThat(entriesOf(stage, id)).isNotEmpty();
+        });
+  }
+
+  private static void travel(Stage stage, String id, String account) {
+    stage.startTrip(id, account);
+    assertThat(stage.awaitEnd(Trip.DIRECT, id)).isEqualTo("completed");
+  }
+
+  private static void lose(Stage stage, Runnable doomed) {
+    HistoriesTest.lose(stage, doomed).start();
+    stage.world.awaitHealth();
+    for (int shard = 0; shard < 4; shard++) {
+      stage.client.askOk(new Request.ReleaseCalls(stage.id(shard)));
+    }
+  }
+
+  private static List<JsonNode> entriesOf(Stage stage, String id) {
+    return stage.client.stalled().stream()
+        .filter(row -> row.path("key").asString().equals(id))
+        .filter(row -> row.path("what").asString().startsWith("reconcile-loss"))
+        .toList();
   }
 }

@@ -2,7 +2,6 @@ package dev.skald.simulation.load;
 
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.tidewell.Checkout;
@@ -51,16 +50,15 @@ public final class DoomedCheckouts {
     return Request.start("checkout", id, Json.write(cart), 2000);
   }
 
-  private static boolean isListed(Address address, List<JsonNode> stalled) {
-    return stalled.stream()
-        .anyMatch(
-            row ->
-                row.at("/body/start").asInt(0) <= address.hash()
-                    && address.hash() < row.at("/body/end").asInt(0));
+  private static List<JsonNode> entriesOf(String id, List<JsonNode> stalled) {
+    return stalled.stream().filter(row -> row.path("key").asString().equals(id)).toList();
   }
 
-  /** Repeats them. If one disagrees with its wallet, the shard of either must be listed. */
+  /**
+   * Repeats them, once an operator has let them. One that disagrees with its wallet must be listed.
+   */
   public void audit(List<JsonNode> stalled) {
+    ids.forEach(id -> entriesOf(id, stalled).forEach(client::dismiss));
     List<String> ends = run();
     for (int i = 0; i < ids.size(); i++) {
       String id = ids.get(i);
@@ -68,8 +66,8 @@ public final class DoomedCheckouts {
       long spent = client.state("wallet", "w" + id, Wallet.class).spent();
       Invariant.SAGAS_ARE_ATOMIC.require(
           spent == (end.equals("completed") ? 1 : 0)
-              || isListed(new Address("checkout", id), stalled)
-              || isListed(new Address("wallet", "w" + id), stalled),
+              || entriesOf(id, stalled).stream()
+                  .anyMatch(row -> row.at("/body/with").toString().contains("wallet/w" + id)),
           () -> id + " is " + end + " with " + spent + " debits, and is not listed");
     }
   }

@@ -103,6 +103,10 @@ public sealed interface Envelope {
               epoch);
       case 18 -> new ChildOrder(ChildKey.read(in), Address.read(in), in.oneOf(ChildOrder.VERBS));
       case 19 -> new ChildReport(ChildKey.read(in), in.oneOf(ChildReport.NEWS), in.bytes());
+      case 22 -> new LossNotice(in.i32(), Loss.read(in));
+      case 23 -> new StepFound(Loss.read(in), Address.read(in), Address.read(in), in.varlong());
+      case 24 ->
+          new Surveyed(in.i32(), Loss.read(in), in.i32(), in.i32(), in.oneOf(Surveyed.PARTS));
       case 26 -> new PurgeCopy(in.i32(), in.i32(), Address.read(in));
       case 30 -> new IndexEntry(in.i32(), Term.read(in), in.string(), in.bool(), in.varint());
       case 31 -> new IndexCoverage(in.i32(), in.i32(), in.i32(), in.varint(), in.list(Input::i64));
@@ -114,6 +118,9 @@ public sealed interface Envelope {
   private static Output begin(Output out, int kind, int epoch) {
     return (epoch == 0 ? out : Epochs.write(epoch, out.u8(15))).u8(kind);
   }
+
+  /** A message that every shard which gets it takes, whatever its destination. */
+  sealed interface ForShard extends Envelope {}
 
   /** A message for one of an object's handlers, which can be parked there until its turn. */
   sealed interface ForHandler extends Envelope, Row {
@@ -412,14 +419,55 @@ public sealed interface Envelope {
 
   /**
    * Says that the owners with hashes {@code from} up to {@code to} have posted all their entries in
-   * these indexes, and in no others. Every shard that gets it takes it, whatever its destination.
+   * these indexes, and in no others.
    */
   record IndexCoverage(int destination, int from, int to, int history, List<Long> whole)
-      implements Envelope {
+      implements ForShard {
     @Override
     public void writeTo(Output out) {
       out.u8(31).i32(destination).i32(from).i32(to).varint(history).varint(whole.size());
       whole.forEach(out::i64);
+    }
+  }
+
+  /** A part of the search for the sagas that a loss has torn. */
+  sealed interface OfLoss extends Envelope {}
+
+  /** Asks every shard that gets it to search. */
+  record LossNotice(int destination, Loss loss) implements OfLoss, ForShard {
+    @Override
+    public void writeTo(Output out) {
+      loss.writeTo(out.u8(22).i32(destination));
+    }
+  }
+
+  /** Says that an object applied one of that saga's steps, about the time of its shard's loss. */
+  record StepFound(Loss loss, Address saga, Address object, long time) implements OfLoss {
+    @Override
+    public int destination() {
+      return saga.hash();
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      object.writeTo(saga.writeTo(loss.writeTo(out.u8(23)))).varint(time);
+    }
+  }
+
+  /** Says that one part of the search has ended, for the hashes {@code from} up to {@code to}. */
+  record Surveyed(int destination, Loss loss, int from, int to, Part part)
+      implements OfLoss, ForShard {
+    private static final Part[] PARTS = Part.values();
+
+    /** Stored by position: add only at the end. */
+    public enum Part {
+      STEPS,
+      SAGAS
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      loss.writeTo(out.u8(24).i32(destination)).i32(from).i32(to).u8(part.ordinal());
     }
   }
 

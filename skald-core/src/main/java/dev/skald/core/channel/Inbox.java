@@ -416,7 +416,7 @@ public final class Inbox {
           Envelope envelope = next(queue, messages);
           // After a split, both halves get the parcels that were made for the whole.
           if (context.shard.holds(envelope.destination())
-              || envelope instanceof Envelope.IndexCoverage) {
+              || envelope instanceof Envelope.ForShard) {
             handler.accept(envelope);
           }
         } catch (BadMessageException bad) {

@@ -170,7 +170,12 @@ public final class Outbox {
    * has split, both halves get that parcel.
    */
   public void postToAll(IntFunction<Envelope> message) {
-    for (int hash = 0; hash < Topology.HASHES; ) {
+    postToAll(0, Topology.HASHES, message);
+  }
+
+  /** The same, for the channels that carry the hashes {@code from} up to {@code to}. */
+  public void postToAll(int from, int to, IntFunction<Envelope> message) {
+    for (int hash = from; hash < to; ) {
       post(message.apply(hash), Lane.EVENTS, true);
       hash = requireNonNull(routes[Lane.EVENTS.ordinal()].carrying(hash)).end();
     }

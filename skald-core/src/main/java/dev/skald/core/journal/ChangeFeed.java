@@ -5,8 +5,6 @@ import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
@@ -88,7 +86,7 @@ public final class ChangeFeed {
     // A fast clock may have dated unmarked entries ahead, so they say nothing of later ones' age.
     long firstTrulyDated = journal.provenance.firstMarkedBatch();
 
-    List<Integer> retentions = retentionsInUse();
+    List<Integer> retentions = journal.retentionsInUse();
     List<JsonObject> entries = new ArrayList<>();
     long stop = Math.min(open, batch + BATCHES_EXAMINED);
     for (int bytes = 0; batch < stop && entries.size() < limit && bytes < BYTES_EXAMINED; batch++) {
@@ -160,18 +158,5 @@ public final class ChangeFeed {
           "the cursor has read changes that this cluster does not have, as after assume-lost;"
               + " export again");
     }
-  }
-
-  /** Blocks sort by their retention first, and there are few different ones. */
-  private List<Integer> retentionsInUse() {
-    List<Integer> found = new ArrayList<>();
-    Key end = Key.of(Table.JOURNAL.key()).endOfPrefix();
-    List<Key> first = context.rows.keys(Key.of(Table.JOURNAL.key()), end, 1);
-    while (!first.isEmpty()) {
-      found.add(first.getFirst().from(1).i32());
-      Key next = Key.of(Table.JOURNAL.key().i32(found.getLast())).endOfPrefix();
-      first = context.rows.keys(next, end, 1);
-    }
-    return found;
   }
 }

@@ -5,6 +5,8 @@ import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
@@ -256,6 +258,19 @@ public final class Journal {
     stored.blank();
     context.rows.put(block.key, block);
     return stored.previous();
+  }
+
+  /** Blocks sort by their retention first, and there are few different ones. */
+  List<Integer> retentionsInUse() {
+    List<Integer> found = new ArrayList<>();
+    Key end = Key.of(Table.JOURNAL.key()).endOfPrefix();
+    List<Key> first = context.rows.keys(Key.of(Table.JOURNAL.key()), end, 1);
+    while (!first.isEmpty()) {
+      found.add(first.getFirst().from(1).i32());
+      Key next = Key.of(Table.JOURNAL.key().i32(found.getLast())).endOfPrefix();
+      first = context.rows.keys(next, end, 1);
+    }
+    return found;
   }
 
   @Nullable Block load(int retentionSeconds, long batch) {

@@ -28,7 +28,6 @@ final class CallRelease {
   CallRelease(Context context, Consumer<StalledWork.Item> retry) {
     this.context = context;
     this.retry = retry;
-    LostWrites.listIfAny(context);
     if (context.restores.wasReleased()) {
       walk = newWalk();
     }

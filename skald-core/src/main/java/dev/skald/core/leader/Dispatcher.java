@@ -49,6 +49,7 @@ final class Dispatcher {
   private final RepeatedCommands commands;
   private final Stoppages stoppages;
   private final EventLedger events;
+  private final LostWrites lostWrites;
   final CallRelease callRelease;
   final CallOwners callOwners;
   final Retries retries;
@@ -61,6 +62,7 @@ final class Dispatcher {
       SagaEngine sagas,
       IndexEngine indexes,
       RefusedMessages refused,
+      LostWrites lostWrites,
       @Nullable Directory directory,
       Stoppages stoppages) {
     this.stoppages = stoppages;
@@ -72,6 +74,7 @@ final class Dispatcher {
     this.sagas = sagas;
     this.indexes = indexes;
     this.refused = refused;
+    this.lostWrites = lostWrites;
     callOwners = new CallOwners(objects, sagas);
     commands = new RepeatedCommands(context);
     events = new EventLedger(context);
@@ -99,6 +102,7 @@ final class Dispatcher {
       case Envelope.OfFamily message -> sagas.receive(message);
       case Envelope.Congested notice -> outbox.receive(notice);
       case Envelope.PurgeCopy purge -> sagas.receive(purge);
+      case Envelope.OfLoss message -> lostWrites.receive(message);
       case Envelope.IndexEntry entry -> indexes.receive(entry);
       case Envelope.IndexCoverage notice -> indexes.receive(notice);
     }

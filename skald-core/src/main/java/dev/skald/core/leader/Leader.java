@@ -67,6 +67,8 @@ public final class Leader {
   private final List<BulkSender> bulkSenders = new ArrayList<>();
 
   private final BuildChange buildChange;
+  private final LossSurveys surveys;
+  private final LostWrites lostWrites;
 
   private int lastTask = CALLS;
   private List<Runnable> awaitingCommit = List.of();
@@ -89,9 +91,20 @@ public final class Leader {
             context, outbox, postings, objects.reader(), sagas.indexed(), sagas.counts()::page);
     inbox.fetchSagasOnlyIf(reply -> !sagas.isResident(reply.saga()));
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
+    surveys = new LossSurveys(context, outbox, journal, sagas);
+    lostWrites = new LostWrites(context, outbox, sagas.torn(), surveys);
     dispatcher =
         new Dispatcher(
-            context, outbox, calls, objects, sagas, indexes, refused, directory, stoppages);
+            context,
+            outbox,
+            calls,
+            objects,
+            sagas,
+            indexes,
+            refused,
+            lostWrites,
+            directory,
+            stoppages);
     inbox.warmWith(dispatcher::warm);
     admission = new Admission(context, dispatcher, objects, stoppages);
     cutRequests = new CutRequests(context);
@@ -126,7 +139,8 @@ public final class Leader {
             task(WorkClass.BULK, calls::isCounting, calls::countPage),
             task(WorkClass.BULK, sagas.redactor()::hasWork, sagas.redactor()::run),
             task(WorkClass.BULK, objects::anyToPurge, objects::purge),
-            task(WorkClass.BULK, cleanup::hasWork, cleanup::run));
+            task(WorkClass.BULK, cleanup::hasWork, cleanup::run),
+            bulkThatSends(surveys::hasWork, surveys::run));
 
     buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
@@ -366,6 +380,7 @@ public final class Leader {
     sagas.tick();
     indexes.tick();
     buildChange.tick();
+    lostWrites.tick();
     dispatcher.callRelease.tick();
     if (directory != null) {
       directory.tick();
@@ -414,7 +429,7 @@ public final class Leader {
     gauges.put("uncommittedBytes", context.rows.weight());
     dispatcher.callRelease.describe(gauges::put);
     long nextWorkDue = Math.min(calls.nextDue(), Math.min(objects.nextWorkDue(), sagas.nextDue()));
-    nextWorkDue = Math.min(nextWorkDue, indexes.nextFillDue());
+    nextWorkDue = Math.min(nextWorkDue, Math.min(indexes.nextFillDue(), surveys.nextDue()));
     if (nextWorkDue != Long.MAX_VALUE) {
       gauges.put("nextWorkDue", nextWorkDue);
     }

@@ -439,6 +439,10 @@ public final class SagaEngine {
     }
   }
 
+  public TornSagas torn() {
+    return machine.torn;
+  }
+
   public Redactor redactor() {
     return redactor;
   }

@@ -44,6 +44,7 @@ final class SagaMachine {
   private final WideStages wide;
   final Family family;
   final SagasInDoubt inDoubt;
+  final TornSagas torn;
   final UnusedSignals unusedSignals;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
@@ -67,7 +68,8 @@ final class SagaMachine {
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
     tries = new Tries(context, planner);
-    inDoubt = new SagasInDoubt(context, store, planner);
+    torn = new TornSagas(context, store);
+    inDoubt = new SagasInDoubt(context, store, planner, torn);
     wide = new WideStages(context);
     unusedSignals = new UnusedSignals(context, store, outbox);
     family = new Family(context, outbox, journal, new ChildWindow());

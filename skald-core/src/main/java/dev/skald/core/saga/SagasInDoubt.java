@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *       with the keys of every course.
  * </ul>
  */
-record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
+record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornSagas torn) {
   /** Nodes of an earlier format can't read a message whose epoch is {@link Restores#RENAMED}. */
   private static final int RENAMES_FROM_FORMAT = 5;
 
@@ -37,6 +37,7 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
 
   /** Call it before a saga's first step. A child's plan is its parent's choice. */
   void begin(SagaRow saga, SagaModel plan) throws Failure {
+    torn.requireNamed();
     if (!applies(saga)
         || !context.restores.keepsNames(saga.epoch)
         || saga.parent != null
@@ -90,6 +91,8 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner) {
   String whyWaiting(SagaRow saga) {
     if (context.restores.latest() == 0 || saga.status == SagaRow.Status.COMPENSATING) {
       return "";
+    } else if (saga.stages == 0) {
+      return torn.whyHeld(saga);
     }
     for (Branch branch : saga.branches) {
       StalledWork.Item item =

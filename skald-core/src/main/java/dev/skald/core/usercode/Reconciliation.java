@@ -20,12 +20,18 @@ public record Reconciliation(String id) {
   /** An undo's deletion could not be carried out safely. */
   public static final Reconciliation KEPT_OBJECT = new Reconciliation(PREFIX + "-deletion");
 
+  /** A shard has lost a saga whose steps others have applied. A repeat of it waits for this. */
+  public static final Reconciliation LOST_SAGA = new Reconciliation(PREFIX + "-loss-saga");
+
   /** That step of a saga in doubt was applied before its last try. The saga waits for this. */
   public static Reconciliation ofTries(int step) {
     return new Reconciliation(PREFIX + "-step-" + (step + 1));
   }
 
-  /** A shard may have lost its writes since that time, and the others have not. */
+  /**
+   * A shard may have lost its writes since that time. It is listed, as is each saga that they
+   * touch.
+   */
   public static Reconciliation ofLoss(long since) {
     return new Reconciliation(PREFIX + "-loss-" + since);
   }

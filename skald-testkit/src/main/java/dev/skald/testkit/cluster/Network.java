@@ -1,7 +1,7 @@
 package dev.skald.testkit.cluster;
 
 import dev.skald.core.frame.Frames;
-import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +26,9 @@ public final class Network {
   public record Frame(int from, int to, Frames.Kind kind, byte[] bytes) {
     /** The shard or the loop that it is for. */
     public int target() {
-      return Bytes.getInt(bytes, 1);
+      Input in = Frames.open(bytes);
+      in.skip(1);
+      return in.i32();
     }
   }
 
