@@ -28,9 +28,9 @@ import tools.jackson.databind.JsonNode;
 /**
  * Takes one copy of an event to its receivers.
  *
- * <p>It first learns the event's latest {@link Round}. If that has the same receivers, it makes the
- * round's offers in turn, and each gets the verdict that it got before. Otherwise it withdraws them
- * all, and begins another round only if none had been taken.
+ * <p>It first learns the event's latest {@link Round}. If that has the same receivers and messages,
+ * it makes the round's offers in turn, and each gets the verdict that it got before. Otherwise it
+ * withdraws them all, and begins another round only if none had been taken.
  */
 public final class Courier {
   private static final Response DELIVERED = outcome("delivered");
@@ -117,7 +117,9 @@ public final class Courier {
         response -> {
           Round round = requireNonNull(Json.read(response.body(), Round.class));
           Itinerary stored = round.itinerary();
-          if (stored.receivers().equals(own.receivers()) && !mayBeAnotherEvents(round)) {
+          if (stored.receivers().equals(own.receivers())
+              && stored.messages() == own.messages()
+              && isOwn(round.route())) {
             visit(round, 0);
           } else {
             withdraw(round, 0);
@@ -201,10 +203,6 @@ public final class Courier {
     return event.names().own().contains(route);
   }
 
-  private boolean mayBeAnotherEvents(Round round) {
-    return !isOwn(round.route()) || round.itinerary().contradicts(event.itinerary());
-  }
-
   /** Nothing but the application can say whether that was this event. */
   private static Response takenByUnknown(String route) {
     return Response.problem(
@@ -217,7 +215,7 @@ public final class Courier {
     if (!isOwn(round.route())) {
       return takenByUnknown(round.route());
     }
-    if (mayBeAnotherEvents(round)) {
+    if (round.itinerary().contradicts(event.itinerary())) {
       return Response.problem(
           ResultCode.CONFLICT,
           "The webhook " + round.route() + " has delivered that id as another message");

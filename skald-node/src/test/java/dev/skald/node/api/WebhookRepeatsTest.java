@@ -270,6 +270,18 @@ class WebhookRepeatsTest extends ApiFixture {
     }
   }
 
+  @Test
+  void aVerdictOnASignalIsNotThatOfACallToTheSameKey() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    assertThat(post("psp", paid(1).orElse(add(null, 1)))).isEqualTo(500);
+
+    serve(shop(0).object("purse", new Purse(0)), "psp");
+
+    assertThat(post("psp", add("s1", 1))).isEqualTo(200);
+    assertThat(cents("s1")).isOne();
+  }
+
   record AddEuros(long cents) {}
 
   @Test
