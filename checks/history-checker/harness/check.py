@@ -200,10 +200,30 @@ def errors(h, check):
 
 
 def refused_events(h, check):
-    listed = Counter((row["key"], row["body"]["v"]) for row in h.final.get("refused", []))
+    listed = Counter((row["key"], row["body"]["v"]) for row in h.final.get("refused", []) if "v" in row["body"])
     sent = Counter((entry["info"], v) for (kind, v), entries in h.entries.items() if kind == "nag" for entry in entries)
     for each in listed.keys() | sent.keys():
         check("a refused event is listed once, and has no effect", listed[each] == sent[each] and not h.find("unwanted", each[1]), each, listed[each], sent[each])
+
+
+def hook_ledger(h, check):
+    """Every acknowledged event is used, fallen back or listed: exactly one."""
+    listed = Counter((r["key"], r["body"]["value"]) for r in h.final.get("refused", []) if "value" in r["body"])
+    tries = trees.gather(h)
+    hooks = {(op["id"], op["go"]["value"]): op for op in h.of("hook")}
+    for k, n in listed.items():
+        check("only an undone saga's signal is listed, once", n == 1 and h.final["sagas"][k[0]]["status"] == "compensated", k, n)
+    for k, op in hooks.items():
+        names = ("pay", "resort") if op["type"] in ("timed", "bound") else ("seal",)
+        used = [t for t in tries[op["id"]] if t.name in names and t.effects]
+        notes = h.effects_of(op)
+        check("an event is not both listed and fallen back", not (notes and listed[k]), op)
+        if any(a["status"] == 200 for a in op["tries"]):
+            check("an acknowledged event is used, listed or fallen back", bool(notes or listed[k] or used), op, h.final["sagas"][k[0]])
+            if not notes and used:
+                check("a used signal is not listed", not listed[k], k, h.final["sagas"][k[0]], str([(t.name, bool(t.effects)) for t in tries[op["id"]]]))
+            t = min(a["t1"] for a in op["tries"] if a["status"] == 200)
+            check("a repeat of a taken event is not refused", all(a["status"] not in (400, 404, 409, 410, 422, 500) for a in op["tries"] if a["t0"] > t), op)
 
 
 def feed_and_scans(h, check):
@@ -295,7 +315,7 @@ def run(h, plan):
     h.index()
     h.retention, h.given_up = plan.retention * 1e6, operating.given_up(h)
     for part in (lists, messages, client_order, schedules.check_all, deletions, actions, sagas.check_all, registers.check_all,
-                 used_ids, errors, refused_events, feed_and_scans, trees.check_all, finding.check_all, operating.check_all):
+                 used_ids, errors, refused_events, hook_ledger, feed_and_scans, trees.check_all, finding.check_all, operating.check_all):
         part(h, check)
     liveness(h, check, plan)
     check.facts["attempts by status"] = dict(Counter(a["status"] for ops in h.ops.values() for op in ops for a in op["tries"]))

@@ -243,6 +243,7 @@ class Member:
 
     def cause(self):
         step = self.final.get("step")
+        step = next((own for own, plan in self.plan.items() if any(one.name == step for one in plan)), step)
         tries = self.tries.get(step, [])
         if named := re.match(r"(leaf|limb)/(\S+): (.*)", self.reason):
             true = any((child.type, child.id, child.reason) == named.groups() for child in self.children.get(step, []))
