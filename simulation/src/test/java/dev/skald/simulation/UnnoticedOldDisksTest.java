@@ -16,14 +16,17 @@ import dev.skald.testkit.storage.SimStorage;
 import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks from the past that nothing left in the cluster can tell from current ones. */
 class UnnoticedOldDisksTest {
   private static final Settings SETTINGS = new Settings(Stage.RETENTION, 4 << 10, 8);
   private static final Layout TRIO = new Layout(3, 1, 1, SETTINGS);
 
-  @Test
-  void aNodeThatWasGivenUpBringsNoHistoryBackBesideAnOldDisk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatWasGivenUpBringsNoHistoryBackBesideAnOldDisk(boolean configured) {
     Stage.play(
         TRIO,
         1,
@@ -35,6 +38,9 @@ class UnnoticedOldDisksTest {
           Node lost = HistoriesTest.lose(stage, () -> stage.append("t", 4, 6));
           stage.append("t", 7, 8);
           assertThat(stage.marks("t")).containsExactly(1, 2, 3, 7, 8);
+          if (configured) {
+            stage.cluster.setKnownHistory(witness.host().clusterMap().history());
+          }
           stage.others(lost).forEach(Node::crash);
 
           witness.disk().restore(old);
@@ -42,8 +48,14 @@ class UnnoticedOldDisksTest {
           lost.start();
           stage.time.runFor(30_000);
 
+          if (configured) {
+            assertThat(stage.cluster.leaders()).isEmpty();
+            stage.cluster.node(1).start();
+            assertThat(stage.marks("t")).containsExactly(1, 2, 3, 7, 8);
+            return;
+          }
           OpenBug.expect(
-              "a node that was given up and an old disk serve the history that was abandoned",
+              "without knownHistory, a node that was given up and an old disk serve the history that was abandoned",
               () -> assertThat(stage.cluster.leaders()).isEmpty(),
               () -> assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6)));
         });

@@ -48,10 +48,13 @@ final class LostNodes {
   /** A question is dropped while a connection is being made, so one silence shows little. */
   private static final int TRIES = 2;
 
-  /** From this format on, the witnesses pool what they know of the shards. */
+  /**
+   * From this format on, the witnesses pool what they know of the shards, and files may have
+   * knownHistory.
+   */
   private static final int POOLING_FORMAT = 5;
 
-  record Outcome(String lost, List<String> told, List<String> unreachable) {}
+  record Outcome(String lost, List<String> told, List<String> unreachable, int knownHistory) {}
 
   /** Whether a node hears the one in question, its own history, and its map's shards. */
   private record Testimony(boolean hears, History history, List<ShardSpec> shards) {
@@ -151,7 +154,10 @@ final class LostNodes {
         new Outcome(
             names.apply(lost),
             told.stream().map(names::apply).toList(),
-            others.stream().filter(id -> !told.contains(id)).map(names::apply).toList()));
+            others.stream().filter(id -> !told.contains(id)).map(names::apply).toList(),
+            node.host.clusterMap().agreement().format() >= POOLING_FORMAT
+                ? next.witnessedBy(saved).depth()
+                : 0));
   }
 
   /** The latest account of each shard on which the witnesses differ. */

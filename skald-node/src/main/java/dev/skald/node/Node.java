@@ -176,6 +176,7 @@ final class Node {
             loops,
             config.loops(),
             observer);
+    host.expectHistory(config.knownHistory());
     NodeViews views = new NodeViews(this);
     peerQueries = new PeerQueries(transport, views::answer);
     Webhooks webhooks = new Webhooks(app, clusterMap::agreement, Webhooks.TIMEOUT);

@@ -194,6 +194,7 @@ class OperatorCommandsTest {
       assertThat(status.out()).containsPattern("n1 .* unreachable");
       assertThat(Cli.succeed("assume-lost", "n1", "--confirm", "n1", "--dir", other).out())
           .contains("n2, n3");
+      assertThat(other.resolve("n1/node.toml")).content().contains("knownHistory = 2");
     }
   }
 }

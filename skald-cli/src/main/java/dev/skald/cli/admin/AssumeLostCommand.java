@@ -5,6 +5,8 @@ import dev.skald.cli.remote.Screen;
 import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.node.setup.NodeSetup;
+import java.io.IOException;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -42,7 +44,19 @@ public final class AssumeLostCommand extends ClusterCommand {
     if (connection.answers(node)) {
       throw new Refused(node + " still answers this machine, so it is not lost");
     }
-    return cluster.send(HttpCall.of("POST", "v1", "admin", "assume-lost", node)).join();
+    JsonNode answer = cluster.send(HttpCall.of("POST", "v1", "admin", "assume-lost", node)).join();
+    int depth = answer.path("knownHistory").asInt(0);
+    try {
+      NodeSetup.noteHistory(connection.nodeFiles(), depth);
+    } catch (IOException e) {
+      err()
+          .line(
+              "Put knownHistory = "
+                  + depth
+                  + " at the top of each node.toml. That failed here: "
+                  + e);
+    }
+    return answer;
   }
 
   @Override

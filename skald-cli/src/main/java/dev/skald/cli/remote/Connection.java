@@ -62,6 +62,18 @@ public final class Connection {
     return dir;
   }
 
+  /** The nodes' configuration files, if it is the folder that names the cluster. */
+  public List<Path> nodeFiles() {
+    return dir == null || (!urls.isEmpty() && tokenFile != null)
+        ? List.of()
+        : describedIn(dir)
+            .path("nodes")
+            .valueStream()
+            .map(node -> Path.of(node.path("name").asString(""), "node.toml"))
+            .map(dir::resolve)
+            .toList();
+  }
+
   Transport open() {
     return open(urls, Duration.ofSeconds(timeoutSeconds));
   }

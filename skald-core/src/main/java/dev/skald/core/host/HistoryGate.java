@@ -50,6 +50,12 @@ final class HistoryGate {
   /** Whether the disk was empty at the start, and no peer has had a chance to fill it. */
   private volatile boolean blank;
 
+  /** The depth that the configuration says the cluster's history has reached. */
+  private int knownDepth;
+
+  /** Whether the disk's history is short of that, and so has been abandoned. */
+  private volatile boolean abandoned;
+
   /** The history that the disk has, or will have once {@link #saved} is done. */
   private History latest;
 
@@ -65,6 +71,17 @@ final class HistoryGate {
     enter(latest);
   }
 
+  /** Call it before the loops start. */
+  void expectDepth(int depth) {
+    knownDepth = depth;
+    enter(latest);
+    if (abandoned) {
+      LOG.warn(
+          "knownHistory is {}, but this node's data is from before that assume-lost. It waits for a node that has the later history.",
+          depth);
+    }
+  }
+
   /** Readies a frame for another node. Any thread. */
   byte[] stamped(byte[] frame) {
     return Frames.stamped(id, frame);
@@ -72,6 +89,9 @@ final class HistoryGate {
 
   /** Whether a peer's frame with that stamp may be taken. Any thread. */
   boolean admits(long stamp) {
+    if (abandoned) {
+      return false;
+    }
     if (blank && stamp == id) {
       blank = false; // Before the id is read again, so that moveOn sees it or has closed the gate.
     }
@@ -160,6 +180,7 @@ final class HistoryGate {
   private void enter(History history) {
     clusterMap.enter(history);
     id = history.id();
+    abandoned = history.depth() < knownDepth;
   }
 
   /** Done once the node must start again, to find its disk empty. */

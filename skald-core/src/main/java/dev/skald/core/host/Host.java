@@ -227,6 +227,11 @@ public final class Host {
             });
   }
 
+  /** Has it hear no peer until its history is that deep. Call it before the workers start. */
+  public void expectHistory(int depth) {
+    gate.expectDepth(depth);
+  }
+
   /** Done once this node has learned that its data is disowned. It must then be started afresh. */
   public CompletableFuture<Void> setAside() {
     return gate.setAside();

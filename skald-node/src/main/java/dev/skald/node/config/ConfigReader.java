@@ -75,7 +75,15 @@ final class ConfigReader {
       throw root.wrong("version", "must be " + VERSION + " for this release");
     }
     Stream<String> fixed =
-        Stream.of("version", "cluster", "node", "founders", "knownNodes", "shards", "placement");
+        Stream.of(
+            "version",
+            "cluster",
+            "node",
+            "founders",
+            "knownNodes",
+            "knownHistory",
+            "shards",
+            "placement");
     Stream<String> tables = Stream.of("peer", "http", "nodes", "backup", "app");
     root.allowing(
         Stream.of(fixed, SETTINGS.stream(), tables).flatMap(keys -> keys).toArray(String[]::new));
@@ -98,6 +106,7 @@ final class ConfigReader {
         nodes,
         founders,
         Math.max(nodes.size(), root.has("knownNodes") ? root.number("knownNodes", 1, 10_000) : 0),
+        root.has("knownHistory") ? root.number("knownHistory", 0, 1_000_000) : 0,
         shards,
         root.has("placement") ? placement(root, founders, shards) : "",
         path(root, "data", "data"),

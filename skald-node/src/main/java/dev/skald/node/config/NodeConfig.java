@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
  * @param placement where those shards were, as a {@link PlacementText}
  * @param knownNodes how many nodes the cluster has had, at the least
+ * @param knownHistory the depth that the cluster's history has reached, at the least
  * @param retainedLog the bytes of log kept for replicas that lag
  * @param eraseWithin how soon deleted data must have left the disk
  * @param directReads whether the stores bypass the page cache
@@ -38,6 +39,7 @@ public record NodeConfig(
     List<Member> nodes,
     int founders,
     int knownNodes,
+    int knownHistory,
     int shards,
     String placement,
     Path data,
@@ -222,6 +224,7 @@ public record NodeConfig(
             new Member(self.name(), self.peer(), url, self.machine(), self.zone(), self.rack())),
         founders,
         knownNodes,
+        knownHistory,
         shards,
         placement,
         data,

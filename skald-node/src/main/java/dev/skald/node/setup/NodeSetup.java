@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,8 +34,6 @@ import tools.jackson.dataformat.toml.TomlMapper;
  */
 public final class NodeSetup {
   private static final String KNOWN_NODES = "knownNodes";
-  private static final Pattern KNOWN_NODES_LINE =
-      Pattern.compile("(?m)^[ \\t]*" + KNOWN_NODES + "[ \\t]*=.*$");
 
   /** What belongs to one node alone. */
   private static final Set<String> OWN =
@@ -142,20 +141,33 @@ public final class NodeSetup {
    * the later ones even with an old disk. All else in them stays as it is.
    */
   public static void introduce(List<Path> files) throws IOException {
+    raise(files, KNOWN_NODES, NodeConfig::knownNodes, 0);
+  }
+
+  /**
+   * Notes a history's depth in these files, so that no node serves from a disk of an earlier one.
+   */
+  public static void noteHistory(List<Path> files, int depth) throws IOException {
+    raise(files, "knownHistory", NodeConfig::knownHistory, depth);
+  }
+
+  /** Gives a key, in each file, the highest value that any has, and at least {@code least}. */
+  private static void raise(
+      List<Path> files, String key, ToIntFunction<NodeConfig> value, int least) throws IOException {
     Map<Path, Integer> known = new TreeMap<>();
     for (Path file : files) {
       try {
-        known.put(file, NodeConfig.load(file).knownNodes());
+        known.put(file, value.applyAsInt(NodeConfig.load(file)));
       } catch (ConfigException lost) {
         // A node whose file is lost or wrong must not stop the command that replaces it.
       }
     }
-    int count = known.values().stream().reduce(0, Math::max);
-    String line = KNOWN_NODES + " = " + count;
+    int count = known.values().stream().reduce(least, Math::max);
+    String line = key + " = " + count;
     for (Path file : known.keySet()) {
       if (known.getOrDefault(file, count) < count) {
         String text = TextFiles.read(file);
-        Matcher old = KNOWN_NODES_LINE.matcher(text);
+        Matcher old = Pattern.compile("(?m)^[ \\t]*" + key + "[ \\t]*=.*$").matcher(text);
         String changed = old.find() ? old.replaceFirst(line) : line + "\n" + text;
         NodeConfig.parse(changed, file);
         Secrets.write(file, changed);

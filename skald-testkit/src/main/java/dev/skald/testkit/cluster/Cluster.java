@@ -44,6 +44,7 @@ public final class Cluster {
   private final List<Node> nodes = new ArrayList<>();
   private Topology topology;
   private int knownNodes;
+  private int knownHistory;
   private boolean checksReplays;
   private Consumer<ShardSpec> onChange = shard -> {};
 
@@ -173,6 +174,15 @@ public final class Cluster {
   /** Changes that from each node's next start, as when configurations are outdated or put back. */
   public void setKnownNodes(int count) {
     knownNodes = count;
+  }
+
+  int knownHistory() {
+    return knownHistory;
+  }
+
+  /** Configures every node for its next start, as {@code skald assume-lost --dir} does. */
+  public void setKnownHistory(History history) {
+    knownHistory = history.depth();
   }
 
   /** Tells {@code told} that {@code lost} will never return, as {@code skald assume-lost} does. */

@@ -174,6 +174,7 @@ public final class Node {
                 cluster.metUnreadableRow(cause);
               }
             });
+    host.expectHistory(cluster.knownHistory());
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).start(host.worker(i));
     }
