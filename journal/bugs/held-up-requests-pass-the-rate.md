@@ -18,3 +18,5 @@ within 300 ms in the last 30 s, or has had none yet. So that a few calls that ha
 **Later.** This rule caused two regressions, and was narrowed: see [quick answers](quick-refusal-cuts-declared-rate.md) and [hanging refunds](hanging-refunds-take-declared-rate.md).
 
 **Later.** The limit is now [on departures](../leasing-permits.md), so `Arrivals` and these tests are gone, and an even way to the service is an assumption.
+
+**Later.** That [was undone](held-up-requests-pass-rate.md).
