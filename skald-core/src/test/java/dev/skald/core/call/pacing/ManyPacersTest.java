@@ -40,7 +40,7 @@ class ManyPacersTest {
       }
       pacer.tick(false, now);
     }
-    long back = CALM_MILLIS + gap;
+    long back = (long) CALM_MILLIS + gap;
     pacer = new Pacer(pacer.state(CALM_MILLIS), gap, share, phase, false, back);
     int waiting = 0;
     for (long now = back; now < back + 1000L * sent.length; now += TICK_MILLIS) {
