@@ -5,4 +5,6 @@
 - Builds were compared as sets of files' hashes, so a patch before its jar was the same as a patch behind it. `ApplicationCode.contents` now has each file's place, and is the one comparison.
 - Any new `upgrade` deleted the record of an unfinished one, even if it was then refused. On separate machines, only that record tells `restore --from-copy` that two builds were running. It is now renamed, and goes when an upgrade succeeds.
 
+The first fix counted empty entries, which a backup does not keep. So a plain restore took its own code for another, and listed every call (`empty-folder-changes-restored-code`, from another independent tester). They no longer count.
+
 **Tests.** `ApplicationCodeTest` and `RollProgressTest`.

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -56,19 +58,26 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
 
   /**
    * Each file's hash, by its entry's position and its path within that. The order decides which of
-   * two classes is loaded, but the entries' names decide nothing.
+   * two classes is loaded, but neither the entries' names nor empty entries decide anything.
    */
   public Map<String, String> contents() {
+    Set<String> filled =
+        files.keySet().stream().map(ApplicationCode::entryOf).collect(Collectors.toSet());
+    List<String> entries = classpath.stream().filter(filled::contains).toList();
     Map<String, String> contents = new TreeMap<>();
     files.forEach(
         (path, name) -> {
-          String entry = path.split("/", 2)[0];
-          int position = classpath.indexOf(entry);
+          String entry = entryOf(path);
+          int position = entries.indexOf(entry);
           contents.put(
               position < 0 ? path : position + path.substring(entry.length()),
               BackupStore.hashIn(name));
         });
     return contents;
+  }
+
+  private static String entryOf(String path) {
+    return path.split("/", 2)[0];
   }
 
   /** As the files were at the first call, which a node makes when it starts. */

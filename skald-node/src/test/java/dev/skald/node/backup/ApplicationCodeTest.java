@@ -18,6 +18,9 @@ class ApplicationCodeTest {
 
     assertThat(ApplicationCode.hashOf(List.of(shop, patch)))
         .isEqualTo(ApplicationCode.hashOf(List.of(renamed, patch)))
+        .isEqualTo(
+            ApplicationCode.hashOf(
+                List.of(Files.createDirectory(dir.resolve("empty")), shop, patch)))
         .isNotEqualTo(ApplicationCode.hashOf(List.of(patch, shop)));
   }
 }
