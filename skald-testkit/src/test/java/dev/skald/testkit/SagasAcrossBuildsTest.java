@@ -203,7 +203,7 @@ class SagasAcrossBuildsTest {
           sim.deploy(withPlans(inEuros, deal(2, Cents.class, wait))).nextNode();
           sim.advance(Duration.ofSeconds(10));
           List<String> desks = priceAll(sim, 2);
-          sim.upgrade(withPlans(inEuros));
+          sim.forceDeploy(withPlans(inEuros)).finish(); // An upgrade would wait for the signals.
           sim.advance(wait.minusMinutes(2));
           desks.stream().filter(desk -> heard(sim, desk).isEmpty()).forEach(waited::add);
           sim.advance(Duration.ofHours(1));

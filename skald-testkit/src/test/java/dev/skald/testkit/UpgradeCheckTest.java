@@ -20,6 +20,8 @@ import dev.skald.api.Work;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Duty;
+import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.SagaRun.Status;
 import dev.skald.testkit.cluster.Cluster;
@@ -29,6 +31,7 @@ import dev.skald.testkit.cluster.Nemesis;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -345,6 +348,9 @@ class UpgradeCheckTest {
 
     assertThatThrownBy(() -> sim.upgrade(office.saga(approval(2, Amount.class))))
         .hasMessageContaining("the signals of plan 1 of approval");
+    assertThatThrownBy(() -> sim.upgrade(office.saga(approval(1, String.class))))
+        .as("that version with other steps")
+        .hasMessageContaining("needs: the signals of plan 1 of approval");
   }
 
   @Test
@@ -362,6 +368,26 @@ class UpgradeCheckTest {
     roll.finish();
 
     assertThat(caller.stalled()).isEmpty();
+  }
+
+  @Test
+  void norDoesItBarOneThatChangesThatHandlerLawfully() {
+    Function<Set<Duty>, Schema> build =
+        duties -> {
+          Schema schema = Schema.empty();
+          schema.addDuties("handler desk.fee", duties);
+          return schema;
+        };
+    Schema running = build.apply(Set.of(Duty.STEP));
+    Schema history =
+        Schema.empty()
+            .union(build.apply(Set.of(Duty.EVENT)))
+            .union(running)
+            .metBy(List.of(running));
+
+    assertThat(history.commandsUnreadableBy(build.apply(Set.of(Duty.STEP, Duty.UNDO)))).isEmpty();
+    assertThat(history.commandsUnreadableBy(build.apply(Set.of(Duty.EVENT))))
+        .containsExactly("handler desk.fee");
   }
 
   @Test

@@ -320,7 +320,7 @@ public final class Builds {
   private Set<String> stayingIn(Manifest build, Set<Integer> nodes) {
     Set<String> parts = new HashSet<>(build.parts());
     List<Schema> running = buildsOf(nodes).stream().map(Manifest::schema).toList();
-    history.commandsUnreadableBy(build.schema(), running).forEach(parts::remove);
+    history.metBy(running).commandsUnreadableBy(build.schema()).forEach(parts::remove);
     return parts;
   }
 

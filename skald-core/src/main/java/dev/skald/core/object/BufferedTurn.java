@@ -337,8 +337,9 @@ final class BufferedTurn implements Turn<Object> {
       Saga<?, ?> saga, String id, String name, Object value, @Nullable ReplyTo replyTo) {
     SagaModel named = modelOf(saga);
     byte[] json = encode(named.codecFor(name, value), value);
-    int version = catalog.toSignal(named, name, context.agreement()).saga().version();
-    requireStaying(Parts.signals(saga.name(), version));
+    SagaModel plan = catalog.toSignal(named, name, context.agreement());
+    requireStaying(plan.part());
+    int version = plan.saga().version();
     Address to = address(saga.name(), "A saga's id", id);
     add(
         new Effect.Post(new Envelope.Signal(object.address, to, version, name, json, replyTo), to),

@@ -115,7 +115,7 @@ public record Agreement(
    * Whether the build that is being deployed lacks the part, so that work for it would be stuck.
    */
   public boolean isLeaving(String part) {
-    return staying != null && !Parts.include(staying, part);
+    return staying != null && !staying.contains(part);
   }
 
   /** Throws IllegalStateException if this release of Skald is too old for the cluster. */

@@ -54,9 +54,7 @@ public final class Parts {
     return parts.stream().anyMatch(part -> part.startsWith(startOfPlan(sagaType, version)));
   }
 
-  /**
-   * What a handler's signal needs. No manifest lists it, since any plan of that version will do.
-   */
+  /** What a handler's signal needs. No manifest lists it, since a signal knows only the version. */
   public static String signals(String sagaType, int version) {
     return SIGNALS + PLAN + version + " of " + sagaType;
   }
@@ -66,7 +64,7 @@ public final class Parts {
     return NO_RESULT + part;
   }
 
-  /** Whether a build with these parts has what stored work has named. */
+  /** Whether what stored work has named is among these parts. */
   public static boolean include(Collection<String> parts, String needed) {
     if (!needed.startsWith(SIGNALS)) {
       return parts.contains(needed);

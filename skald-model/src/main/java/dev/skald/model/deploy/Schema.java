@@ -209,6 +209,35 @@ public record Schema(
     return rest.union(build);
   }
 
+  /**
+   * This history, less the results and duties that none of the {@code running} builds can meet.
+   * Work that needs those is stranded already, so they bar no later build.
+   */
+  public Schema metBy(List<Schema> running) {
+    Schema rest = union(empty());
+    values.forEach(
+        (what, value) -> {
+          if (value.use == Use.COMMAND_RESULT && !running.isEmpty()) {
+            rest.values.remove(what);
+            for (int version = 0; version < value.versions.size(); version++) {
+              for (String id : value.versions.get(version)) {
+                Schema one = new Schema(shapes, new TreeMap<>(), migrated);
+                one.addWritten(what, value.use, version, Set.of(id));
+                if (running.stream().anyMatch(build -> one.isReadBy(build, what))) {
+                  rest.addWritten(what, value.use, version, Set.of(id));
+                }
+              }
+            }
+          }
+        });
+    return rest;
+  }
+
+  private boolean isReadBy(Schema build, String what) {
+    Value next = build.values.get(what);
+    return next == null || (!lacksMigrations(what, next) && obstacles(what, next, build).isEmpty());
+  }
+
   /** This history, without just those values for which {@code build} had to be forced. */
   public Schema overruledBy(Schema build) {
     Schema rest = union(empty());
@@ -232,21 +261,10 @@ public record Schema(
    * the handlers and actions of which it drops a duty.
    */
   public List<String> commandsUnreadableBy(Schema build) {
-    return commandsUnreadableBy(build, List.of());
-  }
-
-  /**
-   * The same, less the values that {@code build} has just as all the {@code running} builds do. It
-   * can strand no work by those, whatever forms they once had.
-   */
-  public List<String> commandsUnreadableBy(Schema build, List<Schema> running) {
     List<String> commands = new ArrayList<>();
     build.values.forEach(
         (what, next) -> {
-          if (next.use == Use.COMMAND_RESULT
-              && (running.isEmpty()
-                  || running.stream().anyMatch(now -> !next.equals(now.values.get(what))))
-              && (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty())) {
+          if (next.use == Use.COMMAND_RESULT && !isReadBy(build, what)) {
             commands.add(what.substring(RESULT.length()));
           }
         });

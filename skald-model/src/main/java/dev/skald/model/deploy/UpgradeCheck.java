@@ -108,7 +108,8 @@ public final class UpgradeCheck {
       if (view.leaving().isEmpty()) {
         return null;
       }
-      Predicate<String> leaving = counts.and(part -> lacks(part) || view.leaving().contains(part));
+      Predicate<String> leaving =
+          counts.and(part -> lacks(part) || Parts.include(view.leaving(), part));
       Map<String, Long> stranded = stranded(leaving);
       if (firm && view.heard() && stranded.isEmpty()) {
         // A message may have gone from a shard that was read late to one that was read early.
@@ -147,7 +148,9 @@ public final class UpgradeCheck {
   }
 
   private String describe(String part) {
-    return lacks(part) ? part : "a migration of the result of " + part + " (or its former kind)";
+    return lacks(part) || !build.parts().contains(part)
+        ? part
+        : "a migration of the result of " + part + " (or its former kind)";
   }
 
   private String explain(Map<String, Long> stranded) {
