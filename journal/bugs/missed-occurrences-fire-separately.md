@@ -8,10 +8,10 @@
 
 **Fix.** The next occurrence is worked out from the last one alone. The record of gaps is deleted, and a gap in an older row is read and ignored, so what was still owed at the upgrade fires. The row that listed a shard's gaps (`Table.BACKUP`, 24) stays on old disks unread: don't reuse its key.
 
-Catching up needed nothing new. A schedule is one row however far behind it is, it is bulk work, and after each firing it goes behind the others that are due. Ordering late schedules by their occurrences would keep two schedules of one object in order, but a short period would then hold up the whole shard's.
+We thought that catching up needed nothing new, which was wrong for [slow handlers](catching-up-refuses-calls.md) and for [an object's order](ending-overtakes-late-bills.md). A schedule is one row however far behind it is, it is bulk work, and after each firing it goes behind the others that are due. Ordering late schedules by their occurrences would keep two schedules of one object in order, but a short period would then hold up the whole shard's.
 
 **Cost.** A long stop, or a restore of an old backup, is followed by one turn for each occurrence. Occurrences that were merged before the upgrade can't be made up, and a leader on 0.4.0 still merges.
 
-**A sibling.** Setting a cron again worked its first occurrence out from the present, and so dropped one that was late. With no lateness the same call changes nothing, so the same cron now keeps its place. An interval counts from when it is set, which programs use to put a firing off, so it is still replaced.
+**A sibling.** Setting a cron again worked its first occurrence out from the present, and so dropped one that was late. With no lateness the same call changes nothing, so a cron now [keeps them](cron-set-again-changes-late-bill.md). An interval counts from when it is set, which programs use to put a firing off, so it is still replaced.
 
 **Tests.** `SchedulesTest`, `MendedClockTest` and `TimeInOutagesTest` count every occurrence, as do the checks `outage-merges-occurrences` and `missed-occurrences-fire-separately`. All but the third used to accept or demand merging. The simulation's `Alarm` now notes a skipped occurrence.

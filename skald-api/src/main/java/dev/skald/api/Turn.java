@@ -22,8 +22,8 @@ public interface Turn<S> extends View {
   void schedule(String name, Instant at, Event<S> event);
 
   /**
-   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name. If that
-   * has the same cron and zone, its late occurrences still fire, with this event.
+   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name. If both
+   * are crons, the late occurrences of the old one still fire first, with their own event.
    */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 

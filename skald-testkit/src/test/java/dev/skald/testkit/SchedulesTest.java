@@ -298,8 +298,8 @@ class SchedulesTest {
   }
 
   @Test
-  void anotherCronBeginsWhenItIsSet() {
-    assertThat(ticksOfFiveMinutesIfSetAgainAs("* * * 1-11 *")).isEqualTo(2);
+  void soDoesOneThatAnotherCronReplaces() {
+    assertThat(ticksOfFiveMinutesIfSetAgainAs("* * * 1-11 *")).isEqualTo(5);
   }
 
   @Test

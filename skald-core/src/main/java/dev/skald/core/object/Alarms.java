@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
+  /** How often a schedule looks whether an earlier one of its object has had its turn. */
+  private static final long LOOK_AGAIN_MILLIS = 20;
 
   private final TurnContext context;
   private final Turns turns;
@@ -88,7 +90,7 @@ final class Alarms {
     }
   }
 
-  private void fire(ScheduleBook.Timer timer, Schedule schedule, boolean maySetAside) {
+  private void fire(ScheduleBook.Timer timer, Schedule schedule, boolean firstInQueue) {
     ObjectRow object = ObjectRow.load(context.rows, timer.object());
     if (object.life != timer.life()) {
       schedules.replace(timer, schedule, null);
@@ -96,11 +98,19 @@ final class Alarms {
     }
     CodeName code = new CodeName(timer.object().type(), schedule.handler());
     if (slow.mustQueue(timer.object(), code)) {
-      if (slow.enqueue(timer.object(), code, 0, () -> fireIfTaken(timer), null)) {
+      Runnable attempt = () -> fireIfTaken(timer);
+      if (schedule.isRequeued()
+          ? slow.enqueueBacklog(timer.object(), code, attempt)
+          : slow.enqueue(timer.object(), code, 0, attempt, null)) {
         schedules.take(timer, schedule);
       } else {
         putOff(timer, schedule, code, schedule.failures());
       }
+      return;
+    }
+    ScheduleBook.Due earlier = schedules.overtakenBy(timer, schedule);
+    if (earlier != null) {
+      giveWay(timer, schedule, earlier, firstInQueue);
       return;
     }
     Recurrence recurrence = null;
@@ -124,7 +134,7 @@ final class Alarms {
               turns.handler(timer.object(), schedule.handler()),
               schedule.body(),
               turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
-      if (maySetAside && sendsToSlowReceiver(done)) {
+      if (firstInQueue && sendsToSlowReceiver(done)) {
         schedules.setAside(timer, schedule);
         return;
       }
@@ -146,6 +156,21 @@ final class Alarms {
           failure.reason(),
           failures,
           Bytes.EMPTY);
+    }
+  }
+
+  /**
+   * Requeues a schedule, and gives its turn to an earlier one of its object if that can take it.
+   */
+  private void giveWay(
+      ScheduleBook.Timer timer, Schedule schedule, ScheduleBook.Due earlier, boolean firstInQueue) {
+    long passed = context.passed();
+    boolean ready =
+        earlier.schedule().due() <= passed && schedules.getTaken(earlier.timer()) == null;
+    long due = ready ? passed : passed + LOOK_AGAIN_MILLIS;
+    schedules.replace(timer, schedule, schedule.dueAt(due, schedule.failures()));
+    if (ready && firstInQueue) {
+      fire(earlier.timer(), earlier.schedule(), true);
     }
   }
 
@@ -176,15 +201,10 @@ final class Alarms {
       @Nullable Recurrence recurrence,
       long occurrence) {
     schedules.replace(
-        timer, schedule, recurrence == null ? null : following(schedule, recurrence, occurrence));
+        timer,
+        schedule,
+        recurrence == null ? null : schedule.after(recurrence, occurrence, context.passed()));
     context.count(Counters.Count.SCHEDULES_FIRED);
-  }
-
-  private @Nullable Schedule following(Schedule schedule, Recurrence recurrence, long occurrence) {
-    long next = Occurrences.next(recurrence, occurrence);
-    return next == Occurrences.NEVER
-        ? null
-        : schedule.forOccurrence(recurrence, next, context.passed());
   }
 
   private static Entry entry(

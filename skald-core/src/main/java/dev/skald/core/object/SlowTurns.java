@@ -72,7 +72,11 @@ final class SlowTurns implements SideTurn.Listener {
   private static final class Usage {
     int waiting;
     int running;
+    int waitingFromBacklog;
     final ArrayDeque<Line> needThreads = new ArrayDeque<>();
+
+    /** Each of these puts one more turn in its line. */
+    final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   }
 
   private final TurnContext context;
@@ -123,14 +127,45 @@ final class SlowTurns implements SideTurn.Listener {
         || (refuse != null && existing != null && isLate(existing.waiters.element()))) {
       return false;
     }
-    usage.waiting++;
-    chargeCalls(bytes);
+    join(object, new Waiter(code, attempt, refuse, context.loop.millis(), bytes));
+    return true;
+  }
+
+  /**
+   * As {@link #enqueue}, for work that is catching up. It stays out of its object's line until a
+   * thread is nearly free, so that clients don't wait behind it.
+   */
+  boolean enqueueBacklog(Address object, CodeName code, Runnable attempt) {
+    Usage usage = usage(code);
+    if (usage.backlog.size() >= MAX_WAITING) {
+      return false;
+    }
+    Runnable counted =
+        () -> {
+          attempt.run();
+          usage.waitingFromBacklog--; // An attempt that is unwound stays in its line.
+        };
+    usage.backlog.add(
+        () -> join(object, new Waiter(code, counted, null, context.loop.millis(), 0)));
+    admitBacklog(usage);
+    return true;
+  }
+
+  private static void admitBacklog(Usage usage) {
+    while (usage.waitingFromBacklog < 2 * MAX_RUNNING && !usage.backlog.isEmpty()) {
+      usage.waitingFromBacklog++;
+      usage.backlog.remove().run();
+    }
+  }
+
+  private void join(Address object, Waiter waiter) {
+    usage(waiter.code()).waiting++;
+    chargeCalls(waiter.bytes());
     Line line = lines.computeIfAbsent(object, Line::new);
     if (line.waiters.isEmpty()) {
       ready.add(line);
     }
-    line.waiters.add(new Waiter(code, attempt, refuse, context.loop.millis(), bytes));
-    return true;
+    line.waiters.add(waiter);
   }
 
   private void chargeCalls(long change) {
@@ -270,6 +305,7 @@ final class SlowTurns implements SideTurn.Listener {
     } else {
       ready.add(line);
     }
+    admitBacklog(usage(first.code()));
   }
 
   /** How many turns are waiting, or running off the loop. */

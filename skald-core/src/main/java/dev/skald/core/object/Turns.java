@@ -273,7 +273,10 @@ final class Turns {
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
         Schedule old = hadAny ? schedules.get(timer) : null;
         Schedule given = set.schedule();
-        schedules.replace(timer, old, given == null ? null : given.inPlaceOf(old));
+        schedules.replace(
+            timer,
+            old,
+            given == null ? null : given.inPlaceOf(old, context.now(), context.rows.format()));
       }
       case Effect.SetEntry set -> {
         beginLife(object);

@@ -99,6 +99,10 @@ public final class DueQueue {
     }
   }
 
+  public boolean anyTaken() {
+    return !taken.isEmpty();
+  }
+
   public boolean isTaken(Key key) {
     return taken.contains(key);
   }

@@ -12,7 +12,10 @@ import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +39,27 @@ public final class ScheduleBook {
     }
   }
 
+  /** How far behind a requeued schedule was, and when. */
+  private record Lag(long millis, long at) {}
+
+  /** An object's schedules are kept in order only if it has at most so many. */
+  private static final int MOST_ORDERED = 32;
+
+  private static final long LAG_RENEWED_MILLIS = 1000;
+  private static final long LAG_SHOWN_MILLIS = 5000;
+
+  private final Map<String, Lag> lagsByType = new HashMap<>();
+
+  /** No schedule has been requeued for a later time than this. */
+  private long requeuedUntil;
+
   private final TurnContext context;
   private final DueQueue timers;
   private final SetAside aside;
 
   public ScheduleBook(TurnContext context) {
     this.context = context;
+    requeuedUntil = context.passed();
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
     aside = new SetAside(timers, context.settings.queueWindow());
   }
@@ -66,7 +84,36 @@ public final class ScheduleBook {
     if (after != null) {
       timers.add(timerKey(timer, after.due()), after);
       context.rows.insert(row, new DueAt(after.due()));
+      if (after.isRequeued()) {
+        requeuedUntil = Math.max(requeuedUntil, after.due());
+        lagsByType.merge(
+            timer.object().type(),
+            new Lag(context.passed() - after.occurrence(), context.passed()),
+            (old, lag) ->
+                lag.millis > old.millis || lag.at - old.at > LAG_RENEWED_MILLIS ? lag : old);
+      }
     }
+  }
+
+  /**
+   * The earliest of the object's schedules, if requeuing may have let this one overtake it. One
+   * that is failing holds no other up.
+   */
+  public @Nullable Due overtakenBy(Timer timer, Schedule schedule) {
+    if (schedule.occurrence() > requeuedUntil && !timers.anyTaken()) {
+      return null;
+    }
+    Key all = Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()));
+    List<Key> rows = context.rows.page(all, all.endOfPrefix(), MOST_ORDERED + 1).keys();
+    if (rows.size() == 1 || rows.size() > MOST_ORDERED) {
+      return null;
+    }
+    return rows.stream()
+        .map(this::at)
+        .filter(other -> other.schedule.failures() == 0)
+        .filter(other -> other.schedule.occurrence() < schedule.occurrence())
+        .min(Comparator.comparingLong(other -> other.schedule.occurrence()))
+        .orElse(null);
   }
 
   /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
@@ -130,6 +177,8 @@ public final class ScheduleBook {
         key ->
             lateMillis.accept(
                 readTimer(timers.rest(key)).object().type(), context.passed() - timers.due(key));
+    lagsByType.values().removeIf(lag -> context.passed() - lag.at > LAG_SHOWN_MILLIS);
+    lagsByType.forEach((type, lag) -> lateMillis.accept(type, lag.millis));
     if (!aside.isEmpty()) {
       report.accept(aside.oldest());
     }
