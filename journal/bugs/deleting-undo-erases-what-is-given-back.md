@@ -1,19 +1,24 @@
 # An undo's deletion erased what an earlier undo gave back
 
-**Found by** an independent tester, who read [the fix for a dropped deletion](undone-subscription-goes-on-billing.md). No release had it. A saga took from a purse, and then ran a step there whose undo always deletes.
-It was `compensated`, and the purse's coins were gone. If the earlier undo threw when rehearsed, the deletion was dropped in silence instead.
+**Found by** independent testers, in two designs that no release had. A saga has two steps on one object, and the later one's undo deletes it.
 
-**Cause.** The rehearsal ran undos out of order to learn what the program meant. It could tell a conditional deletion from an unconditional one, but not whether either was safe.
+**Cause.** Both designs carried a deletion out on a state that its handler had not chosen to delete, or ahead of undos that needed the object.
 
-**Fix.** No handler runs but in earnest, and the rule rests on two recorded facts. An object counts the steps that it is made of, until anything else writes it. If all of them are being undone, deleting it loses nothing.
-A step keeps its place in the object's journal, so an undo can wait for the steps after its own. Every such wait points forward in time, so there is no cycle, and no search for one. In what remains, the object is kept and listed, [unless deleting is all that the undo does](overruled-deletion-skips-undo.md).
+| design | how it broke |
+| --- | --- |
+| [Rehearse the other undos](undone-subscription-goes-on-billing.md), and have the last delete | An unconditional deletion erased what they gave back. If one threw, it was dropped in silence. |
+| Have the last delete, if only undone steps ever wrote the object | An undo need not invert its step, and may leave a refund: `deletion-erases-undos-refund`. The count also lost track: `second-sign-up-leaves-minus-one`. |
+| Delete at once, if the undo returns its state | It missed changes in place and in collections, and erased a deposit: `changed-state-counts-as-unchanged`. |
 
-**Rejected.** Always deleting at once, so that earlier undos meet the initial state: they leave minus one seat, or throw at a missing entry. Applying the step again on a copy and undoing it: an `Open` that refuses an open object defeats that.
-Stalling the saga: it would hold all else that it took, where 0.4.0 ended it.
+**Fix.** Only an object's last undo deletes it, and only by asking, as in 0.4.0. A step keeps its place in the object's journal, so a deleting undo can wait for other sagas' later steps, which normally makes it the last.
+Every such wait points forward in time, so there is no cycle. If earlier steps remain, the object is kept and listed.
 
-**Not covered.** "Add a seat, then open" and "take ten coins, then open" look alike on an object that was there before. Both are listed, and so is a purse that was empty only in passing. A kept object's schedules go on.
-Steps from format 4 have neither fact, so their objects are listed too.
+At first it waited even for later undos that would delete too, and 200 took turns at one retry each: `deleting-undos-take-turns-slowly`.
 
-**Cost.** A few bytes for each undoable step and in the row of an object that steps made, and one read at each deletion. Speed was not measured.
+**Rejected.** Stalling the saga. Two undos that both delete work on 0.4.0, and would never end.
 
-**Test.** `DeletionTest.andThoughTheirUndosCanOnlyRunAfterIt`, `butAnObjectThatIsOlder*` and `anObjectThatACompletedSaga*`. Three older tests there had asserted that a purse filled beforehand is erased, which is this bug. They now use a new one.
+**Not covered.** A kept object's schedules go on until an operator acts. A purse that was empty only in passing is listed too. Steps from format 4 have no place, so nothing waits for them once their saga waits.
+
+**Cost.** A few bytes for each undoable step, and one read for each undo and deletion. Speed was not measured.
+
+**Test.** `DeletionTest.anObjectThatEarlierStepsHold*`, `evenANewObjectKeeps*` and `undosThatWouldAllDeleteDoNotTakeTurns`. The first replaces a test that asserted the erasure.

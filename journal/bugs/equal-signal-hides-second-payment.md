@@ -4,7 +4,9 @@
 
 **Cause.** A saga told a repeat by its value alone, though [the ledger](../event-ledger.md) answers an event's repeats before the saga sees them.
 
-**Fix.** A signal records that an event with an id has been acknowledged as it. Any other such event is turned down, and goes to its fallback.
+**Fix.** A signal records that an event with an id has been acknowledged as it. Another such event with an equal value is listed, and has no effect.
+
+**What failed.** It first went to its fallback. But 0.4.0's recipe gives two reports of one payment two ids, so that paid twice: `old-recipe-credits-used-payment`.
 
 **Rejected.** Turning down every event that finds its signal there. The repeat of one that 0.4.0 delivered has no verdict in the ledger, and would be paid twice.
 
@@ -12,4 +14,4 @@
 
 **Cost.** A bit in the saga's row, in format 5.
 
-**Test.** `UnusedSignalsTest.aSecondPaymentIsNoRepeat*`.
+**Test.** `UnusedSignalsTest.aSecondEventWithAnEqualSignal*`.

@@ -4,7 +4,7 @@
 
 **Cause.** [An earlier fix](webhook-skips-migration-in-upgrade.md) sent webhooks' signals as stored values, of which only the text was hashed. Once the first body had left the journal, nothing could show that a second differed.
 
-**Fix.** A stored value is hashed as a client's is, whether a webhook or a handler sent it. And an event with an id is turned down with no comparison if [another has had the signal](equal-signal-hides-second-payment.md), so a change of type does not matter either.
+**Fix.** A stored value is hashed as a client's is, whether a webhook or a handler sent it. A [second event](equal-signal-hides-second-payment.md) that still can't be compared is listed.
 
 **Not covered.** A value that its leader's build can't yet read has no hash.
 

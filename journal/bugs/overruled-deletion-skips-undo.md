@@ -4,12 +4,12 @@
 
 **Cause.** The bonus's undo did `turn.delete(); return purse;`. An earlier step was left to undo, so the turn was committed without its deletion, which was all that it did.
 
-**Fix.** A deletion is never dropped from an undo that returns its state unchanged. If it can [neither wait nor be left to the last undo](deleting-undo-erases-what-is-given-back.md), it is carried out at once.
+**Fix.** Such a turn changed no byte and had no effect, so running it again undoes nothing twice. It runs after the object's last undo, and counts unless it asks to delete again. The object is listed either way.
 
-**Wrong guess.** That other fix at first kept and listed every such object, on the belief that an undo's returned state always reverses its step.
+**What failed.** Deleting at once [erased other things](deleting-undo-erases-what-is-given-back.md).
 
-**Rejected.** Running this undo after the earlier ones. That breaks the order that they are promised, and an unconditional deletion then erases what they gave back.
+**Not covered.** The object is only listed if the undo did anything else, the state was migrated in that turn, the last undo is another saga's, or the format is still 4.
 
-**Cost.** In this one case, the remaining undos meet the initial state. An undo that changes the state, and leaves the rest to `delete()`, is only listed.
+**Cost.** The journal shows that undo twice.
 
 **Test.** `DeletionTest.anUndoThatDoesNothingButDelete*`.

@@ -10,7 +10,7 @@ that the next one returns, so the other undos and then this one are first rehear
 
 **What failed.** The first fix undid the other steps at once, since they were certain to be undone. That [broke the order of their sagas' undos](deleting-undo-breaks-order-of-undos.md).
 
-The rehearsal has [since been replaced](deleting-undo-erases-what-is-given-back.md).
+All of that has [since been replaced](deleting-undo-erases-what-is-given-back.md).
 
 **Rejected.** Waiting unless there is a true cycle. That needs a search across shards, and still leaves the cycle to break.
 

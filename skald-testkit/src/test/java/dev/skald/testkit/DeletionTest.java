@@ -380,53 +380,41 @@ class DeletionTest {
   }
 
   @Test
-  void thatSagaKeepsItsOrderAndMeanwhileTheObjectTakesNoWrite() throws Refusal {
-    SagaRun<?> a = use("a", List.of(), List.of("new"));
-    SagaRun<?> b = use("b", List.of("new"), List.of("q"));
+  void thatSagaKeepsItsOrderAndTheDeletionWaitsForIt() throws Refusal {
+    SagaRun<?> a = use("a", List.of(), List.of("p"));
+    SagaRun<?> b = use("b", List.of("p"), List.of("q"));
     SagaRun<?> c = use("c", List.of("q"), List.of());
     b.cancel();
     sim.advance(Duration.ofSeconds(1));
     a.cancel();
-    assertUndos(1);
+    assertUndos(0);
     sim.restart();
 
-    assertThatThrownBy(() -> sim.send(new Purse.Fill(5), "new")).hasMessageContaining("429");
-    assertThat(sim.call(new Purse.Exists(), "new")).isTrue();
     c.cancel();
-    b.await();
-    assertThat(sim.call(new Purse.Exists(), "new")).isFalse();
-    sim.send(new Purse.Fill(5), "new");
-    assertThat(sim.state(Purse.class, "new").coins).isEqualTo(5);
+
+    assertThat(a.await()).isEqualTo(COMPENSATED);
+    assertDeleted();
+  }
+
+  @Test
+  void undosThatWouldAllDeleteDoNotTakeTurns() throws Refusal {
+    List<SagaRun<?>> runs = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      runs.add(use("s" + i, List.of(), List.of("p")));
+    }
+
+    runs.forEach(SagaRun::cancel);
+    sim.advance(Duration.ofSeconds(15));
+
+    assertUndos(40);
+    assertDeleted();
+    assertThat(sim.stalled()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 900})
-  void anUndoDeletesThoughEarlierStepsOfItsSagaHoldTheObject(int earlier) throws Refusal {
-    SagaRun<?> run = use("a", Collections.nCopies(earlier, "new"), List.of("new"));
-    assertThat(sim.call(new Purse.Exists(), "new")).isTrue();
-
-    run.cancel();
-
-    assertThat(run.await()).isEqualTo(COMPENSATED);
-    assertThat(sim.call(new Purse.Exists(), "new")).isFalse();
-    assertUndos(earlier + 1);
-  }
-
-  @Test
-  void andThoughTheirUndosCanOnlyRunAfterIt() {
-    SagaRun<?> run = sim.start(REOPEN, "a", new Tour("new", "new"));
-    sim.advance(Duration.ofSeconds(1));
-
-    run.cancel();
-
-    assertThat(run.await()).isEqualTo(COMPENSATED);
-    assertThat(sim.state(Purse.class, "new").coins).isZero();
-    assertThat(sim.stalled()).isEmpty();
-  }
-
-  @Test
-  void butAnObjectThatIsOlderThanThoseStepsStaysAndIsListed() throws Refusal {
-    SagaRun<?> run = use("a", List.of("p"), List.of("p"));
+  void anObjectThatEarlierStepsHoldStaysAndIsListed(int earlier) throws Refusal {
+    SagaRun<?> run = use("a", Collections.nCopies(earlier, "p"), List.of("p"));
 
     run.cancel();
 
@@ -438,7 +426,19 @@ class DeletionTest {
   }
 
   @Test
-  void anUndoThatDoesNothingButDeleteDoesSoBeforeTheEarlierOnes() {
+  void evenANewObjectKeepsWhatTheirUndosPutThere() {
+    SagaRun<?> run = sim.start(REOPEN, "a", new Tour("new", "new"));
+    sim.advance(Duration.ofSeconds(1));
+
+    run.cancel();
+
+    assertThat(run.await()).isEqualTo(COMPENSATED);
+    assertThat(sim.state(Purse.class, "new").coins).isEqualTo(10);
+    assertThat(sim.refusedMessages()).hasSize(1);
+  }
+
+  @Test
+  void anUndoThatDoesNothingButDeleteRunsAgainAfterTheEarlierOnes() throws Refusal {
     SagaRun<?> run = sim.start(BUY, "a", 10L);
     sim.advance(Duration.ofSeconds(1));
 
@@ -446,7 +446,7 @@ class DeletionTest {
 
     assertThat(run.await()).isEqualTo(COMPENSATED);
     assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
-    assertThat(sim.stalled()).isEmpty();
+    assertThat(sim.call(new Purse.Exists(), "p")).isTrue();
   }
 
   @Test
@@ -486,7 +486,7 @@ class DeletionTest {
   }
 
   @Test
-  void sagasThatHoldWhatEachOtherOpenedDeleteBothWhateverFails() {
+  void sagasThatHoldWhatEachOtherOpenedDeleteOrListEachWhateverFails() {
     Sim.explore(
         10,
         DeletionTest::app,
@@ -500,8 +500,11 @@ class DeletionTest {
           both.forEach(SagaRun::cancel);
 
           both.forEach(run -> assertThat(run.await()).isEqualTo(COMPENSATED));
-          assertThat(faulty.call(new Purse.Exists(), "p")).isFalse();
-          assertThat(faulty.call(new Purse.Exists(), "q")).isFalse();
+          for (String key : List.of("p", "q")) {
+            assertThat(faulty.state(Purse.class, key).coins).isZero();
+            assertThat(faulty.call(new Purse.Exists(), key))
+                .isEqualTo(faulty.refusedMessages().toString().contains("purse/" + key));
+          }
         });
   }
 

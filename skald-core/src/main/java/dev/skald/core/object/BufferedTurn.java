@@ -71,7 +71,6 @@ final class BufferedTurn implements Turn<Object> {
 
   private long effectBytes;
   private boolean deletes;
-  private boolean returnedItsState;
   private boolean storesResult;
   private @Nullable TurnEntries entries;
 
@@ -144,19 +143,9 @@ final class BufferedTurn implements Turn<Object> {
     return storesResult;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  void noteReturn(Object given, Object returned) {
-    returnedItsState = given == returned;
-  }
-
-  /** Whether an undo gave back the very state that it got, though that may have been migrated. */
-  boolean returnedItsState() {
-    return returnedItsState;
-  }
-
-  /** Says whether the turn deletes its object, whatever its handler has asked for. */
-  void overruleDeletion(boolean deletes) {
-    this.deletes = deletes;
+  /** Keeps the object, though the handler has asked to delete it. */
+  void withdrawDeletion() {
+    deletes = false;
   }
 
   @Override

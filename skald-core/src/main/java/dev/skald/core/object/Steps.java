@@ -86,13 +86,19 @@ final class Steps {
       }
       boolean numbered = step.undoable() && context.rows.format() >= Undos.FORMAT;
       long number = numbered ? object.journal.number() + 1 : 0;
-      boolean founds = numbered && (object.state.length == 0 || object.foundingSteps > 0);
       keys.add(
           key,
           step.undoable()
-              ? new Taken(step.to(), step.handler(), step.body(), result, false, number)
+              ? new Taken(
+                  step.to(),
+                  step.handler(),
+                  step.body(),
+                  result,
+                  false,
+                  number,
+                  Taken.Deletion.NONE)
               : Taken.CLOSED);
-      turns.applyFounding(
+      turns.apply(
           object,
           done,
           entry(
@@ -101,8 +107,7 @@ final class Steps {
               step.handler(),
               step.body(),
               Entry.Verdict.APPLIED,
-              done.result()),
-          founds ? object.foundingSteps + 1 : 0);
+              done.result()));
       outbox.post(
           new Envelope.StepReply(
               step.saga(),
@@ -214,7 +219,8 @@ final class Steps {
 
   /** Makes the undo wait. Only the first reply says so, since that has the saga mark its steps. */
   private void putOff(Envelope.Undo undo, StepId key, Taken taken) {
-    keys.replace(key, taken.markedWaiting());
+    Taken asked = context.rows.format() < Undos.FORMAT ? taken : taken.with(Taken.Deletion.ASKED);
+    keys.replace(key, asked.markedWaiting());
     reply(
         undo,
         taken.waiting() ? Envelope.StepReply.Kind.UNDO_FAILED : Envelope.StepReply.Kind.UNDO_WAITS,

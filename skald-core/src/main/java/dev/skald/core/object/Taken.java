@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param object null if there is nothing to undo: the step was refused, undone, fenced or final
  * @param waiting whether its saga is being undone, and has had to wait to delete some object
- * @param entry the number of its entry in the object's journal, or 0 if that has been deleted
- *     since, or a format before 5 saved it
+ * @param entry the number of its entry in the object's journal, or 0 if a format before 5 saved it
  */
 record Taken(
     @Nullable Address object,
@@ -23,8 +22,18 @@ record Taken(
     byte[] body,
     byte[] result,
     boolean waiting,
-    long entry) {
-  static final Taken CLOSED = new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false, 0);
+    long entry,
+    Deletion deletion) {
+  /** Whether its undo has asked to delete the object. Stored by position. */
+  enum Deletion {
+    NONE,
+    ASKED,
+    /** That was all that it did, and was not carried out. */
+    RUNS_AGAIN
+  }
+
+  static final Taken CLOSED =
+      new Taken(null, "", Bytes.EMPTY, Bytes.EMPTY, false, 0, Deletion.NONE);
 
   /** A {@link StepKey} at the object with that hash. */
   record StepId(int objectHash, long nonce, int branch) {
@@ -54,7 +63,8 @@ record Taken(
             in.bytes(),
             in.bytes(),
             in.bool(),
-            in.remaining() > 0 ? in.varlong() : 0)
+            in.remaining() > 0 ? in.varlong() : 0,
+            in.remaining() > 0 ? in.oneOf(Deletion.values()) : Deletion.NONE)
         : CLOSED;
   }
 
@@ -63,14 +73,17 @@ record Taken(
       return out.bool(false);
     }
     object.writeTo(out.bool(true)).string(handler).bytes(body).bytes(result).bool(waiting);
+    if (deletion != Deletion.NONE) {
+      return out.varint(entry).u8(deletion.ordinal());
+    }
     return entry == 0 ? out : out.varint(entry);
   }
 
-  Taken withoutEntry() {
-    return new Taken(object, handler, body, result, waiting, 0);
+  Taken with(Deletion asked) {
+    return new Taken(object, handler, body, result, waiting, entry, asked);
   }
 
   Taken markedWaiting() {
-    return new Taken(object, handler, body, result, true, entry);
+    return new Taken(object, handler, body, result, true, entry, deletion);
   }
 }

@@ -17,8 +17,9 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * Reverses the steps that objects have applied. An undo that deletes its object waits for other
@@ -26,14 +27,12 @@ import java.util.function.Predicate;
  * a saga that waits in turn. Waiting for later steps makes no cycle, since a saga's undos too wait
  * only for those of later steps.
  *
- * <p>If it can't wait, and the object is made of nothing but the steps that are being undone, that
- * is {@linkplain ObjectRow#condemned condemned}, and the last undo deletes it. Any other object is
- * owed what the remaining undos put back, so it is never deleted after them. It goes before them if
- * the undo returns the state unchanged, since nothing else would reverse the step. Otherwise it
- * stays, and is listed.
+ * <p>Only an object's last undo deletes it, and only by asking. Any other runs without its
+ * deletion, and the object is listed. If deleting was all that it did, it has reversed nothing, so
+ * it runs again after the last.
  */
 final class Undos {
-  /** The first format that has {@link Taken#entry} and {@link ObjectRow#foundingSteps}. */
+  /** The first format that has {@link Taken#entry} and {@link Taken#deletion}. */
   static final int FORMAT = 5;
 
   private final TurnContext context;
@@ -51,66 +50,94 @@ final class Undos {
     ObjectRow object = ObjectRow.load(context.rows, undo.to());
     Turns.Done done = reverse(object, undo, taken);
     BufferedTurn turn = done.turn();
-    if (turn.deletes() || object.condemned) {
-      boolean last = !keys.anyUndoable(undo.to(), (step, other) -> !step.equals(own));
-      boolean deletes = last;
-      if (!last && !object.condemned) {
-        if (anyOfOtherSagas(undo.to(), own, other -> !other.waiting())) {
-          return false;
-        } else if (isMadeOfUndoableSteps(object)) {
-          object.condemned = true;
-        } else if (anyOfOtherSagas(undo.to(), own, other -> other.entry() > taken.entry())) {
-          return false;
-        } else if (turn.returnedItsState() || Arrays.equals(done.state(), object.state)) {
-          forgetEntries(undo.to());
-          deletes = true;
-        } else {
-          listAsKept(undo, taken);
+    if (turn.deletes() && anyLeft(undo.to(), (step, other) -> !step.equals(own))) {
+      if (anyLeft(
+          undo.to(), (step, other) -> step.nonce() != own.nonce() && goesFirst(other, taken))) {
+        return false;
+      }
+      listAsKept(undo, taken);
+      turn.withdrawDeletion();
+      if (turn.effects().isEmpty()
+          && Arrays.equals(done.state(), object.state)
+          && context.rows.format() >= FORMAT) {
+        commit(object, done, undo, own, taken);
+        keys.replace(own, taken.with(Taken.Deletion.RUNS_AGAIN));
+        return true;
+      }
+    }
+    List<StepId> again = toRunAgain(undo.to(), own);
+    commit(object, done, undo, own, taken);
+    if (turn.deletes()) {
+      again.forEach(step -> keys.replace(step, Taken.CLOSED));
+    } else {
+      runAgain(object, undo, own, again);
+    }
+    return true;
+  }
+
+  /** Undos that would all delete need no order, and taking turns would cost each a retry. */
+  private static boolean goesFirst(Taken other, Taken own) {
+    return !other.waiting()
+        || (other.entry() > own.entry() && other.deletion() == Taken.Deletion.NONE);
+  }
+
+  private boolean anyLeft(Address object, BiPredicate<StepId, Taken> test) throws Failure {
+    return keys.anyUndoable(
+        object,
+        (step, taken) -> taken.deletion() != Taken.Deletion.RUNS_AGAIN && test.test(step, taken));
+  }
+
+  /** Empty unless {@code own} is the last undo. Only a listed object can have any. */
+  private List<StepId> toRunAgain(Address object, StepId own) throws Failure {
+    List<StepId> steps = new ArrayList<>(0);
+    if (Reconciliation.KEPT_OBJECT.find(context.stalledWork, object) != null
+        && !anyLeft(object, (step, taken) -> !step.equals(own))) {
+      keys.anyUndoable(object, (step, taken) -> !step.equals(own) && !steps.add(step));
+    }
+    return steps;
+  }
+
+  /** Runs those of its own saga, latest first. What it can't reverse is left to the listing. */
+  private void runAgain(ObjectRow object, Envelope.Undo undo, StepId own, List<StepId> steps) {
+    steps.sort(Comparator.comparingInt(StepId::branch).reversed());
+    boolean going = true;
+    for (StepId step : steps) {
+      Taken taken = requireNonNull(keys.find(step));
+      keys.replace(step, Taken.CLOSED);
+      if (going && step.nonce() == own.nonce()) {
+        try {
+          Turns.Done done = reverse(object, undo, taken);
+          going = !done.turn().deletes();
+          if (going) {
+            commit(object, done, undo, step, taken);
+          }
+        } catch (Refusal | Failure no) {
+          going = false;
         }
       }
-      turn.overruleDeletion(deletes);
     }
-    keys.replace(own, Taken.CLOSED);
-    turns.applyFounding(
+  }
+
+  private void commit(
+      ObjectRow object, Turns.Done done, Envelope.Undo undo, StepId step, Taken taken) {
+    keys.replace(step, Taken.CLOSED);
+    turns.apply(
         object,
         done,
         new Entry(
             undo.saga(),
             taken.handler(),
-            Entry.keyOf(own.branch()),
+            Entry.keyOf(step.branch()),
             taken.body(),
             Entry.Verdict.UNDONE,
-            Bytes.EMPTY),
-        Math.max(0, object.foundingSteps - 1));
-    return true;
-  }
-
-  private boolean anyOfOtherSagas(Address object, StepId own, Predicate<Taken> test)
-      throws Failure {
-    return keys.anyUndoable(
-        object, (step, taken) -> step.nonce() != own.nonce() && test.test(taken));
-  }
-
-  /** A founding step that can't be undone any more belongs to a saga that has completed. */
-  private boolean isMadeOfUndoableSteps(ObjectRow object) throws Failure {
-    long[] unseen = {object.foundingSteps};
-    return unseen[0] > 0
-        && !keys.anyUndoable(object.address, (step, taken) -> taken.entry() == 0)
-        && keys.anyUndoable(object.address, (step, taken) -> --unseen[0] == 0);
-  }
-
-  /** The object's journal begins anew, and the steps that are left come before all of it. */
-  private void forgetEntries(Address object) throws Failure {
-    List<StepId> numbered = new ArrayList<>();
-    keys.anyUndoable(object, (step, taken) -> taken.entry() > 0 && !numbered.add(step));
-    numbered.forEach(step -> keys.replace(step, requireNonNull(keys.find(step)).withoutEntry()));
+            Bytes.EMPTY));
   }
 
   private void listAsKept(Envelope.Undo undo, Taken taken) {
     Reconciliation.KEPT_OBJECT.list(
         context.stalledWork,
         undo.to(),
-        "the undo of %s for %s asked to delete it, which could have erased what other undos give back. Delete it if it should go, or dismiss this"
+        "the undo of %s for %s asked to delete it, which could have erased what other undos give back. Check its state, and delete it or dismiss this"
             .formatted(taken.handler(), undo.saga()),
         Bytes.EMPTY);
   }
@@ -129,13 +156,10 @@ final class Undos {
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
           turn.inEpoch(undo.epoch());
-          Object after =
-              handler.kind() == Handler.Kind.STEP
-                  ? ((Step<Object>) message).undo(state, turn)
-                  : ((StepWithResult<Object, Object>) message)
-                      .undo(state, handler.resultCodec().fromStore(taken.result()), turn);
-          turn.noteReturn(state, after);
-          return after;
+          return handler.kind() == Handler.Kind.STEP
+              ? ((Step<Object>) message).undo(state, turn)
+              : ((StepWithResult<Object, Object>) message)
+                  .undo(state, handler.resultCodec().fromStore(taken.result()), turn);
         });
   }
 }

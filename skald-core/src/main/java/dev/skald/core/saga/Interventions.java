@@ -18,6 +18,7 @@ import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.MalformedException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,16 +68,16 @@ final class Interventions {
     SagaRow saga = openToClients(request.address());
     machine.unusedSignals.checkFormat(request);
     wakeIfDue(saga);
-    SagaRow.Signal earlier = saga.signal(request.name());
-    if (request.offer() != null && earlier != null && earlier.ofEvent()) {
-      // The ledger answers that event's repeats, so this is another, whatever its value.
-      throw new Failure(ResultCode.CONFLICT, "that signal has come already, from another event");
-    }
     int version = request.planVersion();
     RequestBody body =
         version > 0
             ? RequestBody.fromHandler(context, saga.address, request.body())
             : RequestBody.fromClient(context, saga.address, "", request.body());
+    SagaRow.Signal earlier = saga.signal(request.name());
+    if (request.offer() != null && earlier != null && earlier.ofEvent()) {
+      takeSecondEvent(saga, request, body, earlier);
+      return saga;
+    }
     boolean taken =
         signal(
             saga,
@@ -97,6 +98,30 @@ final class Interventions {
     }
     machine.unusedSignals.acknowledge(saga, request);
     return saga;
+  }
+
+  /**
+   * The ledger answers the first event's repeats, so this is another. With an equal value it may be
+   * a second payment, or a second report of the first, and only an operator can tell.
+   */
+  private void takeSecondEvent(
+      SagaRow saga, Request.Signal request, RequestBody body, SagaRow.Signal first) throws Failure {
+    try {
+      if (!repeats.ofSignal(body, saga, first, plansOf(saga), true)) {
+        throw new Failure(ResultCode.CONFLICT, "that signal has come already, from another event");
+      }
+    } catch (Failure failure) {
+      if (failure.code() != ResultCode.GONE) {
+        throw failure;
+      }
+    }
+    refused.keep(
+        saga.address,
+        UnusedSignals.forOperator(saga, first, request.planVersion(), request.body()),
+        "signal " + request.name(),
+        request.body(),
+        "the event %s may repeat what an earlier one gave the saga, so it had no effect. Settle it if it is another payment"
+            .formatted(Objects.requireNonNull(request.offer()).eventId()));
   }
 
   private static boolean awaits(SagaRow saga, int step) {

@@ -205,7 +205,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     set(saga, signal, Use.SETTLED);
   }
 
-  private static Envelope forOperator(SagaRow saga, Signal signal, int version, byte[] value) {
+  static Envelope forOperator(SagaRow saga, Signal signal, int version, byte[] value) {
     return new Envelope.Signal(saga.address, saga.address, version, signal.name(), value, null);
   }
 

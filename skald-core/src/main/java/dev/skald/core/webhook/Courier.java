@@ -225,6 +225,10 @@ public final class Courier {
 
   /** A twentieth of the retention is left over, for clocks' errors and the way to the shard. */
   private @Nullable Response whyKeyMayNotTell(Instant created) {
+    if (event.names().own().size() > 1) { // A key of format 4 holds the route's name.
+      return Response.problem(
+          ResultCode.BUSY, "A renamed webhook waits until all nodes are upgraded");
+    }
     KeptKeys keys = agreement.keys();
     if (keys.retentionMillis() == 0) {
       return Response.problem(ResultCode.UNKNOWN, "Not all of this new cluster's nodes are up yet");

@@ -76,7 +76,8 @@ class StepKeysTest {
   }
 
   private static Taken undoable(Address object, int bytes) {
-    return new Taken(object, "reserve", new byte[bytes], Bytes.EMPTY, false, 0);
+    return new Taken(
+        object, "reserve", new byte[bytes], Bytes.EMPTY, false, 0, Taken.Deletion.NONE);
   }
 
   @Test

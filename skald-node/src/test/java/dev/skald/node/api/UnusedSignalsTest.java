@@ -180,15 +180,14 @@ class UnusedSignalsTest extends ApiFixture {
   }
 
   @Test
-  void aSecondPaymentIsNoRepeatThoughItsSignalIsEqual() throws IOException {
+  void aSecondEventWithAnEqualSignalIsListed() throws IOException {
     beginApproved("");
     assertThat(pay()).isEqualTo(200);
     delivery = PAID.orElse(Delivery.call(new Wallet.Deposit(100), "ann", "e2", Instant.now()));
 
     assertThat(pay()).isEqualTo(200);
 
-    assertThat(Json.tree(send(Request.read("wallet", "ann")).body()).at("/state/cents").asLong())
-        .isEqualTo(100);
+    assertListedOnce();
   }
 
   @ParameterizedTest

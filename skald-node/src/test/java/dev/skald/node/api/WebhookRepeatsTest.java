@@ -282,6 +282,16 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(cents("s1")).isOne();
   }
 
+  @Test
+  void aRenamedWebhookMakesNoCallUnderAKeyOfFormat4() throws IOException {
+    formerRoutes = app -> app.renamedWebhook("psp", "provider");
+    begin("provider");
+    agree(KeptKeys.LEDGER_FORMAT - 1, new KeptKeys(DAY, 0));
+
+    assertThat(post("provider", add("t1", 5))).isEqualTo(429);
+    assertThat(seen).noneMatch(Request.Call.class::isInstance);
+  }
+
   record AddEuros(long cents) {}
 
   @Test
