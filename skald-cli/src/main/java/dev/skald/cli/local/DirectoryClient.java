@@ -16,6 +16,9 @@ import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +32,9 @@ import tools.jackson.databind.node.MissingNode;
 /** Asks a running cluster's directory, through any of its nodes. */
 public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(4);
 
+  private final ClientOptions options;
   private final Transport transport;
   private final ClusterFile cluster;
   private boolean recognised;
@@ -37,7 +42,8 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   public DirectoryClient(ClusterFile cluster, PlainHttp plainHttp) {
     this.cluster = cluster;
     List<URI> nodes = cluster.nodes().stream().map(ClusterFile.Node::http).toList();
-    transport = new Transport(options(cluster, nodes, plainHttp));
+    options = options(cluster, nodes, plainHttp);
+    transport = new Transport(options);
   }
 
   /** For reaching these nodes of the cluster as its administrator. */
@@ -131,6 +137,21 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   public JsonNode views(List<String> nodes) throws IOException {
     return send(
         HttpCall.of("GET", "v1", "admin", "cluster").query("nodes", String.join(",", nodes)));
+  }
+
+  /** Whether that node itself answers a health check with 503. */
+  public boolean failsCheck(String node, String path) {
+    URI address = cluster.node(node).http();
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    options.tls().ifPresent(builder::sslContext);
+    HttpRequest check =
+        HttpRequest.newBuilder(address.resolve(path)).timeout(CHECK_TIMEOUT).build();
+    try (HttpClient client = builder.build()) {
+      return client
+          .sendAsync(check, BodyHandlers.discarding())
+          .handle((answer, unreached) -> answer != null && answer.statusCode() == 503)
+          .join();
+    }
   }
 
   /** Asks for the orders first, so that a move which ends meanwhile is not missed. */

@@ -47,6 +47,9 @@ final class Roll {
     /** Asks only these nodes. */
     Survey survey(List<String> nodes) throws IOException;
 
+    /** Whether the two other replicas of one of that node's shards are known to be cut apart. */
+    boolean bridges(String node) throws IOException;
+
     long millis();
 
     void sleep(long millis) throws InterruptedException;
@@ -134,7 +137,7 @@ final class Roll {
   }
 
   /** Sets the next wave, which is empty if only nodes that are down remain. */
-  private Optional<String> plan(Survey survey, int most) {
+  private Optional<String> plan(Survey survey, int most) throws IOException {
     long now = site.millis();
     waiting.retainAll(survey.nodes().keySet());
     for (String node : waiting) {
@@ -150,6 +153,12 @@ final class Roll {
       return wave.isEmpty() ? Optional.of(whyNot(begun, survey, planner)) : Optional.empty();
     }
     wave = planner.choose(waiting.stream().filter(survey::steady).toList(), most);
+    for (String node : wave) {
+      if (site.bridges(node)) {
+        return Optional.of(
+            "A shard's majority needs " + node + ", since its peers can't reach each other");
+      }
+    }
     boolean onlyTheDead =
         waiting.stream().allMatch(node -> now - answeredAt.getOrDefault(node, now) >= DOWN_MILLIS);
     return wave.isEmpty() && !onlyTheDead

@@ -132,6 +132,13 @@ abstract class RollingCommand extends FolderCommand {
       return Survey.of(client.views(nodes), MissingNode.getInstance());
     }
 
+    /** Its view has all that its check has, but for the test of that link. */
+    @Override
+    public boolean bridges(String node) throws IOException {
+      return client.failsCheck(node, "/health/safe-to-stop")
+          && client.views(List.of(node)).at("/nodes/0/safeToStop").asBoolean(false);
+    }
+
     @Override
     public long millis() {
       return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());

@@ -66,6 +66,19 @@ class RollTest {
   }
 
   @Test
+  void noNodeStopsWhileItsPeersAreCutApart() throws Exception {
+    model.layOut(3, "trios");
+    model.cutUntil = Long.MAX_VALUE;
+
+    assertThatThrownBy(() -> roll(fresh(), 1)).hasMessageContaining("can't reach each other");
+    assertThat(model.restarted()).isEmpty();
+
+    model.cutUntil = model.now + 5000;
+    roll(fresh(), 1);
+    assertThat(model.restarted()).hasSize(3);
+  }
+
+  @Test
   void aDeadNodeHoldsUpOnlyItsPeersAndTheyFollowOnceItIsRebuilt() throws Exception {
     model.layOut(600, "trios");
     model.dead.add("n0");
@@ -161,6 +174,7 @@ class RollTest {
     long lifeMillis = Integer.MAX_VALUE;
 
     long now;
+    long cutUntil;
 
     void layOut(int size, String layout) {
       IntStream.range(0, size).forEach(node -> nodes.add("n" + node));
@@ -232,6 +246,11 @@ class RollTest {
                 zones.getOrDefault(node, "")));
       }
       return new Survey(seen, groups);
+    }
+
+    @Override
+    public boolean bridges(String node) {
+      return now < cutUntil;
     }
 
     @Override
