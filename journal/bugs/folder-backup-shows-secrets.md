@@ -13,6 +13,8 @@
 - Telling secrets by their names, which is a guess.
 - A hash of each value, to see whether `--app` repeats it. A short password could be guessed from that.
 
+An independent tester saw that `--keep` would still prune behind a backup that had no usable key. It no longer does.
+
 **Left.** A cluster of format 4 is still backed up in plain text, since 0.4.0 must be able to restore it. Lists that are already written are not changed.
 
-**Test.** `SettingsKeyTest`, and the check.
+**Test.** `SettingsKeyTest`, `BackupTest`, and the check.

@@ -26,14 +26,21 @@ class BackupTest {
   void aRestoredClusterHoldsItsCallsAndChargesNoRepeatedPurchaseTwice() throws Exception {
     Path backups = temp.resolve("backups");
     Path dir = temp.resolve("restored");
-    try (RealCluster old = RealCluster.up(temp.resolve("old"), "--shards=3", "--retention=30h")) {
+    String key = "--settings-key=" + temp.resolve("settings.key");
+    try (RealCluster old =
+        RealCluster.up(
+            temp.resolve("old"), "--shards=3", "--retention=30h", "--app=secret=made-up")) {
       old.call("stock/pen/restock", "{'quantity':10}");
       assertThat(old.runSaga("checkout/early", CART)).isEqualTo("completed");
-      Cli.succeed("backup", "--dir", old.dir(), "--to", backups);
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups, key);
       List<Path> first = files(backups.resolve("files"));
       assertThat(old.runSaga("checkout/saved", CART)).isEqualTo("completed");
-      Cli.succeed("backup", "--dir", old.dir(), "--to", backups, "--keep=1");
+      Cli.succeed(
+          "backup", "--dir", old.dir(), "--to", backups, "--keep=1", "--settings-key", temp);
+      assertThat(files(backups.resolve("backups"))).as("after one with no usable key").hasSize(2);
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups, "--keep=1", key);
       assertThat(files(backups.resolve("backups"))).hasSize(1);
+      assertThat(files(backups.resolve("backups")).getFirst()).content().doesNotContain("made-up");
       assertThat(files(backups.resolve("files")))
           .as("shared with the first")
           .containsAnyElementsOf(first);
@@ -53,8 +60,9 @@ class BackupTest {
           "--port",
           RealCluster.freePorts(),
           "--provider",
-          provider);
-      assertThat(dir.resolve("n1/node.toml")).content().contains("30h");
+          provider,
+          key);
+      assertThat(dir.resolve("n1/node.toml")).content().contains("30h", "made-up");
       try (RealCluster restored = new RealCluster(dir)) {
         Cli.succeed("up", "--dir", dir);
         assertThat(restored.state("stock/pen").path("reserved").asInt()).isEqualTo(2);

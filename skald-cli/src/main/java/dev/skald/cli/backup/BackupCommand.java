@@ -72,6 +72,7 @@ public final class BackupCommand extends FolderCommand {
   @Mixin private PlainHttp plainHttp = new PlainHttp();
 
   private final AtomicLong copied = new AtomicLong();
+  private boolean lacksSettings;
 
   @Override
   protected void run() throws IOException, InterruptedException {
@@ -115,7 +116,8 @@ public final class BackupCommand extends FolderCommand {
         sweep(folder);
         throw failure;
       }
-      folder.prune(keep, this::warn);
+      // Earlier backups may be the only ones with the settings.
+      folder.prune(lacksSettings ? BackupSettings.KEEP_ALL : keep, this::warn);
     }
   }
 
@@ -196,6 +198,7 @@ public final class BackupCommand extends FolderCommand {
     BackupStore.Origin origin = Origins.save(cluster, code, folder);
     if (format >= SettingsKey.FORMAT) {
       origin = settingsKey.seal(origin, this::say, this::warn);
+      lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
     } else if (!origin.app().isEmpty()) {
       say(
           "The application's settings are saved in plain text, as the cluster's release reads them.");

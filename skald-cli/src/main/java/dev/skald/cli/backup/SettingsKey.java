@@ -87,7 +87,7 @@ final class SettingsKey {
       values = nonce + HEX.formatHex(crypt(Cipher.ENCRYPT_MODE, nonce, origin, json));
     } catch (IOException | ConfigException e) {
       warn.accept(
-          "the backup lacks the settings %s, so its restore needs them as --app. Give --settings-key a file that can be used: %s"
+          "the backup lacks the settings %s, so its restore needs them as --app, and --keep deletes nothing. Give --settings-key a file that can be used: %s"
               .formatted(secret.keySet(), e.getMessage()));
     }
     return origin.withApp(plain, new Sealed(List.copyOf(secret.keySet()), values));
