@@ -1103,6 +1103,21 @@ class RestoreTest {
     assertThat(applyCalls("under another key")).isOne();
   }
 
+  @Test
+  void norIsOneOfAnIntervalThatTheLostClusterMayHaveSetAnew() throws IOException {
+    tell("subscribe", "first");
+    Snapshot backup = backUp();
+    pass(Duration.ofMinutes(1));
+    tell("subscribe", "again");
+    pass(Duration.ofMinutes(11));
+    assertThat(keys).hasSize(1);
+
+    restoreAndRelease(backup, Duration.ofMinutes(1));
+    pass(Duration.ofMinutes(1));
+    assertThat(keys).isEmpty();
+    assertThat(applyCalls("under another key")).isOne();
+  }
+
   private void echoIn(String door, int seconds) {
     ask(Request.call("door", door, "echoIn", Json.write(new Door.EchoIn(seconds)), ""));
   }

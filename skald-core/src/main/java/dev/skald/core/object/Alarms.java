@@ -127,7 +127,10 @@ final class Alarms {
       }
       long dueAt = occurrence;
       int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
-      boolean setAnew = schedule.epoch() != null && context.restores.doubts(epoch);
+      // Merely setting an interval again moves its times, and a lost cluster may have done so.
+      boolean setAnew =
+          (schedule.epoch() != null || recurrence instanceof Recurrence.Every)
+              && context.restores.doubts(epoch);
       Turns.Done done =
           turns.runEvent(
               object,
