@@ -30,7 +30,8 @@ public interface Turn<S> extends View {
   /**
    * When the schedule that began this turn was due, however late it has fired. Unlike {@link #now},
    * it is the same if the schedule fires again after a restore, so build ids and names from it. If
-   * a repeated request has set the schedule anew, the calls that follow are listed for an operator.
+   * a repeated request has set the schedule anew, or it is an interval, the calls that follow are
+   * listed for an operator.
    *
    * @throws IllegalStateException if no schedule began this turn
    */
