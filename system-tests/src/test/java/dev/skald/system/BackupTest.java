@@ -90,10 +90,10 @@ class BackupTest {
             .contains("another cluster");
       }
     }
-    aDamagedBackupLeavesNoCluster(backups);
+    aDamagedBackupLeavesNoCluster(backups, key);
   }
 
-  private void aDamagedBackupLeavesNoCluster(Path backups) throws Exception {
+  private void aDamagedBackupLeavesNoCluster(Path backups, String key) throws Exception {
     JsonNode backup = Json.tree(Files.readAllBytes(files(backups.resolve("backups")).getFirst()));
     JsonNode shard = backup.at("/contents/shards/0");
     int table =
@@ -107,7 +107,7 @@ class BackupTest {
     Files.write(file, bytes);
 
     Path dir = temp.resolve("damaged");
-    assertThat(Cli.run("restore", "--from", backups, "--dir", dir).err()).contains("damaged");
+    assertThat(Cli.run("restore", "--from", backups, "--dir", dir, key).err()).contains("damaged");
     assertThat(dir).isEmptyDirectory();
   }
 
