@@ -11,8 +11,14 @@ final class Holdback {
   private long upTo;
   private @Nullable Call latest;
 
-  /** {@code last} is the place of the line's newest call. */
+  /**
+   * {@code last} is the place of the line's newest call. A call that is itself behind a failed one
+   * does not prolong the hold, which would then catch that one's repeat.
+   */
   void failed(Call call, long last) {
+    if (covers(call)) {
+      return;
+    }
     after = call.place > upTo ? call.place : Math.min(after, call.place);
     upTo = last;
     latest = call;

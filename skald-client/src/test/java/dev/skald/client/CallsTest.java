@@ -417,7 +417,28 @@ class CallsTest {
     assertThat(cluster.numbers("a")).containsExactly(1, 2, 3);
   }
 
-  private static CompletableFuture<?> append(SkaldClient client, int number, boolean ownKey) {
+  @Test
+  void callsThatAreRepeatedAsTheyFailKeepTheirOrder() {
+    CountDownLatch queued = new CountDownLatch(1);
+    AtomicBoolean failed = new AtomicBoolean();
+    cluster.handler =
+        request -> {
+          queued.await();
+          return failed.getAndSet(true) ? cluster.batch(request) : Reply.problem(500);
+        };
+    try (SkaldClient client = connect()) {
+      List<CompletableFuture<Integer>> calls =
+          IntStream.rangeClosed(1, 5)
+              .mapToObj(
+                  n -> append(client, n, true).exceptionallyCompose(e -> append(client, n, true)))
+              .toList();
+      queued.countDown();
+      calls.forEach(CompletableFuture::join);
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  private static CompletableFuture<Integer> append(SkaldClient client, int number, boolean ownKey) {
     return ownKey
         ? client.async().call(new Append(number), "a", "key" + number)
         : client.async().call(new Append(number), "a");
