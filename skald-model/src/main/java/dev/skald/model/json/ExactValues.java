@@ -110,7 +110,21 @@ final class ExactValues extends ValueDeserializerModifier {
   @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
-    return StrictScalars.checkingKeys(type, standard);
+    KeyDeserializer checked = StrictScalars.checkingKeys(type, standard);
+    if (!KeyForm.isOneString(type.getRawClass()) || !KeyForm.declaresText(type.getRawClass())) {
+      return checked;
+    }
+    return new KeyDeserializer() {
+      @Override
+      public Object deserializeKey(String text, DeserializationContext context) {
+        Object key = checked.deserializeKey(text, context);
+        if (!Json.tree(Json.writeAnswer(Map.of(key, 0))).has(text)) {
+          throw Problems.field(
+              context.getParser(), "has a key that would not be written as it came");
+        }
+        return key;
+      }
+    };
   }
 
   private static final class Checked extends DelegatingDeserializer {

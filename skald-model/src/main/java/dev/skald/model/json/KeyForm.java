@@ -17,14 +17,17 @@ import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.ContextualKeyDeserializer;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * How the text of a map's key is read. Writers go by it too, so that the two can't disagree.
  *
  * @param parser the application's creator from a string, or its reader of keys
  * @param parserOnly whether the parser gets even a text that is a JSON object
+ * @param absent for a record of one string, the JSON that stands for one whose string is null or
+ *     hidden
  */
-record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly) {
+record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly, @Nullable String absent) {
   /** {@code field} holds the map, and may name a reader for its keys. */
   static KeyForm of(JavaType type, @Nullable BeanProperty field) {
     try (JsonParser empty = JsonMappers.LENIENT.createParser("")) {
@@ -37,12 +40,17 @@ record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly) {
               own instanceof ContextualKeyDeserializer unplaced
                   ? unplaced.createContextual(context, field)
                   : own,
-              true);
+              true,
+              null);
         }
       }
       Class<?> raw = type.getRawClass();
       return new KeyForm(
-          parserOf(type, context), !isComposite(type) || isOneString(raw) || isDeclared(raw));
+          parserOf(type, context),
+          !isComposite(type) || isOneString(raw) || isDeclared(raw),
+          isOneString(raw)
+              ? JsonNodeFactory.instance.objectNode().putNull(nameOfString(type)).toString()
+              : null);
     }
   }
 
@@ -56,6 +64,7 @@ record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly) {
 
   boolean readsAsJson(String text) {
     return parser == null
+        || text.equals(absent)
         || (!parserOnly
             && text.stripLeading().startsWith("{")
             && AnswerJson.tree(text.getBytes(UTF_8)) != null);
@@ -88,6 +97,10 @@ record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly) {
         && type.getRecordComponents().length == 1
         && type.getRecordComponents()[0].getType() == String.class
         && Annotations.ofClass(type, JsonTypeInfo.class) == null;
+  }
+
+  static String nameOfString(JavaType oneString) {
+    return RecordField.of(oneString).getFirst().name();
   }
 
   /** Whether the class's annotations say how it is written or read as a key. */

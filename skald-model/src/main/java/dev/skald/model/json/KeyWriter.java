@@ -1,6 +1,7 @@
 package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Arrays;
 import java.util.HashSet;
@@ -31,7 +32,9 @@ final class KeyWriter extends ValueSerializer<Object> {
   /** A declared text is never replaced, since it may be there to hide something. */
   private final boolean declared;
 
-  private final boolean oneString;
+  /** Null unless it is a record of one string. */
+  private final @Nullable String stringName;
+
   private final KeyForm form;
   private final ClientJson<Object> json;
 
@@ -43,8 +46,8 @@ final class KeyWriter extends ValueSerializer<Object> {
     this.type = type;
     this.standard = standard;
     this.declared = declared;
-    oneString = KeyForm.isOneString(type.getRawClass());
-    form = isChecked(type) ? KeyForm.of(type, field) : new KeyForm(null, true);
+    stringName = KeyForm.isOneString(type.getRawClass()) ? KeyForm.nameOfString(type) : null;
+    form = isChecked(type) ? KeyForm.of(type, field) : new KeyForm(null, true, null);
     json = ClientJson.of(type);
   }
 
@@ -77,10 +80,13 @@ final class KeyWriter extends ValueSerializer<Object> {
     out.writeName(text);
   }
 
-  /** A text that nothing parses is only shown, and can't be misread. */
+  /**
+   * A text that nothing parses is only shown. That of a record of one string stands for its string,
+   * as the mask of any string does.
+   */
   private @Nullable String declaredText(Object key, SerializationContext context) {
     String text = standardText(key, context);
-    return parsesBack(text, key) || form.parse(text) == null ? text : null;
+    return form.absent() != null || parsesBack(text, key) || form.parse(text) == null ? text : null;
   }
 
   private @Nullable String chosenText(Object key, SerializationContext context) {
@@ -101,11 +107,15 @@ final class KeyWriter extends ValueSerializer<Object> {
   }
 
   private String plainText(Object key) {
-    if (!oneString) {
+    if (stringName == null) {
       return new String(json.write(key), UTF_8);
     }
     JsonNode shown = JsonMappers.TO_CLIENTS.valueToTree(key);
-    return (shown.size() == 1 ? shown.iterator().next() : shown).asString("");
+    JsonNode string =
+        shown.isObject() ? shown.path(stringName) : shown.size() == 1 ? shown.path(0) : shown;
+    return string.isValueNode() && !string.isNull()
+        ? string.asString()
+        : requireNonNullElse(form.absent(), "");
   }
 
   /** Keys of a class without {@code equals} are compared by their JSON. */

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonKey;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.DeserializationContext;
@@ -156,6 +158,30 @@ class CompositeKeysTest {
     assertRefused(new Initials(Map.of("ann", 1, "ada", 2)), "\"counts", "the same text");
     assertRefused(Map.of(new Misread("a", 2), 1), "would not be read back");
     assertRefused(new Hall(Map.of(new Seat("AA", "1"), 1), Map.of(), Map.of()), "\"seats");
+  }
+
+  @Test
+  void aRecordOfOneStringMayBeMaskedOrNullOrDeriveMore() {
+    record Masked(String number) {
+      @JsonKey
+      String masked() {
+        return "#" + number.length();
+      }
+    }
+    record Wallet(Map<Masked, Integer> spent) {}
+    record Derived(@Nullable String number) {
+      @JsonProperty
+      boolean known() {
+        return number != null;
+      }
+    }
+    byte[] json = Json.writeAnswer(new Wallet(Map.of(new Masked("4242"), 1)));
+
+    assertThat(json).asString().contains("{\"#4\":1}");
+    assertThatThrownBy(() -> AnswerJson.value(Json.tree(json), Wallet.class))
+        .hasMessageContaining("spent");
+    assertThat(texts(Derived.class, new Derived("4242"), new Derived(null)))
+        .containsExactly("4242", "{'number':null}");
   }
 
   private static void assertRefused(Object value, String... words) {
