@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Callback;
@@ -76,6 +77,17 @@ class HiddenFieldsTest {
     assertThatThrownBy(() -> answered(new Listed("x", 1234))).hasMessageContaining("pin");
     assertThat(answered(new Boxed(1234))).isEqualTo(new Boxed(null));
     assertThat(answered(new Unstored("x", 0))).isEqualTo(new Unstored("x", 0));
+  }
+
+  @Test
+  void itReadsOneThatIsOnlyShownAndTakesNoHiddenOneForOmitted() {
+    @JsonIgnoreProperties(value = "debt", allowGetters = true)
+    record Loan(Long debt) {}
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Sparse(@JsonProperty(access = JsonProperty.Access.WRITE_ONLY) long debt) {}
+
+    assertThat(answered(new Loan(500L))).isEqualTo(new Loan(500L));
+    assertThatThrownBy(() -> answered(new Sparse(500))).hasMessageContaining("debt");
   }
 
   private static Object answered(Object value) {

@@ -100,10 +100,13 @@ public final class KeptResults {
   public boolean fitsOldType(byte[] stored, long hash) {
     JsonNode json = requireNonNull(AnswerJson.tree(Stored.json(stored)));
     for (Codec<Object> codec : migrated.values()) {
-      OptionalInt version = earlierVersion(codec, hash);
-      if (version.isPresent()
-          && Resemblance.isAll(json, codec.earlier(version.getAsInt()).type())) {
-        return true;
+      // A plain hash counts no migration, and the present one counts them all.
+      int versions = hash == PLAIN ? 1 : hash == types.hashOf(codec.type()) ? 0 : codec.version();
+      for (int version = 0; version < Math.min(versions, codec.version()); version++) {
+        JavaType old = codec.earlier(version).type();
+        if (old.isRecordType() && Resemblance.holds(json, old)) { // A tree would read anything.
+          return true;
+        }
       }
     }
     return false;
@@ -261,7 +264,7 @@ public final class KeptResults {
   private static Object readWhole(JsonNode json, JavaType old) {
     Object value;
     try {
-      value = AnswerJson.value(json, old);
+      value = AnswerJson.wholeValue(json, old);
     } catch (IllegalStateException another) {
       throw new UnreadableException("its migration's old type does not read it");
     }

@@ -12,20 +12,9 @@ import tools.jackson.databind.JsonNode;
 final class Resemblance {
   private Resemblance() {}
 
-  /** Whether it could be a value of that type, or containers of such values and of nothing else. */
-  static boolean isAll(JsonNode json, JavaType type) {
-    return holds(json, type) && hasNoOther(json, type);
-  }
-
   /** Whether it, or anything in it, could be a value of that type. */
   static boolean holds(JsonNode json, JavaType type) {
     return fits(json, type) || json.valueStream().anyMatch(part -> holds(part, type));
-  }
-
-  private static boolean hasNoOther(JsonNode json, JavaType type) {
-    return json.isNull()
-        || fits(json, type)
-        || (json.isContainer() && json.valueStream().allMatch(part -> hasNoOther(part, type)));
   }
 
   private static boolean fits(JsonNode json, JavaType type) {

@@ -9,6 +9,7 @@ import dev.skald.model.json.Inclusion.Omitted;
 import java.lang.reflect.Member;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
@@ -37,8 +38,13 @@ final class AbsentFields extends ValueDeserializerModifier {
   /** The attribute that holds {@link TypeHash#covered}. */
   static final Object COVERED = new Object();
 
-  /** The attribute that lets a primitive which answers hide be read as zero. */
-  static final Object ZEROES = new Object();
+  /** What the fields that answers hide are read as. Its class names the attribute that holds it. */
+  enum Hidden {
+    NULL_OR_ZERO,
+    /** A null shows that a field is absent, but a zero would pass for its value. */
+    NULL,
+    REFUSED
+  }
 
   private AbsentFields() {}
 
@@ -69,8 +75,8 @@ final class AbsentFields extends ValueDeserializerModifier {
     }
     Class<?> raw = record.getRawClass();
     if (property.isIgnorable()) {
-      if (field.type().isPrimitive() && !isUnstored(raw, field)) {
-        refuseZero(record, field, context);
+      if (isRefusedIfHidden(field, context) && !isUnstored(raw, field)) {
+        throw hidden(record, field, context);
       }
       return false;
     }
@@ -86,8 +92,8 @@ final class AbsentFields extends ValueDeserializerModifier {
     } else if (!same && omitted == Omitted.NOTHING && !field.optional()) {
       throw Problems.field(context.getParser(), "is absent, and is neither optional nor @Added")
           .prependPath(record, field.name());
-    } else {
-      refuseZero(record, field, context);
+    } else if (same && omitted == Omitted.NOTHING && isRefusedIfHidden(field, context)) {
+      throw hidden(record, field, context);
     }
     return !same;
   }
@@ -102,16 +108,18 @@ final class AbsentFields extends ValueDeserializerModifier {
                     && field.name().equals(RecordField.jsonNames(record).get(member.getName())));
   }
 
-  /** A null shows that a hidden field is absent, but a zero would pass for its value. */
-  private static void refuseZero(
+  private static boolean isRefusedIfHidden(RecordField field, DeserializationContext context) {
+    Object rule = context.getAttribute(Hidden.class);
+    return rule == Hidden.REFUSED || (rule == Hidden.NULL && field.type().isPrimitive());
+  }
+
+  private static JacksonException hidden(
       JavaType record, RecordField field, DeserializationContext context) {
-    if (field.type().isPrimitive() && !Boolean.TRUE.equals(context.getAttribute(ZEROES))) {
-      throw Problems.field(
-              context.getParser(),
-              "is absent. If %s hides it from answers, box its type"
-                  .formatted(record.getRawClass().getSimpleName()))
-          .prependPath(record, field.name());
-    }
+    return Problems.field(
+            context.getParser(),
+            "is absent. If %s hides it from answers, box its type"
+                .formatted(record.getRawClass().getSimpleName()))
+        .prependPath(record, field.name());
   }
 
   /** Jackson tells of a record's unknown fields just after it has made the record. */
@@ -146,7 +154,9 @@ final class AbsentFields extends ValueDeserializerModifier {
     @Override
     public JsonIgnoreProperties.Value findPropertyIgnoralByName(
         MapperConfig<?> config, Annotated annotated) {
-      return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+      JsonIgnoreProperties.Value ignored =
+          super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+      return ignored.getAllowGetters() ? ignored.withAllowSetters() : ignored.withoutAllowSetters();
     }
   }
 }

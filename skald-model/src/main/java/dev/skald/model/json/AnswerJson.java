@@ -2,6 +2,7 @@ package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.model.json.AbsentFields.Hidden;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.util.Set;
@@ -95,21 +96,26 @@ public final class AnswerJson {
 
   /** As {@link #value(JsonNode, Type)}, but a primitive that answers hide is read as zero. */
   public static Object valueWithZeroes(JsonNode json, JavaType type) {
-    return bind(json, type, AnswerTypes.UNMIGRATED.covered(type), true);
+    return bind(json, type, AnswerTypes.UNMIGRATED.covered(type), Hidden.NULL_OR_ZERO);
+  }
+
+  /** As {@link #value(JsonNode, Type)}, but it fails if answers hide any of the value's fields. */
+  public static Object wholeValue(JsonNode json, JavaType type) {
+    return bind(json, type, AnswerTypes.UNMIGRATED.covered(type), Hidden.REFUSED);
   }
 
   static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered) {
-    return bind(json, type, covered, false);
+    return bind(json, type, covered, Hidden.NULL);
   }
 
-  private static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered, boolean zeroes) {
+  private static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered, Hidden hidden) {
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
     ObjectReader reader =
         VALUES
             .readerFor(type)
             .withAttribute(AbsentFields.COVERED, covered)
-            .withAttribute(AbsentFields.ZEROES, zeroes);
+            .withAttribute(Hidden.class, hidden);
     try {
       return Json.reading(() -> reader.readValue(text));
     } catch (BadJsonException other) {

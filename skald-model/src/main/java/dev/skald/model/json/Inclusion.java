@@ -48,7 +48,10 @@ final class Inclusion extends JacksonAnnotationIntrospector {
           }
           Map<String, Omitted> omitted = new HashMap<>();
           for (RecordField field : RecordField.of(Json.type(record))) {
-            omitted.put(field.name(), omitted(record, field, own.get(field.name())));
+            if (own.containsKey(
+                field.name())) { // The absence of a hidden field stands for nothing.
+              omitted.put(field.name(), omitted(record, field, own.get(field.name())));
+            }
           }
           return omitted;
         }

@@ -1,13 +1,16 @@
 package dev.skald.model.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import dev.skald.api.App;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Kept results of which nothing tells whether they have had a migration. */
@@ -57,6 +60,32 @@ class DoubtfulResultsTest {
     assertThat(isInDoubt(new Euros(5), Written.class.getName())).isFalse();
     assertThat(isInDoubt(new Parcel(5, "a"))).isFalse();
     assertThat(isInDoubt("a text")).isFalse();
+  }
+
+  @Test
+  void soIsOneThatHoldsSuchARecordOrHasAnUnknownHash() {
+    record Quote(String id, Euros price) {}
+    byte[] stored = catalog.storeUndeclared(new Written(5));
+
+    assertThat(isInDoubt(new Quote("q", new Euros(5)))).isTrue();
+    assertThat(kept.fitsOldType(stored, AnswerTypes.UNMIGRATED.hashOf(Written.class))).isTrue();
+    assertThat(kept.fitsOldType(stored, catalog.answerTypes().hashOf(Receipt.class))).isFalse();
+  }
+
+  @Test
+  void noMigrationIsGivenAResultWithoutItsHiddenField() {
+    record Old(
+        long price, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) Optional<Long> off) {}
+    App app =
+        App.named("shop")
+            .migration(
+                Receipt.class, Old.class, old -> new Receipt(old.price - old.off.orElse(0L)));
+    byte[] shown = Json.writeAnswer(new Old(25, Optional.of(5L)));
+    long hash = AnswerTypes.UNMIGRATED.hashOf(Old.class);
+
+    assertThatThrownBy(
+            () -> new Catalog(app).keptResults().ofCall(Json.type(Receipt.class), shown, hash))
+        .hasMessageContaining("does not read it");
   }
 
   private boolean isOutdated(Class<?> type, Object result, long hash) {
