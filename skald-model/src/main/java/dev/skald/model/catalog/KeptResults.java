@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /**
  * Takes the results that are kept for clients through the migrations that have come since. A
@@ -98,13 +99,17 @@ public final class KeptResults {
    * this is a reason to refuse it, and never to convert it.
    */
   public boolean fitsOldType(byte[] stored, long hash) {
-    JsonNode json = requireNonNull(AnswerJson.tree(Stored.json(stored)));
+    // An old type need not have the annotations that shaped what clients were shown.
+    ArrayNode forms = Json.mapper().createArrayNode().add(AnswerJson.tree(Stored.json(stored)));
+    if (Stored.isVersioned(stored)) {
+      forms.add(AnswerJson.tree(Stored.storedJson(stored)));
+    }
     for (Codec<Object> codec : migrated.values()) {
       // A plain hash counts no migration, and the present one counts them all.
       int versions = hash == PLAIN ? 1 : hash == types.hashOf(codec.type()) ? 0 : codec.version();
       for (int version = 0; version < Math.min(versions, codec.version()); version++) {
         JavaType old = codec.earlier(version).type();
-        if (old.isRecordType() && Resemblance.holds(json, old)) { // A tree would read anything.
+        if (old.isRecordType() && Resemblance.holds(forms, old)) { // A tree would read anything.
           return true;
         }
       }

@@ -62,6 +62,15 @@ public final class Stored {
     return size == json.length ? json : Arrays.copyOf(json, size);
   }
 
+  /** As {@link #json}, but what is stored, even if clients are shown something else. */
+  public static byte[] storedJson(byte[] stored) {
+    int end = HEADER;
+    while (end < stored.length && stored[end] != Marker.SHOWN) {
+      end++;
+    }
+    return json(Arrays.copyOf(stored, end));
+  }
+
   /** As {@link #json}, and a record that has had migrations begins with {@code "@version"}. */
   public static byte[] jsonWithVersion(byte[] stored) {
     if (!hasHeader(stored, 0, stored.length)) {

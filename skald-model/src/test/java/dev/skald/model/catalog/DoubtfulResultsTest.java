@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import dev.skald.api.App;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
+import dev.skald.model.value.Stored;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +66,8 @@ class DoubtfulResultsTest {
   @Test
   void soIsOneThatHoldsSuchARecordOrHasAnUnknownHash() {
     record Quote(String id, Euros price) {}
-    byte[] stored = catalog.storeUndeclared(new Written(5));
+    byte[] stored =
+        Stored.shownAs(catalog.storeUndeclared(new Written(5)), Json.write("five euros"));
 
     assertThat(isInDoubt(new Quote("q", new Euros(5)))).isTrue();
     assertThat(kept.fitsOldType(stored, AnswerTypes.UNMIGRATED.hashOf(Written.class))).isTrue();

@@ -177,7 +177,7 @@ class CompositeKeysTest {
     }
     byte[] json = Json.writeAnswer(new Wallet(Map.of(new Masked("4242"), 1)));
 
-    assertThat(json).asString().contains("{\"#4\":1}");
+    assertThat(json).asString().contains("{\"" + new Masked("4242").masked() + "\":1}");
     assertThatThrownBy(() -> AnswerJson.value(Json.tree(json), Wallet.class))
         .hasMessageContaining("spent");
     assertThat(texts(Derived.class, new Derived("4242"), new Derived(null)))
