@@ -142,8 +142,7 @@ final class Alarms {
         return;
       }
       consume(timer, schedule, recurrence, occurrence);
-      turns.applyFounding(
-          object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""), object.foundingSteps);
+      turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
     } catch (Refusal refusal) {
       consume(timer, schedule, recurrence, occurrence);
       turns.record(

@@ -18,12 +18,6 @@ final class ObjectRow implements Row {
   /** Added to the version, which is far smaller, if a {@link #feedKey} follows. */
   private static final int HAS_FEED_KEY = 1 << 20;
 
-  /** Added to the version if it is {@link #condemned}. */
-  private static final int CONDEMNED = 1 << 21;
-
-  /** Added to the version if {@link #foundingSteps} follows. */
-  private static final int HAS_FOUNDING_STEPS = 1 << 22;
-
   final Address address;
   private final Key key;
   int version;
@@ -46,18 +40,6 @@ final class ObjectRow implements Row {
   long life;
 
   long parkedEvents;
-
-  /**
-   * Whether an undo has asked to delete it while other steps were left to undo. The last of their
-   * undos deletes it, and until then it takes no other write, which that would erase.
-   */
-  boolean condemned;
-
-  /**
-   * If only undoable steps, their undos and its own schedules have ever written it, how many of
-   * those steps have not been undone. Otherwise 0.
-   */
-  long foundingSteps;
 
   /** See {@link StateSeals}. It is empty until a state is sealed, and after a deletion. */
   byte[] feedKey = Bytes.EMPTY;
@@ -85,9 +67,7 @@ final class ObjectRow implements Row {
 
   private ObjectRow restore(Input in) {
     int tagged = in.varint();
-    version = tagged & ~(HAS_FEED_KEY | CONDEMNED | HAS_FOUNDING_STEPS);
-    condemned = (tagged & CONDEMNED) != 0;
-    foundingSteps = (tagged & HAS_FOUNDING_STEPS) == 0 ? 0 : in.varlong();
+    version = tagged & ~HAS_FEED_KEY;
     feedKey = (tagged & HAS_FEED_KEY) == 0 ? Bytes.EMPTY : in.bytes();
     state = in.bytes();
     journal = Head.read(in);
@@ -120,16 +100,10 @@ final class ObjectRow implements Row {
 
   @Override
   public void writeTo(Output out) {
-    out.varint(
-        version
-            | (condemned ? CONDEMNED : 0)
-            | (foundingSteps > 0 ? HAS_FOUNDING_STEPS : 0)
-            | (feedKey.length > 0 ? HAS_FEED_KEY : 0));
-    if (foundingSteps > 0) {
-      out.varint(foundingSteps);
-    }
-    if (feedKey.length > 0) {
-      out.bytes(feedKey);
+    if (feedKey.length == 0) {
+      out.varint(version);
+    } else {
+      out.varint(version | HAS_FEED_KEY).bytes(feedKey);
     }
     journal.writeTo(out.bytes(state)).varint(life).varint(parkedEvents);
     if (journalBegan != 0) {

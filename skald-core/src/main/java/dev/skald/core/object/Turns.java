@@ -121,20 +121,9 @@ final class Turns {
         });
   }
 
-  /**
-   * Fails a turn that would delete the object from under a saga's undo, or change one that is
-   * condemned.
-   */
+  /** Fails a turn that would delete the object from under a saga's undo. */
   Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
-    if (object.condemned && handler.kind() != Handler.Kind.QUERY) {
-      if (stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
-        throw new Failure(
-            ResultCode.BUSY,
-            "the object is to be deleted once sagas have undone their steps on it");
-      }
-      object.condemned = false; // The undos were lost, as with a node that was given up.
-    }
     Done done = runUnguarded(object, handler, body, invocation);
     if (done.turn().deletes() && stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
       throw deletionMustWait();
@@ -220,17 +209,6 @@ final class Turns {
 
   /** {@code trace} is the traceparent that the turn's actions pass on, or empty. */
   void apply(ObjectRow object, Done done, Entry entry, String trace) {
-    object.foundingSteps = 0;
-    commit(object, done, entry, trace);
-  }
-
-  /** Applies a turn that leaves the object with that many {@link ObjectRow#foundingSteps}. */
-  void applyFounding(ObjectRow object, Done done, Entry entry, long foundingSteps) {
-    object.foundingSteps = foundingSteps;
-    commit(object, done, entry, "");
-  }
-
-  private void commit(ObjectRow object, Done done, Entry entry, String trace) {
     slow.changed(object.address);
     boolean deletes = done.turn().deletes();
     boolean fansOut = fansOut(done);
@@ -247,8 +225,6 @@ final class Turns {
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
       object.life = 0;
-      object.condemned = false;
-      object.foundingSteps = 0;
       object.feedKey = Bytes.EMPTY;
     } else {
       object.version = done.model().version();
