@@ -8,6 +8,8 @@
 
 **Rejected.** Refusing to store a state with such keys: storage has its own form, and the state may never be shown. Jackson's detection of duplicate names: it also refuses a type tag that repeats a field.
 
-**Cost.** A key that has a parser is parsed once to four times for each answer. A key with a `toString()` and no parser looks different over HTTP.
+**Cost.** A key that has a parser is parsed once to four times for each answer.
+
+**What failed.** I first let answers fall back from a record's own `toString()` to its JSON. An independent tester showed that this reveals what the text had masked in 0.4.0. Only requests do so now.
 
 **Test.** `CompositeKeysTest`.

@@ -111,14 +111,16 @@ final class ExactValues extends ValueDeserializerModifier {
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
     KeyDeserializer checked = StrictScalars.checkingKeys(type, standard);
-    if (!KeyForm.isOneString(type.getRawClass()) || !KeyForm.declaresText(type.getRawClass())) {
+    if (!KeyForm.isOneString(type.getRawClass())) {
       return checked;
     }
+    boolean declared = KeyForm.declaresText(type.getRawClass());
     return new KeyDeserializer() {
       @Override
       public Object deserializeKey(String text, DeserializationContext context) {
         Object key = checked.deserializeKey(text, context);
-        if (!Json.tree(Json.writeAnswer(Map.of(key, 0))).has(text)) {
+        if ((declared || KeyForm.hasOwnText(key))
+            && !Json.tree(Json.writeAnswer(Map.of(key, 0))).has(text)) {
           throw Problems.field(
               context.getParser(), "has a key that would not be written as it came");
         }

@@ -16,6 +16,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.ContextAttributes;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -56,6 +57,8 @@ final class JsonMappers {
   static final JsonMapper TO_CLIENTS =
       writing()
           .annotationIntrospector(Inclusion.inAnswers())
+          .defaultAttributes(
+              ContextAttributes.getEmpty().withSharedAttribute(KeyWriter.IN_ANSWER, true))
           .addModule(CompositeKeys.module())
           .addModule(new SimpleModule("arguments").setSerializerModifier(new OpenArguments()))
           .build();

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.reflect.Modifier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -28,6 +30,27 @@ import tools.jackson.databind.node.JsonNodeFactory;
  *     hidden
  */
 record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly, @Nullable String absent) {
+  /** The compiler's own {@code toString()} is final. */
+  private static final ClassValue<Boolean> OVERRIDES_TO_STRING =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> record) {
+          return Stream.of(record.getDeclaredMethods())
+              .anyMatch(
+                  method ->
+                      method.getName().equals("toString")
+                          && method.getParameterCount() == 0
+                          && !Modifier.isFinal(method.getModifiers()));
+        }
+      };
+
+  /** Whether it is a record whose {@code toString()} is the application's. */
+  static boolean hasOwnText(Object key) {
+    return key instanceof Record
+        && (OVERRIDES_TO_STRING.get(key.getClass())
+            || !key.toString().startsWith(key.getClass().getSimpleName() + "["));
+  }
+
   /** {@code field} holds the map, and may name a reader for its keys. */
   static KeyForm of(JavaType type, @Nullable BeanProperty field) {
     try (JsonParser empty = JsonMappers.LENIENT.createParser("")) {

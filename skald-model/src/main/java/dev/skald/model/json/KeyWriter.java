@@ -24,6 +24,9 @@ final class KeyWriter extends ValueSerializer<Object> {
   /** The texts so far of the map that the generator is in. */
   private record Texts(Set<String> met) {}
 
+  /** The attribute of answers, where a record's own {@code toString()} counts as declared. */
+  static final Object IN_ANSWER = new Object();
+
   private final JavaType type;
 
   /** Writes what annotations declare, or else {@code toString()}. */
@@ -66,7 +69,9 @@ final class KeyWriter extends ValueSerializer<Object> {
 
   @Override
   public void serialize(Object key, JsonGenerator out, SerializationContext context) {
-    String text = declared ? declaredText(key, context) : chosenText(key, context);
+    boolean fixed =
+        declared || (context.getAttribute(IN_ANSWER) != null && KeyForm.hasOwnText(key));
+    String text = fixed ? declaredText(key, context) : chosenText(key, context);
     if (text == null) {
       throw Problems.unwritable(
           out,
@@ -95,7 +100,7 @@ final class KeyWriter extends ValueSerializer<Object> {
     }
     String own = standardText(key, context);
     // This only orders the tries: a lenient parser may accept what the compiler's toString gives.
-    boolean generated = own.startsWith(key.getClass().getSimpleName() + "[");
+    boolean generated = !KeyForm.hasOwnText(key);
     if (!generated && parsesBack(own, key)) {
       return own;
     }

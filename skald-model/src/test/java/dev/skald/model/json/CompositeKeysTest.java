@@ -89,6 +89,11 @@ class CompositeKeysTest {
     }
   }
 
+  record Plain(String text) {
+    @JsonCreator
+    Plain {}
+  }
+
   record Path(String folder, String file) {
     @JsonCreator
     static Path valueOf(String text) {
@@ -110,22 +115,38 @@ class CompositeKeysTest {
   record Counts<K>(Map<K, Integer> counts) {}
 
   @Test
-  void aTextThatNothingParsesIsNotUsed() {
-    assertThat(texts(Account.class, new Account("ann", "EUR"), new Account("ann", "USD")))
-        .containsExactly("{'owner':'ann','currency':'EUR'}", "{'owner':'ann','currency':'USD'}");
+  void anOwnTextIsKeptInAnswersAndNeverMisread() {
+    record Till(Map<Account, Integer> sums) {}
+    record Letters(Map<Name, Integer> sent) {}
+    Till till = new Till(Map.of(new Account("ann", "EUR"), 5, new Account("ann", "USD"), 7));
+
+    assertThat(ClientJson.of(Till.class).read(Json.writeRequest(till))).isEqualTo(till);
+    assertThatThrownBy(() -> Json.writeAnswer(till)).hasMessageContaining("the same text");
+    assertOnlyShown(new Till(Map.of(new Account("ann", "EUR"), 5)), "ann");
+    assertOnlyShown(new Letters(Map.of(new Name("ann"), 5)), "Dear ann");
+  }
+
+  private static void assertOnlyShown(Object value, String text) {
+    byte[] json = Json.writeAnswer(value);
+
+    assertThat(json).asString().contains("{\"" + text + "\":5}");
+    assertThatThrownBy(() -> AnswerJson.value(Json.tree(json), value.getClass()))
+        .hasMessageContaining("can't read");
   }
 
   @Test
   void aTextIsUsedOnlyIfItParsesBack() {
+    Map<Path, Integer> odd = Map.of(new Path("a:b", "c"), 1);
+
     assertThat(texts(Party.class, new Party("t", 3))).containsExactly("{'code':'t','persons':3}");
-    assertThat(
-            texts(Path.class, new Path("a", "b:c"), new Path("a:b", "c"), new Path("{\"a\"", "1}")))
-        .startsWith("a:b:c", "{'folder':'a:b','file':'c'}");
+    assertThat(texts(Path.class, new Path("a", "b:c"))).containsExactly("a:b:c");
+    assertThat(Json.writeRequest(odd)).asString().contains("folder");
+    assertThatThrownBy(() -> Json.writeAnswer(odd)).hasMessageContaining("would not be read back");
   }
 
   @Test
   void aRecordOfOneStringIsThatStringUnlessItHasATag() {
-    assertThat(texts(Name.class, new Name("ann"), new Name("{\"text\":\"ann\"}"), new Name("")))
+    assertThat(texts(Plain.class, new Plain("ann"), new Plain("{\"text\":\"ann\"}"), new Plain("")))
         .containsExactly("ann", "{'text':'ann'}", "");
     assertThat(texts(Gift.class, new Gift("g"))).containsExactly("{'@type':'Gift','code':'g'}");
     assertThat(texts(Tagged.class, new Gift("g"))).containsExactly("{'@type':'Gift','code':'g'}");
