@@ -4,7 +4,7 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.util.concurrent.ExecutionException;
 
-/** Tells whether all the nodes can store sinks' histories, and starts' refusals. */
+/** Tells whether all the nodes can store sinks' histories and names, and starts' refusals. */
 final class ClusterFormat {
   private static final int SINKS_FORMAT = 5;
 

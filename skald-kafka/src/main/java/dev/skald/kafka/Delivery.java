@@ -1,9 +1,14 @@
 package dev.skald.kafka;
 
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
-/** A record on its way through a lane. */
-record Delivery(Backlog.Entry entry, Message message) {
+/**
+ * A record on its way through a lane.
+ *
+ * @param flaw why the record can't be read, in which case the message only stands in for it
+ */
+record Delivery(Backlog.Entry entry, Message message, @Nullable String flaw) {
   /**
    * Clusters store these, so their form must never change. The timestamp tells a record from one at
    * the same offset of a topic that was deleted, or that is in another Kafka cluster.
@@ -25,6 +30,6 @@ record Delivery(Backlog.Entry entry, Message message) {
   /** About what it adds to a batch, where it has two idempotency keys that name its topic. */
   int size() {
     int names = message.key().length() + 2 * entry.record.originalTopic().length();
-    return message.body().length + names + 200;
+    return message.body().length + names + 250;
   }
 }

@@ -1,5 +1,7 @@
 package dev.skald.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -132,7 +134,7 @@ final class Lane {
       if (outcome.applied()) {
         delivery.entry().applied();
       } else if (rejected) {
-        delivery.entry().rejected(outcome.toString());
+        delivery.entry().rejected(requireNonNullElse(delivery.flaw(), outcome.toString()));
       } else if (firstOfKey && !troubled) {
         troubled = true;
         if (lastChance) {

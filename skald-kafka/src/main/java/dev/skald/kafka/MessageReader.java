@@ -39,14 +39,30 @@ final class MessageReader {
 
   /** Throws DataException, with the reason, if the record is bad. */
   Message read(SinkRecord record) {
+    String key = key(record);
+    String handler = handler(record);
+    return new Message(key, handler, body(record, handler));
+  }
+
+  /** What to have refused in a bad record's place. It is null if the record names no receiver. */
+  @Nullable Message standIn(SinkRecord record) {
+    try {
+      return handlers.isEmpty()
+          ? new Message(key(record), "", "{".getBytes(UTF_8)) // No saga takes this.
+          : new Message(key(record), handlers.getFirst(), "{}".getBytes(UTF_8));
+    } catch (DataException noKey) {
+      return null;
+    }
+  }
+
+  private static String key(SinkRecord record) {
     String key = text("The record's key", record.key());
     try {
       Address.checkKey("The record's key", key);
     } catch (IllegalArgumentException e) {
       throw new DataException(e.getMessage());
     }
-    String handler = handler(record);
-    return new Message(key, handler, body(record, handler));
+    return key;
   }
 
   private String handler(SinkRecord record) {

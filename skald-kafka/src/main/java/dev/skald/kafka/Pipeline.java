@@ -60,7 +60,7 @@ final class Pipeline implements AutoCloseable {
                 history,
                 format,
                 config.getString(SinkConfig.SAGA))
-            : new ObjectTarget(transport, history, config.getString(ClusterConfig.OBJECT));
+            : new ObjectTarget(transport, history, format, new CallKeys(config), type);
     ReplayGuard guard = new ReplayGuard(transport, config, clock);
     Thread.Builder builder =
         Thread.ofPlatform()
@@ -86,16 +86,25 @@ final class Pipeline implements AutoCloseable {
     Backlog backlog = backlogs.computeIfAbsent(partition, unused -> new Backlog(deadLetters));
     try {
       Message message = reader.read(record);
-      lanes
-          .get(Math.floorMod(message.key().hashCode(), LANES))
-          .add(new Delivery(backlog.add(record, message.body().length), message));
+      send(new Delivery(backlog.add(record, message.body().length), message, null));
     } catch (DataException bad) {
       Backlog.Entry entry = backlog.add(record, sizeOfBad(record));
-      entry.rejected(String.valueOf(bad.getMessage()));
+      String flaw = String.valueOf(bad.getMessage());
+      // Other settings may read it, before or after. So Skald must refuse it first.
+      Message standIn = deadLetters == null ? null : reader.standIn(record);
+      if (standIn != null) {
+        send(new Delivery(entry, standIn, flaw));
+        return;
+      }
+      entry.rejected(flaw);
       if (entry.isStuck()) {
         halted.add(partition);
       }
     }
+  }
+
+  private void send(Delivery delivery) {
+    lanes.get(Math.floorMod(delivery.message().key().hashCode(), LANES)).add(delivery);
   }
 
   private static int sizeOfBad(SinkRecord record) {

@@ -12,6 +12,8 @@ import org.apache.kafka.common.config.ConfigException;
 final class SinkConfig extends ClusterConfig {
   static final String HANDLER = "skald.handler";
 
+  static final String FORMER_HANDLERS = "skald.former.handlers";
+
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
   static final String BUFFER = "skald.buffer.bytes";
@@ -32,6 +34,12 @@ final class SinkConfig extends ClusterConfig {
               "",
               Importance.HIGH,
               "The handler to call, or several, of which a record's header skald.handler names one.")
+          .define(
+              FORMER_HANDLERS,
+              ConfigDef.Type.LIST,
+              "",
+              Importance.LOW,
+              "Other handlers that this sink called before 0.5.0 or under another name, or none.")
           .define(
               SAGA, ConfigDef.Type.STRING, "", Importance.HIGH, "The type of the sagas to start.")
           .define(
@@ -57,6 +65,11 @@ final class SinkConfig extends ClusterConfig {
     if (getString(OBJECT).isEmpty() != startsSagas()
         || getList(HANDLER).isEmpty() != startsSagas()) {
       throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));
+    }
+    // They are a part of each idempotency key, whose length is limited.
+    if (!String.join(",", getList(FORMER_HANDLERS)).matches("[\\p{Graph}&&[^:]]{0,100}")) {
+      throw new ConfigException(
+          FORMER_HANDLERS + " must be handlers' names, of up to 100 characters in all");
     }
     if (!"read_committed".equals(settings.get(ISOLATION))) {
       throw new ConfigException(

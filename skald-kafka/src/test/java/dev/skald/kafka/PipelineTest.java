@@ -87,6 +87,97 @@ class PipelineTest extends EmbeddedNode {
     throw new AssertionError("The buffer is full");
   }
 
+  /** Has a new task settle the records, and returns the reasons for its dead letters. */
+  private List<String> replay(List<SinkRecord> records, String... settings) {
+    List<String> dead = new ArrayList<>();
+    reporter =
+        (record, reason) -> {
+          dead.add(reason.getMessage());
+          return new Write();
+        };
+    try (Pipeline pipeline = pipeline(settings)) {
+      records.forEach(pipeline::add);
+      assertThat(safeOffset(pipeline, records.size(), LONG)).isEqualTo(records.size());
+    }
+    return dead;
+  }
+
+  private List<SinkRecord> appends(String key, long... numbers) {
+    List<SinkRecord> records = new ArrayList<>();
+    for (long n : numbers) {
+      records.add(record(records.size(), now, key, Tape.append(n)));
+    }
+    return records;
+  }
+
+  /** Its keys are then those of 0.4.0. */
+  private List<String> replayInFormat4(List<SinkRecord> records, String handler) throws Exception {
+    try (Relay relay = new Relay(settings())) {
+      relay.answers = json -> json.replaceAll("\"format\":\\d+", "\"format\":4");
+      return replay(records, "skald.urls=" + relay.url(), "skald.handler=" + handler);
+    }
+  }
+
+  @Test
+  void aRecordKeepsItsOutcomeUnderAnotherHandlerValueOrName() throws Exception {
+    assertThat(replay(appends("renamed", 0, -1))).hasSize(1);
+    assertThat(replay(appends("renamed", 7, 7, 1), "skald.handler=add")).hasSize(1);
+    assertThat(replay(appends("renamed", 8))).isEmpty();
+    assertThat(replay(List.of(record(0, now, "renamed", "{")))).isEmpty();
+    assertThat(replay(appends("renamed", 0), "name=other")).isEmpty();
+    replay(appends("renamed", 0), "name=b", "skald.handler=add", "skald.former.handlers=append");
+    assertThat(replayInFormat4(appends("renamed", 0), "append")).isEmpty();
+    assertThat(tape("renamed")).isEqualTo(new Tape(2, 0));
+  }
+
+  @Test
+  void twoSinksGiveOneRecordToTwoHandlers() throws Exception {
+    replay(appends("twice", 0), "name=one");
+    replay(appends("twice", 0), "name=two", "skald.handler=add");
+    assertThat(tape("twice").length()).isEqualTo(2);
+
+    replayInFormat4(appends("twice4", 0), "append");
+    replayInFormat4(appends("twice4", 0), "add");
+    assertThat(replay(appends("twice4", 0))).isEmpty();
+    assertThat(tape("twice4").length()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "none"})
+  void anOperatorSaysWhoseAKeyOfFormat4Is(String former) throws Exception {
+    String key = "former-" + former;
+    List<SinkRecord> records = List.of(appends(key, 0).getFirst(), record(1, now, key, "{"));
+    assertThat(replayInFormat4(records, "append")).hasSize(1);
+    try (Pipeline undeclared = pipeline("skald.handler=add")) {
+      records.forEach(undeclared::add);
+      assertThat(failure(undeclared)).contains("offset 0", "append", "skald.former.handlers");
+    }
+    assertThat(replay(records, "skald.handler=add", "skald.former.handlers=" + former)).hasSize(1);
+    assertThat(tape(key).length()).isEqualTo(former.equals("append") ? 1 : 2);
+  }
+
+  @Test
+  void aRecordThatCouldNotBeReadStaysADeadLetterUnderOtherSettings() {
+    List<SinkRecord> records = appends("unlisted", 9, 9, 0);
+    records.getFirst().headers().addString("skald.handler", "add");
+    records.get(1).headers().addString("skald.handler", "append");
+    records.get(2).headers().addString("skald.handler", "append");
+    assertThat(replay(List.of(records.get(0), record(1, now, "unlisted", "{"), records.get(2))))
+        .satisfiesExactly(
+            first -> assertThat(first).contains("one of [append]"),
+            second -> assertThat(second).contains("not valid JSON"));
+    assertThat(replay(records, "skald.handler=add,append")).hasSize(2);
+    assertThat(tape("unlisted")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
+  void aStartThatCouldNotBeReadStaysADeadLetter() {
+    String[] sagas = {"skald.object=", "skald.handler=", "skald.saga=splice"};
+    for (String value : List.of("text", "{\"tape\":\"unread\",\"by\":1}")) {
+      assertThat(replay(List.of(record(0, now, "unread", value)), sagas)).hasSize(1);
+    }
+  }
+
   @Test
   void tasksThatRaceOverTheSameRecordsApplyEachOnceInOrder() {
     reporter = (record, reason) -> new Write();
@@ -192,8 +283,15 @@ class PipelineTest extends EmbeddedNode {
 
   @Test
   void aBadRecordIsNotCommittedUnlessItsDeadLetterIsWritten() throws Exception {
+    List<SinkRecord> reported = new ArrayList<>();
+    reporter =
+        (record, reason) -> {
+          reported.add(record);
+          return deadLetter;
+        };
     Pipeline pipeline = pipeline("skald.buffer.bytes=100");
     pipeline.add(record(0, now, "lost", "{"));
+    eventually("the report", () -> !pipeline.awaitRoom(Duration.ZERO) && !reported.isEmpty());
     assertThat(safeOffset(pipeline, 1, Duration.ZERO)).isZero();
     assertThat(pipeline.awaitRoom(Duration.ZERO)).isFalse();
     deadLetter.completeExceptionally(new IOException("too large"));

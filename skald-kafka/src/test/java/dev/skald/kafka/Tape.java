@@ -22,6 +22,15 @@ public record Tape(long length, long amiss) {
     }
   }
 
+  /** Another name for {@link Append}. */
+  @Exposed
+  public record Add(long n) implements Event<Tape> {
+    @Override
+    public Tape apply(Tape tape, Turn<Tape> turn) throws Refusal {
+      return new Append(n).apply(tape, turn);
+    }
+  }
+
   @Exposed
   public record Jam() implements Event<Tape> {
     @Override

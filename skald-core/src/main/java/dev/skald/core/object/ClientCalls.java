@@ -102,9 +102,18 @@ final class ClientCalls {
     }
     Key key = keyOf(address, request.idempotencyKey());
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
+    RecordKey record = RecordKey.parse(request.idempotencyKey());
+    if (record != null && record.handler().equals(request.handler())) {
+      KeyedRecords.Earlier first = KeyedRecords.repeatedBy(context, address, record);
+      if (first != null) {
+        if (record.owns(first.key()) || record.refuse()) {
+          return outcomeOf(first, request);
+        }
+        key = keyOf(address, first.key().text());
+      }
+    }
     Remembered earlier = recall(context, key);
     if (earlier != null) {
-
       if (!body.repeats(earlier.digest(), codecOf(request), () -> firstBody(request, earlier))) {
         throw new Failure(
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
@@ -119,6 +128,25 @@ final class ClientCalls {
     Head entry = object.journal;
     context.rows.put(key, new Remembered(context.expiry(), body.digest(), response, entry));
     return response;
+  }
+
+  /** It tells no more of another handler's answer, since the caller may have no right to that. */
+  private static Response outcomeOf(KeyedRecords.Earlier first, Request.Call repeat) {
+    if (first.answer().code().succeeded()) {
+      return NO_RESULT;
+    }
+    String handler = first.key().handler();
+    return handler.equals(repeat.handler()) || first.key().refuse()
+        ? first.answer()
+        : Response.problem(ResultCode.REFUSED, "the handler \"" + handler + "\" has refused it");
+  }
+
+  private boolean isHandled(Address object, String key) {
+    if (recall(context, keyOf(object, key)) != null) {
+      return true;
+    }
+    RecordKey record = RecordKey.parse(key);
+    return record != null && KeyedRecords.isRepeat(context, object, record);
   }
 
   private Response runOrRefuse(ObjectRow object, Request.Call request, RequestBody body)
@@ -183,10 +211,14 @@ final class ClientCalls {
           ResultCode.NOT_FOUND,
           model.name() + " has no handler \"" + request.handler() + "\" that is open to clients");
     }
-    if (!request.after().isEmpty() && recall(context, keyOf(address, request.after())) == null) {
+    if (!request.after().isEmpty() && !isHandled(address, request.after())) {
       throw new Failure(
           ResultCode.OUT_OF_ORDER,
           "the call that this one follows has not been handled; send that first");
+    }
+    RecordKey record = RecordKey.parse(request.idempotencyKey());
+    if (record != null && record.refuse()) {
+      return Response.problem(ResultCode.REFUSED, "the sink could not read it when it first came");
     }
     if (!context.agreement().everyNodeHas(handler.part())) {
       throw Failure.duringDeploy(UnavailableCodeException.reason(handler.part()));

@@ -323,7 +323,7 @@ public final class Rows {
   }
 
   /** As {@link #page}, for a caller that will not look at this range again. */
-  KeyPage pageOnce(Key from, Key to, int limit) {
+  public KeyPage pageOnce(Key from, Key to, int limit) {
     Predicate<Key> changed = this::isUncommitted;
     return scan(from, to, limit, foreign == null ? changed : changed.or(foreign));
   }

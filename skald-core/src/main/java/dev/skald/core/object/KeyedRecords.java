@@ -1,0 +1,86 @@
+package dev.skald.core.object;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.KeyPage;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what an object has made of a Kafka record. A call repeats an earlier one with the same sink
+ * or the same handler. So either can be renamed, and yet two sinks can call two handlers.
+ */
+final class KeyedRecords {
+  private static final int PAGE = 16;
+
+  record Earlier(RecordKey key, Response answer) {}
+
+  private KeyedRecords() {}
+
+  /** Gives null if the call is new, and fails if only an operator can tell. */
+  static @Nullable Earlier repeatedBy(TurnContext context, Address object, RecordKey call)
+      throws Failure {
+    List<Earlier> all = callsOf(context, object, call.record());
+    Optional<Earlier> repeated = match(all, call);
+    if (repeated.isPresent()) {
+      return repeated.get();
+    }
+    for (Earlier other : all) {
+      String handler = other.key.handler();
+      // A sink that gives no name can declare nothing, so only a handler that has gone stops it.
+      boolean unclear =
+          call.namesSink()
+              ? !other.key.namesSink() && call.formerHandlers().isEmpty()
+              : ObjectEngine.model(context, object.type()).handler(handler) == null;
+      if (unclear) {
+        throw new Failure(
+            ResultCode.NOT_FOUND,
+            "a sink has already given this record to the handler \""
+                + handler
+                + "\". With a connector and a cluster of 0.5.0 or later, list that handler in"
+                + " skald.former.handlers if it was this sink, or set that to none");
+      }
+    }
+    return null;
+  }
+
+  static boolean isRepeat(TurnContext context, Address object, RecordKey call) {
+    return match(callsOf(context, object, call.record()), call).isPresent();
+  }
+
+  private static Optional<Earlier> match(List<Earlier> all, RecordKey call) {
+    return all.stream()
+        .filter(each -> call.owns(each.key))
+        .findFirst()
+        .or(
+            () ->
+                all.stream().filter(each -> each.key.handler().equals(call.handler())).findFirst());
+  }
+
+  private static List<Earlier> callsOf(TurnContext context, Address object, String record) {
+    Key prefix = ClientCalls.keyOf(object, record);
+    int at = prefix.bytes().length;
+    List<Earlier> calls = new ArrayList<>();
+    for (Key from = prefix; from != null; ) {
+      KeyPage page = context.rows.pageOnce(from, prefix.endOfPrefix(), PAGE);
+      for (Key row : page.keys()) {
+        String text = record + new String(row.bytes(), at, row.bytes().length - at, UTF_8);
+        RecordKey key = RecordKey.parse(text);
+        Response answer = ClientCalls.answerUnder(context, object, text);
+        if (key != null && answer != null) {
+          calls.add(new Earlier(key, answer));
+        }
+      }
+      from = page.next();
+    }
+    return calls;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.skald.core.object;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotency key of a Kafka sink's call: {@code kafka:TOPIC:PARTITION:OFFSET:TIME:HANDLER},
+ * which from format 5 goes on with {@code :SINK:FORMER:call} or {@code :SINK:FORMER:refuse}.
+ *
+ * @param record all that comes before the handler
+ * @param sink the hash of the connector's name, or empty in the shorter form
+ * @param formerHandlers the sink's {@code skald.former.handlers}
+ * @param refuse whether the sink can't read the record, and only wants a refusal stored
+ */
+record RecordKey(
+    String text,
+    String record,
+    String handler,
+    String sink,
+    List<String> formerHandlers,
+    boolean refuse) {
+  private static final Pattern FORM =
+      Pattern.compile(
+          "(kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):)([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse))?");
+
+  /** Gives null for any other client's key. */
+  static @Nullable RecordKey parse(String text) {
+    if (!text.startsWith("kafka:")) {
+      return null;
+    }
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      return null;
+    }
+    boolean named = parts.group(3) != null;
+    return new RecordKey(
+        text,
+        parts.group(1),
+        parts.group(2),
+        named ? parts.group(3) : "",
+        named && !parts.group(4).isEmpty() ? List.of(parts.group(4).split(",", -1)) : List.of(),
+        "refuse".equals(parts.group(5)));
+  }
+
+  boolean namesSink() {
+    return !sink.isEmpty();
+  }
+
+  /** Whether an earlier key of the same record is known to be this sink's own. */
+  boolean owns(RecordKey earlier) {
+    return formerHandlers.contains(earlier.handler)
+        || (namesSink()
+            && (earlier.namesSink() ? sink.equals(earlier.sink) : handler.equals(earlier.handler)));
+  }
+}
