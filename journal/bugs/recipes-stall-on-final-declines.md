@@ -8,7 +8,7 @@
 
 Stripe's undo also accepted a `pending` refund, which may yet fail. A repeat only replays that answer, so the undo now looks the refund up until it has succeeded.
 
-**Not covered.** Adyen tells a reversal's end only by webhook, which an undo can't wait for.
+**Not covered.** Adyen tells a reversal's end only by webhook, which took [a fix of its own](adyen-reversal-counts-as-undone.md).
 
 **Cost.** A saga stays `compensating` while Stripe's refund is pending.
 

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
@@ -61,6 +64,9 @@ final class MockProviders implements AutoCloseable {
   /** What was wrong with any request that a provider would have rejected. */
   final List<Throwable> mistakes = new CopyOnWriteArrayList<>();
 
+  /** The payments whose reversals Adyen has accepted, and not yet carried out. */
+  final BlockingQueue<String> reversals = new LinkedBlockingQueue<>();
+
   private final Map<String, Stored> byKey = new HashMap<>();
   private final Set<String> lookedUp = new HashSet<>();
   private final HttpServer server;
@@ -69,6 +75,19 @@ final class MockProviders implements AutoCloseable {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::handle);
     server.start();
+  }
+
+  /** Stands in for the node at {@code path}, since its address is not known until it runs. */
+  void forward(String path, Function<String, JsonNode> node) {
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            byte[] json = Json.write(node.apply(exchange.getRequestURI().getPath()));
+            exchange.sendResponseHeaders(200, json.length);
+            exchange.getResponseBody().write(json);
+          }
+        });
   }
 
   URI uri() {
@@ -207,8 +226,10 @@ final class MockProviders implements AutoCloseable {
         new Answer(422, Map.of("status", 422, "errorCode", "704")),
         () -> {
           if (path.endsWith("/reversals")) {
-            return moved(
-                "-" + path.split("/", -1)[3], new Answer(201, Map.of("status", "received")));
+            String payment = path.split("/", -1)[3];
+            reversals.add(payment);
+            return () ->
+                new Answer(201, Map.of("status", "received", "pspReference", "r" + payment));
           }
           assertThat(path).isEqualTo("/v71/payments");
           assertThat(request.at("/amount/value").asLong()).isEqualTo(1500);

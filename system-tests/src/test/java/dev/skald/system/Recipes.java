@@ -1,5 +1,6 @@
 package dev.skald.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
@@ -12,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -49,10 +51,14 @@ public final class Recipes {
   }
 
   private void run() throws Exception {
+    providers.forward("/v1/objects/reversal/", this::read);
     for (String provider : PREFIXES.keySet()) {
       sell(provider, "PLAIN", "completed", "+");
       sell(provider, "LOST", "completed", "+");
       sell(provider, "DECLINED", "compensated");
+      if (provider.equals("adyen")) {
+        endReversal("LOSTUNDONE", true);
+      }
       sell(provider, "LOSTUNDONE", "compensated", "+", "-");
     }
     sell("stripe", "LOSTDECLINED", "compensated");
@@ -64,6 +70,7 @@ public final class Recipes {
     sell("paypal", "GONE", "compensated");
     sell("stripe", "PENDINGUNDONE", "compensated", "+", "-");
     stripeCompletesAChargeAfterItsStored500();
+    aFailedReversalWaitsForAnOperator();
     assertThat(providers.ledger).containsExactlyElementsOf(expected);
     sellTwoUnits("TWO", "completed", "+%s", "+%s2");
     sellTwoUnits("LOSTTWOUNDONE", "compensated", "+%s", "+%s2", "-%s", "-%s2");
@@ -110,6 +117,64 @@ public final class Recipes {
     providers.ledger.add("+pi_BROKENUNDONE");
     ask("POST", "admin/resolve/" + call, "{\"applied\": true, \"result\": \"pi_BROKENUNDONE\"}", 0);
     sell("stripe", "BROKENUNDONE", "compensated", "+", "-");
+  }
+
+  /** Starts a sale that is undone, and has Adyen tell how its reversal has ended. */
+  private void endReversal(String order, boolean success) throws Exception {
+    ask("PUT", "sagas/adyen/" + order, "{}", 0);
+    String payment = providers.reversals.take();
+    assertThat(ask("PUT", "sagas/adyen/" + order, "{}", 1).path("status").asString())
+        .isEqualTo("compensating");
+    if (success) {
+      providers.ledger.add("-" + payment);
+    }
+    String notice =
+        """
+        {"live": "false", "notificationItems": [{"NotificationRequestItem": {
+          "eventCode": "CANCEL_OR_REFUND", "pspReference": "r%s", "success": "%s",
+          "eventDate": "2026-01-01T01:00:00+01:00"}}]}"""
+            .formatted(payment, success);
+    assertThat(postNotice("adyen:wrong", notice)).isEqualTo(401);
+    assertThat(postNotice("adyen:secret", notice)).isEqualTo(200);
+  }
+
+  private int postNotice(String login, String notice) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(node.resolve("/v1/webhooks/adyen"))
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
+            .POST(HttpRequest.BodyPublishers.ofString(notice))
+            .build();
+    return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
+  private void aFailedReversalWaitsForAnOperator() throws Exception {
+    String saga = "adyen/KEPTUNDONE";
+    endReversal("KEPTUNDONE", false);
+    JsonNode stalled;
+    do {
+      Thread.sleep(50);
+      stalled = ask("GET", "admin/calls/" + saga, "", 0).path("stalled");
+    } while (!stalled.toString().contains("KEPTUNDONE has failed"));
+    assertThat(read("/v1/sagas/" + saga).path("status").asString()).isEqualTo("compensating");
+
+    providers.ledger.add("-psp_KEPTUNDONE");
+    String call = saga + "/" + stalled.at("/0/call").asString();
+    assertThat(
+            ask("POST", "admin/resolve/" + call, "{\"applied\": true}", 0)
+                .path("detail")
+                .asString(""))
+        .isEmpty();
+    sell("adyen", "KEPTUNDONE", "compensated", "+", "-");
+  }
+
+  private JsonNode read(String path) {
+    try {
+      return ask("GET", path.substring("/v1/".length()), "", 0);
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private String endOf(String provider, String order) throws Exception {
