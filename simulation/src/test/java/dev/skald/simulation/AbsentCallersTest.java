@@ -81,6 +81,17 @@ class AbsentCallersTest {
   }
 
   @Test
+  void butNotThatOfAnActionWhichHasEnded() {
+    shop.serve(request -> shop.answerAfter(10, 200));
+    IntStream.range(0, 40).forEach(job -> shop.submit("earlier" + job, Kind.ENGRAVE));
+    shop.time.runFor(5000);
+
+    fillLimit(server(), Kind.PRINT).pause();
+
+    assertThat(requestsAfter(26)).isGreaterThan(LIMIT);
+  }
+
+  @Test
   void aNodeThatWakesStillHasItsCalls() {
     Node caller = fillLimit((server() + 1) % 4, Kind.PRINT);
     caller.pause();

@@ -10,8 +10,10 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -34,6 +36,9 @@ final class Permits {
   /** The permit that {@link #any} has set aside, since other loops take from the lease too. */
   private long next = Lease.NONE;
 
+  /** The attempts whose time-outs the lease has been told. */
+  private final Set<InFlightCall> timed = new HashSet<>();
+
   Permits(Context context, String service) {
     this.context = context;
     loop = context.loop;
@@ -55,6 +60,7 @@ final class Permits {
   void use(InFlightCall flight) {
     if (context.rows.format() >= PermitReport.TIMEOUT_FORMAT) {
       lease.mayStayOpen(flight.timeout());
+      timed.add(flight);
     }
     marked.put(flight, next);
     next = Lease.NONE;
@@ -65,6 +71,7 @@ final class Permits {
     Long permit = marked.remove(flight);
     long now = loop.millis();
     if (permit == null || !lease.depart(permit, now)) {
+      release(flight);
       return false;
     }
     Call call = flight.call();
@@ -81,6 +88,9 @@ final class Permits {
   }
 
   private void release(InFlightCall flight) {
+    if (timed.remove(flight)) {
+      lease.closed(flight.timeout());
+    }
     Arrivals.Trip trip = departed.remove(flight);
     if (trip != null) {
       lease.end(trip, loop.millis());

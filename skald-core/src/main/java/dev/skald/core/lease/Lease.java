@@ -6,6 +6,8 @@ import dev.skald.core.routing.Leaders;
 import dev.skald.model.catalog.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * One node's permits to call one limited service, which all its shards share. They are good until
@@ -64,8 +66,8 @@ public final class Lease {
   private long ended;
   private boolean departedSinceReport;
 
-  /** The longest time-out that an attempt has had, or 0 if none had more than the service's. */
-  private long timeoutMillis;
+  /** How many open attempts have each time-out that is longer than the service's. */
+  private final NavigableMap<Long, Integer> longTimeouts = new TreeMap<>();
 
   Lease(Service<?> service, long run, ServerLink server, long now) {
     this.service = service;
@@ -141,8 +143,17 @@ public final class Lease {
   /** Should this node fall silent, an attempt of it may stay open for so long. */
   public synchronized void mayStayOpen(long millis) {
     if (millis > service.retry().timeout().toMillis()) {
-      timeoutMillis = Math.max(timeoutMillis, millis);
+      longTimeouts.merge(millis, 1, Integer::sum);
     }
+  }
+
+  /** Takes back one {@link #mayStayOpen}. */
+  public synchronized void closed(long millis) {
+    longTimeouts.computeIfPresent(millis, (same, open) -> open == 1 ? null : open - 1);
+  }
+
+  private long timeoutMillis() {
+    return longTimeouts.isEmpty() ? 0 : longTimeouts.lastKey();
   }
 
   public synchronized void end(Arrivals.Trip trip, long now) {
@@ -240,7 +251,7 @@ public final class Lease {
             line.wanted(),
             line.urgent(),
             enough - spare,
-            timeoutMillis);
+            timeoutMillis());
     departedSinceReport = false;
     evenAt = Math.clamp(evenAt, now, now + REPORTS_AHEAD * gapMillis()) + gapMillis();
     server.send(reported, loop, shard);
@@ -263,7 +274,7 @@ public final class Lease {
   private boolean isDue(long now, int enough) {
     long sinceLast = now - reported.sentAt();
     // A node that leads nothing may be about to stop, and what it keeps would count as in flight.
-    if (timeoutMillis > reported.timeoutMillis()
+    if (timeoutMillis() > reported.timeoutMillis()
         || (claims.isEmpty() && (spare > 0 || ended > reported.ended()))) {
       return true;
     }
