@@ -534,7 +534,9 @@ final class Planner {
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
     byte[] stored =
-        callback != null ? callback.resultCodec().toStore(value) : catalog.storeUndeclared(value);
+        callback != null
+            ? CallbackResults.store(catalog, callback.resultCodec(), value)
+            : catalog.storeUndeclared(value);
     boolean onlyShown = callback == null && stored.length > Request.MAX_BODY;
     return Stored.shownAs(
         onlyShown ? Bytes.EMPTY : checkSize("the saga's result", stored),
