@@ -343,6 +343,11 @@ public record Schema(
             "It lacks a stored field of %s at %s, so turns that change such a value would wait. Keep the field, or add a migration.",
             what,
             change.erased);
+        add(
+            reasons,
+            "It lacks a stored field of %s at %s, which may be all that tells a set's members or a map's keys apart. Keep the field, or add a migration.",
+            what,
+            change.distinguishing);
       }
       add(
           reasons,

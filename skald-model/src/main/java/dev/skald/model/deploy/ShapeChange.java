@@ -40,8 +40,11 @@ final class ShapeChange {
   private static final Set<Kind> SINGLE =
       Set.of(Kind.BOOLEAN, Kind.WHOLE, Kind.NUMBER, Kind.TEXT, Kind.ENUM);
 
-  /** Two shapes are compared once, and again wherever the initial state has such a value. */
-  private record Visit(String written, String read, @Nullable String initialPath) {}
+  /**
+   * Two shapes are compared once, and again in a key or wherever the initial state has such a
+   * value.
+   */
+  private record Visit(String written, String read, @Nullable String initialPath, boolean inKey) {}
 
   /**
    * What the reader can't read at all: another type, a constant or a tag that it lacks, a rename.
@@ -52,6 +55,9 @@ final class ShapeChange {
   final SortedSet<String> unknown = new TreeSet<>();
 
   final SortedSet<String> erased = new TreeSet<>();
+
+  /** The lacked fields that may be all that tells a set's members, or a map's keys, apart. */
+  final SortedSet<String> distinguishing = new TreeSet<>();
 
   /** The reader's added fields that nothing gives a value. */
   final SortedSet<String> unfilled = new TreeSet<>();
@@ -68,10 +74,11 @@ final class ShapeChange {
     readShapes = build.shapes();
     use = value.use();
     initial = value.initial().get(version);
-    written.forEach(id -> compare(id, value.versions().get(version).first(), ""));
+    written.forEach(id -> compare(id, value.versions().get(version).first(), "", false));
   }
 
-  private void compare(String writtenId, String readId, String path) {
+  /** {@code inKey} is whether the value is, or is part of, a set's member or a map's key. */
+  private void compare(String writtenId, String readId, String path, boolean inKey) {
     if (writtenId.equals(readId)) {
       return;
     }
@@ -82,7 +89,7 @@ final class ShapeChange {
         || (readsAny(read) && written.kind() != Kind.MAYBE)) {
       return;
     } else if (read.kind() == Kind.MAYBE) {
-      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path);
+      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path, inKey);
     } else if (!fits(written, read)
         || mayBeNull(written, read)
         || keysChangeForm(written, read)
@@ -93,16 +100,17 @@ final class ShapeChange {
     } else if (!written.parts().isEmpty() || read.isRecord()) {
       boolean inInitial =
           initial.stream().anyMatch(record -> (record + "/").startsWith(path + "/"));
-      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null))) {
-        compareParts(written, read, path);
+      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null, inKey))) {
+        compareParts(written, read, path, inKey);
       }
     }
   }
 
-  private void compareParts(Shape written, Shape read, String path) {
+  private void compareParts(Shape written, Shape read, String path, boolean inKey) {
     List<String> lacked = lacked(written.parts().keySet(), read.parts().keySet());
     if (read.isRecord()) {
-      compareFields(lacked, lacked(read.parts().keySet(), written.parts().keySet()), read, path);
+      compareFields(
+          lacked, lacked(read.parts().keySet(), written.parts().keySet()), read, path, inKey);
     } else {
       lacked.forEach(tag -> unreadable.add(path + "/" + tag));
     }
@@ -112,12 +120,15 @@ final class ShapeChange {
             (name, part) -> {
               String reader = read.parts().get(name);
               if (reader != null) {
-                compare(part, reader, path + "/" + name);
+                boolean isKey =
+                    read.kind() == Kind.SET || (read.kind() == Kind.MAP && name.equals(Shape.KEY));
+                compare(part, reader, path + "/" + name, inKey || isKey);
               }
             });
   }
 
-  private void compareFields(List<String> lacked, List<String> added, Shape read, String path) {
+  private void compareFields(
+      List<String> lacked, List<String> added, Shape read, String path, boolean inKey) {
     boolean rewritten = use == Use.STATE || use == Use.ENTRY;
     boolean kept = (use == Use.STATE && path.isEmpty()) || read.kind() == Kind.OPEN_RECORD;
     for (String field : lacked) {
@@ -126,6 +137,8 @@ final class ShapeChange {
         unreadable.add(path + "/" + field); // That is what a rename looks like.
       } else if (!kept && rewritten) {
         erased.add(path + "/" + field);
+      } else if (!kept && inKey) {
+        distinguishing.add(path + "/" + field);
       }
     }
     for (String field : added) {

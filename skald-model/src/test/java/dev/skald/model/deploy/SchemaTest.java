@@ -124,6 +124,32 @@ class SchemaTest {
     assertThat(refusal(WALLET, new Longer(0, List.of(), 0), WALLET)).isEmpty();
   }
 
+  private static Schema inputOf(Class<?> container, Class<?> line) {
+    JavaType type = Json.mapper().getTypeFactory().constructParametricType(container, line);
+    Schema schema = Schema.empty();
+    ValueCodec codec = new ValueCodec(ValueTypes.PLAIN, type, Role.MESSAGE, null, List.of());
+    schema.add("the input", Schema.Use.MESSAGE, Codec.of(codec));
+    return schema;
+  }
+
+  @Test
+  void aMessageMayNotLoseAFieldThatTellsMembersOrKeysApart() {
+    record Street(String zip, Optional<String> street) {}
+    record Open(String zip, Unknown rest) {}
+    record Cart<T>(List<T> all, Set<List<T>> deep, Map<T, T> map, Set<T> set) {}
+    Schema written = inputOf(Cart.class, Street.class);
+
+    assertThat(refusal(written, inputOf(Cart.class, Zip.class)))
+        .contains("/deep/*/*/street")
+        .doesNotContain("/all", "/map/*");
+    record Counts<T>(Map<T, Long> map) {}
+    assertThat(refusal(inputOf(Counts.class, Street.class), inputOf(Counts.class, Zip.class)))
+        .contains("/map/(key)/street");
+    assertThat(refusal(written, inputOf(Cart.class, Open.class))).isEmpty();
+    assertThat(refusal(inputOf(Cart.class, Zip.class), written)).isEmpty();
+    assertThat(refusal(inputOf(Set.class, Street.class), inputOf(List.class, Zip.class))).isEmpty();
+  }
+
   @Test
   void aRenameIsRefusedEvenIfItTakesSeveralDeploys() {
     record Both(long balance, List<Zip> addresses, long cents) {}
