@@ -29,7 +29,7 @@ final class ConnectJson {
   private final Predicate<List<String>> isNumber;
   private final List<String> path = new ArrayList<>();
 
-  /** A time stays Connect's number where the application declares one at its path. */
+  /** A time stays Connect's number at the paths that {@code isNumber} accepts. */
   ConnectJson(Predicate<List<String>> isNumber) {
     this.isNumber = isNumber;
   }

@@ -20,7 +20,8 @@ final class DeclaredFields {
   }
 
   /**
-   * Whether the application takes a number there.
+   * Whether a time there stays Connect's number. It does unless the field is known to take only
+   * text, so a gap in the description never changes a value that the application would have taken.
    *
    * @param handler empty for a saga's input
    * @param path fields' names and maps' keys, with any name for a list's item
@@ -31,22 +32,23 @@ final class DeclaredFields {
         handler.isEmpty()
             ? routes.path("/v1/sagas/" + type + "/{id}").path("put")
             : routes.path("/v1/objects/" + type + "/{key}/" + handler).path("post");
-    return isNumber(operation.at("/requestBody/content/application~1json/schema"), path);
+    return !isText(operation.at("/requestBody/content/application~1json/schema"), path);
   }
 
-  private boolean isNumber(JsonNode schema, List<String> path) {
+  private boolean isText(JsonNode schema, List<String> path) {
     if (schema.has("$ref")) {
-      return isNumber(description().at(schema.path("$ref").asString().substring(1)), path);
+      return isText(description().at(schema.path("$ref").asString().substring(1)), path);
     } else if (schema.has("anyOf")) {
-      return schema.path("anyOf").valueStream().anyMatch(choice -> isNumber(choice, path));
+      return schema.path("anyOf").valueStream().anyMatch(choice -> isText(choice, path));
     } else if (path.isEmpty()) {
-      return List.of("integer", "number").contains(schema.path("type").asString(""));
+      return schema.path("type").asString("").equals("string");
     }
+    JsonNode fields = schema.path(schema.has("properties") ? "properties" : "x-fields");
     JsonNode inner =
-        schema.has("properties")
-            ? schema.path("properties").path(path.getFirst())
+        fields.isObject()
+            ? fields.path(path.getFirst())
             : schema.path(schema.has("items") ? "items" : "additionalProperties");
-    return isNumber(inner, path.subList(1, path.size()));
+    return isText(inner, path.subList(1, path.size()));
   }
 
   private JsonNode description() {

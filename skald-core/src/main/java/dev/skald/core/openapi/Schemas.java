@@ -1,9 +1,15 @@
 package dev.skald.core.openapi;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
+import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -18,12 +24,14 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,6 +42,17 @@ final class Schemas {
   private static final Set<Class<?>> FLOATING =
       Set.of(double.class, Double.class, float.class, Float.class);
   private static final Map<Class<?>, ObjectNode> SCALARS = new HashMap<>();
+
+  /** The annotations that leave each field's value to be read as its type is. */
+  private static final Set<Class<?>> KEEP_VALUES =
+      Set.of(
+          JsonAlias.class,
+          JsonIgnore.class,
+          JsonIgnoreProperties.class,
+          JsonInclude.class,
+          JsonNaming.class,
+          JsonProperty.class,
+          JsonPropertyOrder.class);
 
   static {
     scalar("boolean", "", boolean.class, Boolean.class);
@@ -61,6 +80,9 @@ final class Schemas {
 
   private final ObjectNode components;
   private final Map<JavaType, String> names = new HashMap<>();
+
+  /** The records whose fields are being listed, since one may contain itself. */
+  private final Set<Class<?>> listing = new HashSet<>();
 
   private final boolean ofAnswers;
 
@@ -114,7 +136,31 @@ final class Schemas {
     } else if (raw.isRecord() && !hasOwnFormat(raw)) {
       return reference(type);
     }
-    return object().put("description", "A " + raw.getSimpleName() + ", in its own JSON form");
+    ObjectNode any =
+        object().put("description", "A " + raw.getSimpleName() + ", in its own JSON form");
+    if (!ofAnswers && raw.isRecord() && keepsValues(raw) && listing.add(raw)) {
+      listFields(type, any.putObject("x-fields"));
+      listing.remove(raw);
+    }
+    return any;
+  }
+
+  /** Gives each field's schema under all its names, and doesn't say which must or may be sent. */
+  private void listFields(JavaType record, ObjectNode fields) {
+    for (RecordField field : RecordField.of(record)) {
+      ObjectNode value = of(field.type());
+      fields.set(field.name(), value);
+      field.aliasesIn(record.getRawClass()).forEach(alias -> fields.putIfAbsent(alias, value));
+    }
+  }
+
+  private static boolean keepsValues(Class<?> record) {
+    return jacksonAnnotations(
+            new Class<?>[] {record},
+            record.getInterfaces(),
+            record.getDeclaredMethods(),
+            record.getDeclaredConstructors())
+        .allMatch(annotation -> KEEP_VALUES.contains(annotation.annotationType()));
   }
 
   private ObjectNode reference(JavaType type) {
@@ -163,15 +209,19 @@ final class Schemas {
 
   /** Whether Jackson's annotations, on it or on an interface of it, do more than rename fields. */
   private static boolean hasOwnFormat(Class<?> type) {
-    return Stream.<AnnotatedElement[]>of(
+    return jacksonAnnotations(
             new Class<?>[] {type}, type.getInterfaces(), type.getDeclaredMethods())
-        .flatMap(Arrays::stream)
-        .flatMap(element -> Arrays.stream(element.getDeclaredAnnotations()))
-        .filter(
+        .anyMatch(
             annotation ->
                 !(annotation instanceof JsonProperty name)
-                    || name.access() == JsonProperty.Access.WRITE_ONLY)
-        .anyMatch(a -> a.annotationType().isAnnotationPresent(JacksonAnnotation.class));
+                    || name.access() == JsonProperty.Access.WRITE_ONLY);
+  }
+
+  private static Stream<Annotation> jacksonAnnotations(AnnotatedElement[]... elements) {
+    return Arrays.stream(elements)
+        .flatMap(Arrays::stream)
+        .flatMap(element -> Arrays.stream(element.getDeclaredAnnotations()))
+        .filter(a -> a.annotationType().isAnnotationPresent(JacksonAnnotation.class));
   }
 
   private static ObjectNode orNull(ObjectNode schema) {

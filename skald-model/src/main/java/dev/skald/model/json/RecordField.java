@@ -1,5 +1,6 @@
 package dev.skald.model.json;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.Added;
 import dev.skald.api.Unknown;
@@ -87,6 +88,16 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
   /** Each component's name in JSON, by its name in Java. */
   static Map<String, String> jsonNames(Class<?> record) {
     return JSON_NAMES.get(record);
+  }
+
+  /** The other names by which a client may send it. */
+  public List<String> aliasesIn(Class<?> record) {
+    return Stream.of(record.getRecordComponents())
+        .filter(component -> name.equals(jsonNames(record).get(component.getName())))
+        .flatMap(
+            component -> Stream.ofNullable(component.getAccessor().getAnnotation(JsonAlias.class)))
+        .flatMap(aliases -> Stream.of(aliases.value()))
+        .toList();
   }
 
   /** Whether a client may leave it out. */
