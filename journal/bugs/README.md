@@ -104,6 +104,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A finding from before a hand-over was recorded after it](stale-finding-passes-hand-over.md)
 - [A callback heard twice that its call's outcome was unknown](unknown-callback-runs-twice.md)
 - [An upgrade took away an action's undo](upgrade-accepts-action-without-undo.md)
+- [Adyen's recipe took an accepted reversal for done](adyen-reversal-counts-as-undone.md)
+- [A refused call got no new key while it was being repeated](new-key-refused-during-attempt.md)
 
 ## Limits and pacing
 
@@ -124,6 +126,12 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A new leader could repeat a call before its `Retry-After`](new-leader-cuts-retry-after-short.md)
 - [A new cluster refused sound purchases in its first seconds](cold-start-refuses-sound-purchases.md)
 - [A sound burst waited for seconds, long after a fault](hand-over-begins-recovery-again.md)
+- [A drained node's calls passed the limit in flight](drain-passes-limit-in-flight.md)
+- [A call that had ended kept a dead node's permits withheld](ended-call-prolongs-dead-permits.md)
+- [Requests that were held up passed the declared rate, again](held-up-requests-pass-rate.md)
+- [Occurrences that fell in an outage fired as one](missed-occurrences-fire-separately.md)
+- [A paused node's calls passed the limit in flight](paused-node-passes-limit.md)
+- [Quiet shards rushed the provider after an outage](small-shards-rush-provider.md)
 
 ## Values
 
@@ -160,6 +168,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A component with `@JsonIgnore` was acknowledged and lost](ignored-component-is-lost.md)
 - [A value of 0.1.0 with a tag beside its field could not be read](old-external-tag-is-unreadable.md)
 - [A quarantined object was shown in its stored form](quarantine-shows-stored-values.md)
+- [Data in an ignored component passed for a derived value](copied-ignored-component-is-lost.md)
+- [The OpenAPI description lacked a method's property](description-lacks-derived-property.md)
+- [A record as a map's key was misread, or lost](key-with-creator-is-misread.md)
+- [A large result showed its hidden fields](large-result-shows-hidden-fields.md)
+- [A masked key stalled a paid saga](masked-key-stalls-paid-saga.md)
 
 ## Migrations and added fields
 
@@ -206,6 +219,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An added field lost a kept result](added-field-loses-kept-result.md)
 - [A kept result skipped its migration](repeat-gives-unmigrated-result.md)
 - [An upgrade made an optional field a required one](upgrade-accepts-dropped-optional.md)
+- [A kept result of unknown version skipped its migration](kept-result-of-unknown-version.md)
+- [A kept result's migration lost a hidden field](migration-loses-hidden-field.md)
+- [A result from 0.4.0 still skipped its migration](old-result-skips-migration.md)
 
 ## Sagas and deploys
 
@@ -261,6 +277,16 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An upgrade and a tree of sagas waited for each other](upgrade-and-tree-wait-for-each-other.md)
 - [An upgrade waited for work that it never stopped](upgrade-never-drains-replaced-step.md)
 - [A final stage of over 4 MiB never ended](wide-final-stage-never-ends.md)
+- [`bulk resolve` refused the rows of `stalled --json`](bulk-resolve-refuses-listed-rows.md)
+- [`upgrade` let a step gain a result that a decided saga lacked](decided-saga-gets-made-up-result.md)
+- [An undo's deletion erased what an earlier undo gave back](deleting-undo-erases-what-is-given-back.md)
+- [An early signal went unused, and nobody heard of it](early-signal-goes-unlisted.md)
+- [A saga timed out while an outdated node could not read its call](outdated-node-times-out-call.md)
+- [An undo whose deletion was overruled had no effect](overruled-deletion-skips-undo.md)
+- [Retiring a type that was placed by prefix hid its sagas](retired-prefix-hides-running-saga.md)
+- [`upgrade` retired the plan that a kept signal names](retired-version-blocks-signals.md)
+- [`upgrade` accepted a body for a signal that had none](upgrade-gives-bare-signal-a-body.md)
+- [`upgrade` did not see a wide stage's queued pages](upgrade-misses-queued-final-pages.md)
 
 ## Schedules and time
 
@@ -279,6 +305,12 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Restarting the node with the slow clock dropped every occurrence since another node died](restart-with-set-clock-drops-occurrences.md)
 - [With a slow clock and a node down, no failed call was repeated](slow-clock-stops-retries.md)
 - [A leader that had been suspended could commit a time from the past](suspended-leader-commits-past-time.md)
+- [Catching up with a slow handler got clients refused](catching-up-refuses-calls.md)
+- [A cron that was set again fired its new event for an earlier time](cron-set-again-changes-late-bill.md)
+- [A later schedule overtook its object's late occurrences](ending-overtakes-late-bills.md)
+- [A cron with a random range lost its late occurrence when set again](random-cron-drops-late-bill.md)
+- [One slow receiver delayed all of a shard's schedules and time-outs](slow-receiver-delays-schedules.md)
+- [A saga that began just after a suspension expired early](suspended-start-expires-early.md)
 
 ## Backups
 
@@ -311,6 +343,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A cluster that was founded again deleted its real backups](refounded-cluster-prunes-real-backups.md)
 - [`restore` misread two answers that HTTP allows](restore-misreads-lawful-bucket-answers.md)
 - [One stalled upload stopped all backups](stalled-upload-stops-all-backups.md)
+- [A backup in a folder showed the application's secrets](folder-backup-shows-secrets.md)
 
 ## Restores
 
@@ -368,6 +401,13 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A schedule set during a recovery halted every node](restored-schedule-halts-every-node.md)
 - [A route that changed after the backup charged repeats twice](route-change-then-restore-charges-twice.md)
 - [A deploy during a recovery charged repeats twice](upgrade-in-recovery-charges-twice.md)
+- [An abandoned history could come back](abandoned-history-returns.md)
+- [A shard stayed down after `assume-lost` had lost its split](lost-split-keeps-shard-down.md)
+- [A replaced group served again after `assume-lost`, and lost what it acknowledged](replaced-group-serves-again.md)
+- [A restore billed each period again, if an interval had been set anew](restore-bills-replaced-schedule.md)
+- [A restore could take other code for the backup's](restore-mistakes-the-code.md)
+- [After a restore with newer code, `upgrade` refused sound builds](restore-with-new-code-bars-upgrades.md)
+- [After a restore, a final step with a fallback hung its event loop](restored-final-step-hangs-loop.md)
 
 ## Repeats and order
 
@@ -425,6 +465,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Records as keys were written one way and read another](map-keys-are-misread.md)
 - [A map keyed by records could be stored but not read](record-keyed-map-is-unreadable.md)
 - [Another process's payment was said to have had no effect](reused-key-reported-as-no-effect.md)
+- [The Java client read a hidden number as zero](client-reads-hidden-number-as-zero.md)
+- [The Java client held back the repeat that it was waiting for](held-back-repeat-is-overtaken.md)
+- [The Java client dropped a shown field, and zeroed a hidden one](java-client-drops-shown-field.md)
+- [The Java client let calls pass one that was to be repeated](java-client-passes-failed-call.md)
 
 ## Other clients and Kafka
 
@@ -444,6 +488,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The sink made dead letters of times that it used to deliver](sink-refuses-times-it-took.md)
 - [The source wrote past a change that the broker refused](source-writes-past-refused-change.md)
 - [A tolerant sink with no dead-letter topic dropped records](tolerant-sink-drops-records.md)
+- [A sink's note was lost with its records](lost-note-hides-lost-records.md)
+- [The sink applied records again under a renamed handler](renamed-handler-repeats-records.md)
+- [A dead letter was applied once its handler was listed](unlisted-handler-dead-letter-is-applied.md)
+- [`callAll` gave unsent calls a 413, and a batch ignored `Skald-After`](unsent-half-gets-413.md)
 
 ## Webhooks
 
@@ -460,6 +508,14 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A fallback to the same handler and object got 409 for ever](webhook-fallback-meets-own-key.md)
 - [A payment went to the wallet, and its repeat completed the sale](webhook-repeat-applied-after-deploy.md)
 - [A webhook's message skipped its migration during an upgrade](webhook-skips-migration-in-upgrade.md)
+- [A mended delivery got the verdict of the one that it replaced](call-gets-verdict-of-signal.md)
+- [A second payment was taken for a repeat of the first](equal-signal-hides-second-payment.md)
+- [A payment that had been used and refunded was listed](fallback-try-lists-used-signal.md)
+- [An event was taken for a repeat of a former webhook's](former-route-swallows-event.md)
+- [An event whose fallback could not be sent had no id](guest-event-loses-its-id.md)
+- [A second payment got 410, and never its fallback](old-signal-bars-fallback.md)
+- [A webhook that was renamed in the roll from 0.4.0 paid twice](renamed-webhook-pays-twice-in-roll.md)
+- [Stripe's webhook recipe credited money that had not come](stripe-recipe-credits-wrong-amount.md)
 
 ## Listings and the feed
 
@@ -477,6 +533,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Renaming a constant in Java emptied its index](renamed-constant-empties-index.md)
 - [Retiring a plan took its sagas out of an index](retired-plan-empties-saga-index.md)
 - [An upgrade took an index of sagas away](upgrade-takes-saga-index-away.md)
+- [An ended saga kept the terms of a faulty migration](retired-saga-keeps-wrong-terms.md)
 
 ## Tokens and certificates
 
@@ -499,6 +556,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Nothing said that the certificate for clients had ended](expired-https-certificate-goes-unseen.md)
 - [A renewal that was killed left a key and a certificate that did not match](killed-renew-cuts-node-off.md)
 - [A node started with the key of another certificate](mismatched-key-passes-start-up.md)
+- [A PKCS#8 key with a traditional label stopped a start](mislabelled-key-stops-start.md)
 
 ## Erasure
 
@@ -514,6 +572,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A purge missed the copies that splits had made of an ended saga](purge-misses-ended-saga-after-split.md)
 - [After a restart, relocated entries were reported as erased](restart-forgets-relocation.md)
 - [Data that had been set aside was reported as erased](set-aside-data-reported-erased.md)
+- [Erasing a refused message cut its sender's key](erasure-cuts-senders-key.md)
+- [The metric of erasure ignored queued removals](erasure-ignores-queued-removals.md)
 
 ## Halts and memory
 
@@ -617,6 +677,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Folders that were put back halted each leader of the directory](put-back-copy-halts-nodes.md)
 - [Adding a node put all three copies in one zone](three-copies-in-one-zone.md)
 - [Two waits that are the price of surviving an old disk](two-sound-replicas-wait.md)
+- [Pre-votes that crossed split the vote](crossed-pre-votes-split-vote.md)
+- [A drain made every node fail `/health`](drain-fails-all-health.md)
+- [A leader was safe to stop though its followers could not reach each other](guard-misses-cut-between-followers.md)
+- [A node that was cut from its own trio found no relay](no-relay-outside-own-trio.md)
 
 ## Commands and the console
 
@@ -646,6 +710,12 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A failover counted some outcomes twice](failover-counts-outcomes-twice.md)
 - [`--resume` finished the upgrade that was being rolled back](resume-deploys-abandoned-build.md)
 - [A resumed export forgot what it could not read](resumed-export-hides-unreadable-objects.md)
+- [An added node lacked some of the first one's settings](added-node-lacks-settings.md)
+- [The manual contradicted itself](manual-contradicts-itself.md)
+- [A refused `pause` took effect](refused-pause-takes-effect.md)
+- [A refused `add-node` blocked the next](refused-zone-blocks-add-node.md)
+- [`restart` stopped a node whose peers could not reach each other](restart-misses-cut-between-followers.md)
+- [A slow node stopped `restart` and `upgrade`](slow-node-stops-restart.md)
 
 ## The test kit and the simulation
 
