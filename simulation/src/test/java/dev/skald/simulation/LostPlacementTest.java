@@ -2,11 +2,14 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.channel.Lane;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Relay;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Splits and moves that a shard loses with a node, and that other nodes remember. */
 class LostPlacementTest {
@@ -38,17 +42,7 @@ class LostPlacementTest {
           ShardSpec whole = shard(stage, shard);
           List<String> tapes = Stream.generate(() -> stage.keyOn(shard, "tape")).limit(16).toList();
           tapes.forEach(tape -> stage.append(tape, 1, 1));
-          stage.time.runFor(500);
-          Node lost = stage.cluster.node(whole.nodes().getFirst());
-          List<Node> old = whole.nodes().stream().skip(1).map(stage.cluster::node).toList();
-          List<SimStorage.Image> disks = old.stream().map(node -> node.disk().copy()).toList();
-          for (int i = 0; i < halvings; i++) {
-            stage.cluster.topology().shards().stream()
-                .filter(part -> whole.holds(part.id()))
-                .forEach(part -> split(stage, part));
-          }
-          lost.crash();
-          putBack(old, disks);
+          Node lost = loseSplits(stage, whole, halvings, () -> {});
 
           stage.cluster.assumeLost(lost, stage.others(lost));
 
@@ -59,6 +53,48 @@ class LostPlacementTest {
           lost.start();
           stage.time.runFor(5000);
           stage.finish();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theUpperHalfOfARemadeSplitTakesEveryNewEvent(int halvings) {
+    Stage.play(
+        new Layout(6, 1, 6, SETTINGS),
+        stage -> {
+          stage.world.awaitHealth();
+          ShardSpec whole = shard(stage, 3);
+          assertThat(shard(stage, 0).nodes()).doesNotContainAnyElementsOf(whole.nodes());
+          String sender = stage.keyOn(0, "relay");
+          String low = relayIn(stage, whole.lowerHalf().lowerHalf());
+          List<String> higher =
+              List.of(
+                  relayIn(stage, whole.lowerHalf().upperHalf()), relayIn(stage, whole.upperHalf()));
+          Node lost = loseSplits(stage, whole, halvings, () -> emit(stage, sender, low, 10));
+
+          stage.cluster.assumeLost(lost, stage.others(lost));
+          Network.Trap waiting = stage.trap(0, 3, Lane.EVENTS);
+          emit(stage, sender, low, 1);
+          stage.await(() -> !waiting.caught().isEmpty());
+          Network.Frame parcel = waiting.caught().getLast();
+          waiting.open();
+
+          for (int i = 0; i < 600; i++) { // One of these repeats comes before each split.
+            for (int node : whole.nodes()) {
+              stage.network.deliver(
+                  new Network.Frame(parcel.from(), node, parcel.kind(), parcel.bytes()));
+            }
+            stage.time.runFor(5);
+          }
+
+          higher.forEach(relay -> emit(stage, sender, relay, 3));
+          stage.time.runFor(10_000);
+          for (String relay : higher) {
+            Relay state = stage.client.state("relay", relay, Relay.class);
+            assertThat(state.heard()).containsEntry(sender, 3);
+            assertThat(state.wrong()).isEmpty();
+          }
+          stage.await(() -> !stage.stalled().contains("has not ended"));
         });
   }
 
@@ -98,6 +134,37 @@ class LostPlacementTest {
           move(stage, List.of(4, 1, 3));
           assertThat(stage.marks("t")).containsExactly(1, 3);
         });
+  }
+
+  /** Gives the replica that dies. The other two start with disks from before the splits. */
+  private static Node loseSplits(Stage stage, ShardSpec whole, int halvings, Runnable doomed) {
+    stage.time.runFor(500);
+    Node lost = stage.cluster.node(whole.nodes().getFirst());
+    List<Node> old = whole.nodes().stream().skip(1).map(stage.cluster::node).toList();
+    List<SimStorage.Image> disks = old.stream().map(node -> node.disk().copy()).toList();
+    for (int i = 0; i < halvings; i++) {
+      stage.cluster.topology().shards().stream()
+          .filter(part -> whole.holds(part.id()))
+          .forEach(part -> split(stage, part));
+    }
+    doomed.run();
+    stage.time.runFor(1000);
+    lost.crash();
+    putBack(old, disks);
+    return lost;
+  }
+
+  private static String relayIn(Stage stage, ShardSpec range) {
+    return Stream.generate(() -> stage.client.newName("relay"))
+        .filter(key -> range.holds(new Address("relay", key).hash()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void emit(Stage stage, String from, String to, int parcels) {
+    for (int i = 0; i < parcels; i++) {
+      stage.call("relay", from, new Relay.Emit(to, 1, Flaw.NONE, 0));
+    }
   }
 
   /** Node 3 takes the place of 2. Then 0 dies, and 1 and 2 start with disks from before that. */

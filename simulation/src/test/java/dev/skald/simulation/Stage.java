@@ -13,7 +13,7 @@ import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Lab;
@@ -123,11 +123,14 @@ final class Stage {
   /** Catches one channel's parcels. */
   Network.Trap trap(int fromShard, int toShard, Lane lane) {
     return network.trap(
-        frame ->
-            frame.kind() == Frames.Kind.PARCEL
-                && frame.target() == id(toShard)
-                && Bytes.getInt(frame.bytes(), 5) == id(fromShard)
-                && frame.bytes()[9] == lane.ordinal());
+        frame -> {
+          Input in = Frames.open(frame.bytes());
+          in.skip(1);
+          return frame.kind() == Frames.Kind.PARCEL
+              && in.i32() == id(toShard)
+              && in.i32() == id(fromShard)
+              && in.u8() == lane.ordinal();
+        });
   }
 
   void blackout() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -159,6 +160,7 @@ public final class Inbox {
   private Consumer<List<Envelope>> warmer = messages -> {};
   private BiConsumer<String, RuntimeException> blocked = (channel, cause) -> {};
   private Consumer<String> unblocked = channel -> {};
+  private BooleanSupplier awaitsSplit = () -> false;
   private final BatchContext context;
   private final ObjIntConsumer<Receipt> receipts;
   private final Marks marks;
@@ -292,7 +294,7 @@ public final class Inbox {
       Restarts restarts,
       Predecessor first,
       Input frame) {
-    if (!align(source, confirmed, restarts)) {
+    if (awaitsSplit.getAsBoolean() || !align(source, confirmed, restarts)) {
       return;
     }
     Queue queue = queues[source.lane.ordinal()];
@@ -333,6 +335,14 @@ public final class Inbox {
       }
       owe(source, 1); // Its sender is repeating itself, or should be.
     }
+  }
+
+  /**
+   * Drops all parcels while the shard has yet to make a lost split again. Senders may have numbered
+   * each half's parcels apart, and both halves will start with the marks of the whole.
+   */
+  public void closeWhile(BooleanSupplier awaitsSplit) {
+    this.awaitsSplit = awaitsSplit;
   }
 
   /** Tells which replies are for a saga that has a row. The others wait for no read. */

@@ -15,6 +15,7 @@ import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.metrics.Workload;
 import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.reconfiguration.LostChanges;
 import dev.skald.core.request.Request;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.saga.SagaEngine;
@@ -81,6 +82,7 @@ public final class Leader {
     journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), context.env::topology);
     inbox = new Inbox(context, outbox::receive);
+    inbox.closeWhile(new LostChanges(context)::includeSplit);
     calls = new Calls(context);
     RefusedMessages refused = new RefusedMessages(context);
     Postings postings = new Postings(context, outbox);

@@ -14,7 +14,7 @@ import dev.skald.core.state.Placement;
 public final class LostChanges {
   private final Context context;
 
-  LostChanges(Context context) {
+  public LostChanges(Context context) {
     this.context = context;
   }
 
@@ -44,7 +44,7 @@ public final class LostChanges {
     return context.env.topology().shardOf(hash);
   }
 
-  boolean includeSplit() {
+  public boolean includeSplit() {
     return context.lineage.era() > 0 && inMap(context.shard.id()).end() < context.shard.end();
   }
 
