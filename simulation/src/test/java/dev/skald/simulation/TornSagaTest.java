@@ -6,6 +6,7 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
@@ -13,6 +14,8 @@ import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Sagas of which the first shard loses its side, while the third keeps its own. */
@@ -127,6 +130,36 @@ class TornSagaTest {
 
           assertThat(stage.status(Trip.DIRECT, id)).isEqualTo("running");
           assertThat(entriesOf(stage, id)).isNotEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSagaWhoseEndingIsLostIsListed(boolean cancelled) {
+    Stage.play(
+        LAYOUT,
+        stage -> {
+          String type = Trip.APPROVED.name();
+          String id = stage.keyOn(0, type);
+          String account = stage.keyOn(2, "account");
+          stage.world.awaitHealth();
+          stage.start(
+              Trip.APPROVED,
+              id,
+              Stage.trip(Trip.Leg.to(account), Trip.Leg.to(stage.keyOn(0, "account"))));
+          stage.time.runFor(1200);
+          stage.append(stage.keyOn(0, "tape"), 1, 1);
+
+          Request ending =
+              cancelled
+                  ? Request.cancel(type, id)
+                  : Request.signal(type, id, Trip.SIGNAL, Json.write(1));
+          lose(stage, () -> stage.client.askOk(ending));
+          stage.await(() -> !stage.stalled().contains("has not ended"));
+
+          assertThat(entriesOf(stage, id))
+              .extracting(entry -> entry.at("/body/with/0").asString())
+              .contains("account/" + account);
         });
   }
 

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Searches a shard for its side of what another has {@linkplain LostWrites lost}. It first reports
  * the steps that its objects took from that shard's sagas. It then lists its own sagas that dealt
- * with that shard. A new leader begins an unfinished search again.
+ * with that shard. The shard that had the loss lists those that were under way, and had ever dealt
+ * with another. A new leader begins an unfinished search again.
  */
 final class LossSurveys {
   private static final int PAGE = 64;
@@ -103,7 +104,8 @@ final class LossSurveys {
       steps =
           new Dealings(
               context, journal, loss.since() - MARGIN_MILLIS, loss.until() + MARGIN_MILLIS);
-      entries = new Dealings(context, journal, loss.earliestDate(), loss.until());
+      // A saga that went back may have lost its ending, which touches its steps of any age.
+      entries = new Dealings(context, journal, isOwn() ? 0 : loss.earliestDate(), loss.until());
     }
 
     /** Whether this shard is, or was split from, the one that had the loss. */
@@ -152,7 +154,8 @@ final class LossSurveys {
     private void read(Address saga) {
       TornSagas torn = sagas.torn();
       if (place == null) {
-        place = isOwn() ? Head.NONE : torn.journalDuring(saga, loss);
+        place = torn.journalDuring(saga, loss);
+        others.addAll(torn.stepsInDoubt(saga, loss)); // A long wait outlasts their entries.
       } else if (place.number() > 0 && others.size() <= TornSagas.MOST_NAMED) {
         place = entries.visitEntry(place, this::note);
       } else {
@@ -166,7 +169,7 @@ final class LossSurveys {
     }
 
     private void note(Address other) {
-      if (loss.holds(other.hash())) {
+      if (loss.holds(other.hash()) != isOwn()) {
         others.add(other);
       }
     }

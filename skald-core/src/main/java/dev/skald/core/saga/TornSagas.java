@@ -79,11 +79,27 @@ public final class TornSagas {
   /** That saga's journal, if it ran at any time of the loss. */
   public Head journalDuring(Address address, Loss loss) {
     SagaRow saga = store.load(address);
-    return saga == null
-            || saga.startedAt > loss.until()
-            || (saga.ended() && saga.phaseAt < loss.earliestDate())
-        ? Head.NONE
-        : saga.journal;
+    return saga != null && ranDuring(saga, loss) ? saga.journal : Head.NONE;
+  }
+
+  private static boolean ranDuring(SagaRow saga, Loss loss) {
+    long firstLost = loss.holds(saga.address.hash()) ? loss.since() + 1 : loss.earliestDate();
+    return saga.startedAt <= loss.until() && (!saga.ended() || saga.phaseAt >= firstLost);
+  }
+
+  /**
+   * The other shards' objects on which a saga that went back has steps. It may have ended in the
+   * lost time, and so have undone those steps, or freed their keys.
+   */
+  public List<Address> stepsInDoubt(Address address, Loss loss) {
+    SagaRow saga = loss.holds(address.hash()) ? store.load(address) : null;
+    if (saga == null || !ranDuring(saga, loss)) {
+      return List.of();
+    }
+    return saga.branches.stream()
+        .filter(branch -> branch.kind == Branch.Kind.OBJECT && !loss.holds(branch.target.hash()))
+        .map(branch -> branch.target)
+        .toList();
   }
 
   /**
