@@ -1,13 +1,15 @@
-# A cron that was set again fired its new event for an earlier time
+# A cron that is set again loses its late bill
+
+**Open.** The bill is no longer made at the wrong price. It is dropped, as on 0.4.0.
 
 **Found by** an independent tester, in [our fix](missed-occurrences-fire-separately.md).
 
 **How it showed.** A bill that fell due at a price of 10 was made at 99.
 
-**Cause.** The fix kept the old occurrence, but gave it the new event.
+**Cause.** Setting a schedule replaces it, late occurrences and all. Our first fix kept the old occurrence, but gave it the new event.
 
-**Fix.** A cron that replaces a late cron is stored in the same row, as its successor, and takes over from the time at which it was set. A cancel drops both. This needs format 5, before which only an identical cron keeps its late occurrences.
+**What failed next.** We stored the new cron as a successor, which took over once the old one's late occurrences had fired with their own event. That [made a bill twice](late-cron-repeats-replaced-event.md), and [let a failing event block its replacement](failing-cron-blocks-its-replacement.md). Both fixes are undone, with their encoding.
 
-**What is left.** Once a row has 256 KiB of successors, a new one replaces the last.
+**Why there is no third.** The turn that replaces a cron sees a state without the late bill, and may settle that bill itself. Skald can't tell whether it did, so firing the old event afterwards can bill twice. The occurrence would have to fire before that turn, and a paused or failing handler would then block the very call that mends it.
 
-**Test.** `LateSchedulesTest`.
+**Tests.** `LateSchedulesTest.aLateOccurrenceOfACronKeepsTheEventThatItHadWhenDue` expects the bug. Any fix must also pass `aLateBillThatAClientPaysAndReplacesIsNotMadeAgain`.

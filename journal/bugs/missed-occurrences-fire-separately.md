@@ -12,6 +12,6 @@ We thought that catching up needed nothing new, which was wrong for [slow handle
 
 **Cost.** A long stop, or a restore of an old backup, is followed by one turn for each occurrence. Occurrences that were merged before the upgrade can't be made up, and a leader on 0.4.0 still merges.
 
-**A sibling.** Setting a cron again worked its first occurrence out from the present, and so dropped one that was late. With no lateness the same call changes nothing, so a cron now [keeps them](cron-set-again-changes-late-bill.md). An interval counts from when it is set, which programs use to put a firing off, so it is still replaced.
+**A sibling.** Setting a cron again works its first occurrence out from the present, and so drops one that is late. [Two fixes failed](cron-set-again-changes-late-bill.md), and it is open.
 
 **Tests.** `SchedulesTest`, `MendedClockTest` and `TimeInOutagesTest` count every occurrence, as do the checks `outage-merges-occurrences` and `missed-occurrences-fire-separately`. All but the third used to accept or demand merging. The simulation's `Alarm` now notes a skipped occurrence.

@@ -1,9 +1,13 @@
-# A cron with a random range lost its late occurrence when set again
+# A cron with a random range loses its late occurrence when set again
+
+**Open,** as on 0.4.0, and for any cron that is set again unchanged.
 
 **Found by** an independent tester: 11 of 21 bills were never made.
 
-**Cause.** Only an equal cron kept late occurrences, and the range was drawn again.
+**Cause.** Setting a schedule replaces it, late occurrences and all. We had exempted an equal cron, but the range was drawn again.
 
-**Fix.** [Any cron now keeps them](cron-set-again-changes-late-bill.md).
+**What failed.** Letting any cron keep them [made bills twice](cron-set-again-changes-late-bill.md), and we removed every exemption.
 
-**Test.** `SchedulesTest.soDoesOneThatAnotherCronReplaces`.
+**A lead.** Setting a cron with the same expression, zone and event could leave it as it is. That fires no event that the program has replaced. The row keeps only the drawn expression, so a random range needs more.
+
+**Test.** `SchedulesTest.aCronThatIsSetAgainKeepsItsLateOccurrences` expects the bug.

@@ -22,8 +22,8 @@ public interface Turn<S> extends View {
   void schedule(String name, Instant at, Event<S> event);
 
   /**
-   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name. If both
-   * are crons, the late occurrences of the old one still fire first, with their own event.
+   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name, and so
+   * drops its late occurrences.
    */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 

@@ -14,12 +14,15 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 
-/** Lateness changes neither the order nor the events of an object's occurrences. */
+/** Late occurrences keep their order, and none fires once its schedule has been replaced. */
 class LateSchedulesTest {
+  private static final Recurrence EACH_MINUTE = Recurrence.cron("* * * * *", ZoneOffset.UTC);
+
   record Plan(String bills, boolean failing) {
     @Exposed
     record Rent() implements Event<Plan> {
@@ -33,10 +36,10 @@ class LateSchedulesTest {
     }
 
     @Exposed
-    record Choose(String cron, String price, boolean failing) implements Event<Plan> {
+    record Choose(String price, boolean failing) implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
-        turn.schedule("often", Recurrence.cron(cron, ZoneOffset.UTC), new Bill(price));
+        turn.schedule("often", EACH_MINUTE, new Bill(price));
         return new Plan(plan.bills, failing);
       }
     }
@@ -51,10 +54,28 @@ class LateSchedulesTest {
       }
     }
 
+    @Exposed
+    record Instalment(int number) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("often", EACH_MINUTE, new Instalment(number + 1));
+        return new Plan(plan.bills + number, false);
+      }
+    }
+
+    @Exposed
+    record Pay(String price, String next) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("often", EACH_MINUTE, new Bill(next));
+        return new Plan(plan.bills + price, false);
+      }
+    }
+
     record Bill(String price) implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
-        if (plan.failing) {
+        if (plan.failing || price.isEmpty()) {
           throw new IllegalStateException("not yet");
         }
         return new Plan(plan.bills + price, false);
@@ -78,29 +99,58 @@ class LateSchedulesTest {
   }
 
   @Test
-  void eachLateOccurrenceOfACronKeepsTheEventThatItHadWhenDue() {
-    changeCronWhileLate();
-    send("choose", new Plan.Choose("* * * * *", "d", false));
-    stopFor(1000);
+  void aLateFiringThatReplacesItsCronIsNotRepeated() {
+    runToTenPastTheMinute();
+    send("instalment", new Plan.Instalment(1));
+    stopFor(120_000);
 
-    assertThat(billsAfter(120_000)).isEqualTo("aabdd");
+    assertThat(billsAfter(60_000)).startsWith("123");
   }
 
   @Test
-  void cancellingDropsThoseOfAReplacedCronToo() {
-    changeCronWhileLate();
+  void aLateBillThatAClientPaysAndReplacesIsNotMadeAgain() {
+    leaveOneLate("a");
+    send("pay", new Plan.Pay("a", "b"));
+
+    assertThat(billsAfter(120_000)).isEqualTo("abb");
+  }
+
+  @Test
+  void aCronWhoseEventFailsCanBeReplaced() {
+    leaveOneLate("");
+    send("choose", new Plan.Choose("b", false));
+
+    assertThat(billsAfter(120_000)).isEqualTo("bb");
+  }
+
+  @Test
+  void aLateOccurrenceOfACronKeepsTheEventThatItHadWhenDue() {
+    leaveOneLate("a");
+    send("choose", new Plan.Choose("b", false));
+
+    String bills = billsAfter(120_000);
+    OpenBug.expect(
+        "Replacing a cron drops its late occurrences",
+        () -> assertThat(bills).isEqualTo("abb"),
+        () -> assertThat(bills).isEqualTo("bb"));
+  }
+
+  @Test
+  void cancellingDropsLateOccurrences() {
+    leaveOneLate("a");
     send("end", new Plan.End());
 
     assertThat(billsAfter(120_000)).isEqualTo(".");
   }
 
-  private void changeCronWhileLate() {
-    cluster.time().runFor(70_000 - cluster.time().trueMillis() % 60_000);
-    send("choose", new Plan.Choose("* * * * *", "a", true));
-    cluster.time().runFor(120_000);
-    send("choose", new Plan.Choose("0-59 * * * *", "b", true));
+  private void leaveOneLate(String price) {
+    runToTenPastTheMinute();
+    send("choose", new Plan.Choose(price, true));
     cluster.time().runFor(60_000);
-    send("choose", new Plan.Choose("* * * * *", "never due", true));
+  }
+
+  private void runToTenPastTheMinute() {
+    cluster.time().runFor(70_000 - cluster.time().trueMillis() % 60_000);
   }
 
   private void stopFor(long millis) {

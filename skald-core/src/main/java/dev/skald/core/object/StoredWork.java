@@ -25,11 +25,7 @@ public final class StoredWork {
     switch (table) {
       case SCHEDULE_TIMER -> {
         String type = ScheduleBook.readTimer(key.from(1 + Long.BYTES)).object().type();
-        Schedule schedule = rows.require(key, Schedule::read);
-        needed.accept(Parts.handler(type, schedule.handler()));
-        for (Schedule.Successor next : schedule.successors()) {
-          needed.accept(Parts.handler(type, next.schedule().handler()));
-        }
+        needed.accept(Parts.handler(type, rows.require(key, Schedule::read).handler()));
       }
       case STEP_KEY -> keyNeeds(rows.require(key, Row.Raw::read).bytes(), needed);
       case PARKED_EVENT -> partsNeeded(rows.require(key, Envelope.ForHandler::read), needed);

@@ -18,7 +18,6 @@ import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
-import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
@@ -247,12 +246,7 @@ final class Turns {
       case Effect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
-        Schedule old = hadAny ? schedules.get(timer) : null;
-        Schedule given = set.schedule();
-        schedules.replace(
-            timer,
-            old,
-            given == null ? null : given.inPlaceOf(old, context.now(), context.rows.format()));
+        schedules.replace(timer, hadAny ? schedules.get(timer) : null, set.schedule());
       }
       case Effect.SetEntry set -> {
         beginLife(object);
