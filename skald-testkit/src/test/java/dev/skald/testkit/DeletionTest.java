@@ -20,6 +20,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.api.View;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,6 +115,40 @@ class DeletionTest {
           return purse;
         }
         return new Purse(purse.coins - 5);
+      }
+    }
+
+    /** Takes 10. Its undo deletes in place of leaving nothing, and may send an event. */
+    public record Charge(boolean tells) implements Step<Purse> {
+      @Override
+      public Purse apply(Purse purse, Turn<Purse> turn) {
+        return new Purse(purse.coins - 10);
+      }
+
+      @Override
+      public Purse undo(Purse purse, Turn<Purse> turn) {
+        if (tells) {
+          turn.send(new Fill(1), "undos");
+        }
+        if (purse.coins == -10) {
+          turn.delete();
+          return purse;
+        }
+        return new Purse(purse.coins + 10);
+      }
+    }
+
+    /** Its undo only ever deletes. */
+    public record Open() implements Step<Purse> {
+      @Override
+      public Purse apply(Purse purse, Turn<Purse> turn) {
+        return new Fill(1).apply(purse, turn);
+      }
+
+      @Override
+      public Purse undo(Purse purse, Turn<Purse> turn) {
+        turn.delete();
+        return purse;
       }
     }
 
@@ -256,6 +291,26 @@ class DeletionTest {
             return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
           });
 
+  private static final Saga<Boolean, Boolean> CHARGE_TWICE =
+      Saga.of(
+          "charge-twice",
+          Boolean.class,
+          plan -> {
+            plan.step("first", (tells, done) -> new Purse.Charge(tells).to("p"));
+            plan.step("second", (tells, done) -> new Purse.Charge(tells).to("p"));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
+  private static final Saga<String, Boolean> OPEN_TWICE =
+      Saga.of(
+          "open-twice",
+          String.class,
+          plan -> {
+            plan.step("first", (purse, done) -> new Purse.Open().to(purse));
+            plan.step("second", (purse, done) -> new Purse.Open().to(purse));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
   private static Result<Boolean> addAndWait(Plan<Change> plan, Duration wait) {
     plan.all(
         "add",
@@ -275,6 +330,8 @@ class DeletionTest {
         .saga(RECOUNT)
         .saga(REOPEN)
         .saga(BUY)
+        .saga(CHARGE_TWICE)
+        .saga(OPEN_TWICE)
         .saga(BRIEF);
   }
 
@@ -408,7 +465,7 @@ class DeletionTest {
 
     assertUndos(40);
     assertDeleted();
-    assertThat(sim.stalled()).isEmpty();
+    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deleted");
   }
 
   @ParameterizedTest
@@ -447,6 +504,36 @@ class DeletionTest {
     assertThat(run.await()).isEqualTo(COMPENSATED);
     assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
     assertThat(sim.call(new Purse.Exists(), "p")).isTrue();
+  }
+
+  @Test
+  void anUndoThatSeesAnUnreversedStepLeavesAnOlderObjectListed() throws Refusal {
+    startAndCancel(CHARGE_TWICE, false);
+
+    assertThat(sim.call(new Purse.Exists(), "p")).isTrue();
+    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deletion");
+    long coins = sim.state(Purse.class, "p").coins;
+    OpenBug.expect(
+        "Undos that only ask to delete reverse nothing",
+        () -> assertThat(coins).isEqualTo(10),
+        () -> assertThat(coins).isEqualTo(-10));
+  }
+
+  @Test
+  void itStillDeletesOneThatThoseStepsMade() throws Refusal {
+    startAndCancel(OPEN_TWICE, "new");
+
+    assertThat(sim.call(new Purse.Exists(), "new")).isFalse();
+  }
+
+  @Test
+  void anUndoThatDeletesAListedObjectLeavesItListed() throws Refusal {
+    startAndCancel(CHARGE_TWICE, true);
+    sim.send(new Purse.Fill(1), "p");
+    sim.call(new Purse.Close(), "p");
+
+    assertUndos(2);
+    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deleted");
   }
 
   @Test
@@ -551,6 +638,13 @@ class DeletionTest {
     SagaRun<?> run = sim.start(saga, id, new Change("p", List.of(amounts)));
     sim.advance(Duration.ofSeconds(1));
     return run;
+  }
+
+  private <I> void startAndCancel(Saga<I, ?> saga, I input) {
+    SagaRun<?> run = sim.start(saga, "a", input);
+    sim.advance(Duration.ofSeconds(1));
+    run.cancel();
+    assertThat(run.await()).isEqualTo(COMPENSATED);
   }
 
   private void assertDeleted() throws Refusal {

@@ -29,7 +29,8 @@ import java.util.function.BiPredicate;
  *
  * <p>Only an object's last undo deletes it, and only by asking. Any other runs without its
  * deletion, and the object is listed. If deleting was all that it did, it has reversed nothing, so
- * it runs again after the last.
+ * it runs again after the last. No undo takes an object off the list, since nothing shows whether
+ * one that was denied its deletion has reversed its step.
  */
 final class Undos {
   /** The first format that has {@link Taken#entry} and {@link Taken#deletion}. */
@@ -66,6 +67,12 @@ final class Undos {
       }
     }
     List<StepId> again = toRunAgain(undo.to(), own);
+    if (turn.deletes() && !again.isEmpty() && mayHoldOlderValue(object, done)) {
+      turn.withdrawDeletion();
+    }
+    if (turn.deletes() && isKept(undo.to())) {
+      listAsDeleted(undo, taken);
+    }
     commit(object, done, undo, own, taken);
     if (turn.deletes()) {
       again.forEach(step -> keys.replace(step, Taken.CLOSED));
@@ -87,11 +94,20 @@ final class Undos {
         (step, taken) -> taken.deletion() != Taken.Deletion.RUNS_AGAIN && test.test(step, taken));
   }
 
+  private boolean isKept(Address object) {
+    return Reconciliation.KEPT_OBJECT.find(context.stalledWork, object) != null;
+  }
+
+  /** Whether it has a state to lose, and none of the steps still to be reversed made it. */
+  private boolean mayHoldOlderValue(ObjectRow object, Turns.Done done) throws Failure {
+    return !done.model().isInitial(object.state)
+        && !keys.anyUndoable(object.address, (step, taken) -> taken.entry() == 1);
+  }
+
   /** Empty unless {@code own} is the last undo. Only a listed object can have any. */
   private List<StepId> toRunAgain(Address object, StepId own) throws Failure {
     List<StepId> steps = new ArrayList<>(0);
-    if (Reconciliation.KEPT_OBJECT.find(context.stalledWork, object) != null
-        && !anyLeft(object, (step, taken) -> !step.equals(own))) {
+    if (isKept(object) && !anyLeft(object, (step, taken) -> !step.equals(own))) {
       keys.anyUndoable(object, (step, taken) -> !step.equals(own) && !steps.add(step));
     }
     return steps;
@@ -138,6 +154,15 @@ final class Undos {
         context.stalledWork,
         undo.to(),
         "the undo of %s for %s asked to delete it, which could have erased what other undos give back. Check its state, and delete it or dismiss this"
+            .formatted(taken.handler(), undo.saga()),
+        Bytes.EMPTY);
+  }
+
+  private void listAsDeleted(Envelope.Undo undo, Taken taken) {
+    Reconciliation.DELETED_OBJECT.list(
+        context.stalledWork,
+        undo.to(),
+        "the undo of %s for %s deleted it, after another undo had run without the deletion that it asked for. If that one did not reverse its step, put back what the object should hold. Then dismiss this"
             .formatted(taken.handler(), undo.saga()),
         Bytes.EMPTY);
   }
