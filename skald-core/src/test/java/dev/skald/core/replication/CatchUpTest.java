@@ -53,6 +53,22 @@ class CatchUpTest {
     assertThat(group.restores).isOne();
   }
 
+  /** Otherwise a crash just after the store has it would look like the loss of the log. */
+  @Test
+  void theLogDurablyExpectsASnapshotBeforeTheStoreHasIt() {
+    group.checkpointEvery = 5;
+    group.retainedEntries = 0;
+    group.pinnedEntries = 0;
+    group.isolate(2);
+    group.commit(600, 8);
+    group.heal();
+
+    group.await(5000, () -> group.machine(2).stored.position().index() > 500);
+
+    assertThat(group.machine(2).logged.expectedSnapshot)
+        .isEqualTo(group.machine(2).stored.position().index());
+  }
+
   private void commitFor(int millis) {
     for (int i = 0; i < millis / 50; i++) {
       group.commit(1, 8);
