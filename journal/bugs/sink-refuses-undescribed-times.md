@@ -10,3 +10,5 @@ That alone would have left an `Instant` under `@JsonNaming` refused, so the desc
 **Cost.** An `Instant` in a sealed interface's record, or in one with a format or creator of its own, gets a number and refuses it, as in 0.4.0. Kafka's `TimestampConverter` makes it text.
 
 **Test.** `DeclaredFieldsTest`.
+
+A creator that is a second constructor was still overlooked (`sink-refuses-constructors-times`, from another independent tester). It now counts as a format of the record's own, and the same test has it.

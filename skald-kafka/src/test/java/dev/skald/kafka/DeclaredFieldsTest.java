@@ -38,6 +38,13 @@ class DeclaredFieldsTest {
     }
   }
 
+  record Constructed(Instant at) {
+    @JsonCreator
+    Constructed(@JsonProperty("at") long millis) {
+      this(Instant.ofEpochMilli(millis));
+    }
+  }
+
   record Diary(List<Long> times) {
     @Exposed
     @JsonNaming(SnakeCaseStrategy.class)
@@ -48,7 +55,8 @@ class DeclaredFieldsTest {
         @JsonAlias("seen") Optional<Instant> readAt,
         OptionalLong dueAt,
         Object any,
-        Created created)
+        Created created,
+        Constructed constructed)
         implements Event<Diary> {
       @Override
       public Diary apply(Diary diary, Turn<Diary> turn) {
@@ -59,7 +67,8 @@ class DeclaredFieldsTest {
                 readAt.orElseThrow().toEpochMilli(),
                 dueAt.orElseThrow(),
                 ((Number) any).longValue(),
-                created.at().toEpochMilli()));
+                created.at().toEpochMilli(),
+                constructed.at().toEpochMilli()));
       }
     }
   }
@@ -82,6 +91,8 @@ class DeclaredFieldsTest {
             "any",
             time,
             "created",
+            Map.of("at", time),
+            "constructed",
             Map.of("at", time));
     App app = App.named("diaries").object("diary", new Diary(List.of()));
     try (Skald node = Skald.embedded(app, dir, Ports.freeRow());
@@ -99,7 +110,7 @@ class DeclaredFieldsTest {
 
       JsonNode times =
           transport.send(HttpCall.object("GET", "diary", "d")).join().at("/state/times");
-      assertThat(times.valueStream().map(JsonNode::asLong)).hasSize(6).containsOnly(millis);
+      assertThat(times.valueStream().map(JsonNode::asLong)).hasSize(7).containsOnly(millis);
     }
   }
 }

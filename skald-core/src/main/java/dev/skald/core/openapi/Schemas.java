@@ -11,6 +11,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -209,8 +210,17 @@ final class Schemas {
 
   /** Whether Jackson's annotations, on it or on an interface of it, do more than rename fields. */
   private static boolean hasOwnFormat(Class<?> type) {
+    Object[] components =
+        Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray();
+    AnnotatedElement[] otherConstructors =
+        Arrays.stream(type.getDeclaredConstructors())
+            .filter(constructor -> !Arrays.equals(constructor.getParameterTypes(), components))
+            .toArray(AnnotatedElement[]::new);
     return jacksonAnnotations(
-            new Class<?>[] {type}, type.getInterfaces(), type.getDeclaredMethods())
+            new Class<?>[] {type},
+            type.getInterfaces(),
+            type.getDeclaredMethods(),
+            otherConstructors)
         .anyMatch(
             annotation ->
                 !(annotation instanceof JsonProperty name)
