@@ -222,6 +222,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A kept result of unknown version skipped its migration](kept-result-of-unknown-version.md)
 - [A kept result's migration lost a hidden field](migration-loses-hidden-field.md)
 - [A result from 0.4.0 still skipped its migration](old-result-skips-migration.md)
+- [An accepted rollback could not read a set](rollback-merges-members-of-set.md)
 
 ## Sagas and deploys
 
@@ -287,6 +288,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`upgrade` retired the plan that a kept signal names](retired-version-blocks-signals.md)
 - [`upgrade` accepted a body for a signal that had none](upgrade-gives-bare-signal-a-body.md)
 - [`upgrade` did not see a wide stage's queued pages](upgrade-misses-queued-final-pages.md)
+- [A callback's new class failed the old plan's sagas](changed-callback-fails-old-sagas.md)
+- [An interval that can't keep up delays its object's other schedules](lagging-interval-delays-other-schedules.md)
+- [The last undo deleted a credit, and the listing with it](skipped-undo-makes-last-one-delete.md)
 
 ## Schedules and time
 
@@ -311,6 +315,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A cron with a random range lost its late occurrence when set again](random-cron-drops-late-bill.md)
 - [One slow receiver delayed all of a shard's schedules and time-outs](slow-receiver-delays-schedules.md)
 - [A saga that began just after a suspension expired early](suspended-start-expires-early.md)
+- [A cron whose event failed could not be replaced](failing-cron-blocks-its-replacement.md)
+- [A late cron repeated the event that its handler had replaced](late-cron-repeats-replaced-event.md)
 
 ## Backups
 
@@ -408,6 +414,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A restore could take other code for the backup's](restore-mistakes-the-code.md)
 - [After a restore with newer code, `upgrade` refused sound builds](restore-with-new-code-bars-upgrades.md)
 - [After a restore, a final step with a fallback hung its event loop](restored-final-step-hangs-loop.md)
+- [A saga whose ending was lost went unlisted](lost-ending-goes-unlisted.md)
+- [A split that was made again dropped new events](remade-split-drops-new-events.md)
 
 ## Repeats and order
 
@@ -492,6 +500,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The sink applied records again under a renamed handler](renamed-handler-repeats-records.md)
 - [A dead letter was applied once its handler was listed](unlisted-handler-dead-letter-is-applied.md)
 - [`callAll` gave unsent calls a 413, and a batch ignored `Skald-After`](unsent-half-gets-413.md)
+- [The sink made dead letters of times in annotated messages](sink-refuses-undescribed-times.md)
 
 ## Webhooks
 
