@@ -67,6 +67,17 @@ class QuietShardsTest {
   }
 
   @Test
+  void aServiceUnderTheLeastRateCatchesUpAfterItsOutage() {
+    Market market = warm(20);
+    market.failingShare = 1;
+    market.run(19);
+    market.failingShare = 0;
+    market.run(30);
+    assertThat(market.missedDeadlines()).as("%s", market).isLessThanOrEqualTo(3);
+    assertThat(market.visits.stream().filter(visit -> visit.refused).count()).isLessThan(60);
+  }
+
+  @Test
   void aServiceThatIsHardlyCalledIsNotPaced() {
     Market market = warm(10);
     standStill(market, 6);

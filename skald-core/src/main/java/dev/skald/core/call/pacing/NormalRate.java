@@ -12,6 +12,9 @@ final class NormalRate {
   /** Fewer calls than this say nothing of a quiet shard's rate. */
   private static final int LEAST_CALLS = 4;
 
+  /** A quiet shard's rate reaches another if it is within this many standard errors of it. */
+  private static final double DOUBT = 0.75;
+
   /** A shard is idle after two seconds or more with no call, in which it expected this many. */
   private static final int MISSED_WHEN_IDLE = 12;
 
@@ -62,9 +65,11 @@ final class NormalRate {
     return rate * SECONDS < CALLS;
   }
 
-  /** Whether the rate is at least that. A quiet shard's is rough, so half of it will do. */
+  /** Whether the rate is at least that. A quiet shard's is rough, so it may fall a little short. */
   boolean reaches(double perSecond) {
-    return quiet() ? sum >= LEAST_CALLS && rate >= perSecond / 2 : rate >= perSecond;
+    return quiet()
+        ? sum >= LEAST_CALLS && rate >= perSecond * (1 - DOUBT / Math.sqrt(sum))
+        : rate >= perSecond;
   }
 
   double perSecond() {

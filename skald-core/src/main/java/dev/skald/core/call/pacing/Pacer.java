@@ -311,7 +311,9 @@ public final class Pacer {
 
   /** Brings the room for calls up to date. */
   public void advance(long now) {
-    double rate = normal.atLeast(share);
+    // No paced service gets under the least rate, so a lower reading must not lower the ceiling.
+    double least = normal.quiet() && hasRate() ? share * LEAST_FOR_THE_CLUSTER : 0;
+    double rate = Math.max(least, normal.atLeast(share));
     double extra = (factor() - 1) * (normal.quiet() ? QUIET_ROOM : 1);
     ceiling.advance(now, Math.max(rate * (1 + extra), lowestCeiling()));
     double perMilli = FAILED_RETRIES * rate / 1000;
