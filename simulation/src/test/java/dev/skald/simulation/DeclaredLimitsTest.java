@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A service never sees more than its declared limits, and gets most of what they allow. */
 class DeclaredLimitsTest {
@@ -126,6 +128,22 @@ class DeclaredLimitsTest {
     assertThat(arrivals).hasSize(1000);
     assertThat(shortestTimeFor(100, departures)).isGreaterThanOrEqualTo(1000);
     return arrivals;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 90", "950, 90", "1100, 82", "1250, 73", "1290, 70", "3000, 78"})
+  void aBacklogGetsMostOfASteadyServicesRate(long millisToAnswer, int leastPerSecond) {
+    PrintShop shop = new PrintShop(4, service -> service.withLimits(100, 0));
+    shop.serve(
+        request -> {
+          prints++;
+          return shop.answerAfter(millisToAnswer, 200);
+        });
+    IntStream.range(0, 2200).forEach(job -> shop.submit("job" + job, Kind.PRINT));
+    shop.time.runFor(6000);
+    prints = 0;
+    shop.time.runFor(10_000);
+    assertThat(prints).isBetween(10 * leastPerSecond, 1000);
   }
 
   @Test

@@ -102,6 +102,7 @@ public final class Arrivals {
 
   private final Departures lastSecond;
   private long total;
+  private long late;
 
   Arrivals(long now) {
     lastSecond = new Departures(now);
@@ -109,6 +110,11 @@ public final class Arrivals {
 
   long total() {
     return total;
+  }
+
+  /** How many of the total were dated so far back that they stop counting within a renewal. */
+  long late() {
+    return late;
   }
 
   List<Integer> ages(long now) {
@@ -149,6 +155,7 @@ public final class Arrivals {
     if (!trip.arrived) {
       trip.arrived = true;
       total++;
+      late += millisAgo > 1000 - Lease.RENEW_MILLIS ? 1 : 0;
       lastSecond.addEarlier(now, millisAgo);
     }
   }

@@ -20,7 +20,7 @@ public final class Lease {
   /** What {@link #take} gives if there is no permit. */
   public static final long NONE = 0;
 
-  private static final long RENEW_MILLIS = MILLIS / 3;
+  static final long RENEW_MILLIS = MILLIS / 3;
 
   /** All nodes together send no more reports than this, beyond their renewals. */
   private static final int REPORTS_PER_MILLI = 4;
@@ -65,6 +65,7 @@ public final class Lease {
   private long unused;
   private long ended;
   private boolean departedSinceReport;
+  private long lateReported;
 
   /** How many open attempts have each time-out that is longer than the service's. */
   private final NavigableMap<Long, Integer> longTimeouts = new TreeMap<>();
@@ -253,6 +254,7 @@ public final class Lease {
             enough - spare,
             timeoutMillis());
     departedSinceReport = false;
+    lateReported = arrivals.late();
     evenAt = Math.clamp(evenAt, now, now + REPORTS_AHEAD * gapMillis()) + gapMillis();
     server.send(reported, loop, shard);
   }
@@ -292,6 +294,8 @@ public final class Lease {
             && now >= evenAt
             && departedSinceReport
             && sinceLast >= Leaders.TICK_MILLIS)
+        || (service.maxPerSecond() > 0
+            && arrivals.late() - lateReported > service.maxPerSecond() / (32 * holders))
         || (service.maxInFlight() > 0
             && ended - reported.ended() > service.maxInFlight() / (16 * holders));
   }
