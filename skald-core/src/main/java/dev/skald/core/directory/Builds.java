@@ -409,7 +409,8 @@ public final class Builds {
     if (!unroutable.isEmpty()) { // Its nodes could start no such saga.
       throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
-    List<String> obstacles = history.unreadableBy(word.build().schema());
+    List<Schema> running = manifests.values().stream().map(Manifest::schema).toList();
+    List<String> obstacles = history.unreadableBy(word.build().schema(), running);
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
     }

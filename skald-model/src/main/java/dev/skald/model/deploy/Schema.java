@@ -8,6 +8,7 @@ import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -34,6 +35,9 @@ public record Schema(
    * As long as {@link #RESULT}, since a directory of release 0.4.0 cuts either off by its length.
    */
   private static final String DUTIES = "the duties of ";
+
+  private static final String MAY_MERGE =
+      "which may be all that tells a set's members or a map's keys apart. Keep the field, or add a migration.";
 
   /** The most paths that one sentence names. */
   private static final int MAX_PATHS = 10;
@@ -302,6 +306,20 @@ public record Schema(
     return reasons;
   }
 
+  /**
+   * The same for a cluster's history. A field that a set's members have lost counts only if one of
+   * the {@code running} builds has it, since release 0.4.0 allowed such a loss.
+   */
+  public List<String> unreadableBy(Schema build, List<Schema> running) {
+    Set<String> reasons = new LinkedHashSet<>(unreadableBy(build));
+    reasons.removeIf(reason -> reason.endsWith(MAY_MERGE));
+    running.stream()
+        .flatMap(now -> now.unreadableBy(build).stream())
+        .filter(reason -> reason.endsWith(MAY_MERGE))
+        .forEach(reasons::add);
+    return List.copyOf(reasons);
+  }
+
   /** The collections that {@code build} lacks, of the object types to which it adds one. */
   private List<String> collectionsReplacedBy(Schema build) {
     return build.byWholeKey().byPrefix().keySet().stream()
@@ -345,7 +363,7 @@ public record Schema(
             change.erased);
         add(
             reasons,
-            "It lacks a stored field of %s at %s, which may be all that tells a set's members or a map's keys apart. Keep the field, or add a migration.",
+            "It lacks a stored field of %s at %s, " + MAY_MERGE,
             what,
             change.distinguishing);
       }

@@ -151,6 +151,17 @@ class SchemaTest {
   }
 
   @Test
+  void butSuchAFieldThatNoRunningBuildHasBarsNothing() {
+    record Street(String zip, Optional<String> street) {}
+    Schema former = inputOf(Set.class, Street.class);
+    Schema now = inputOf(Set.class, Zip.class);
+    Schema history = Schema.empty().union(former).union(now);
+
+    assertThat(history.unreadableBy(now, List.of(now))).isEmpty();
+    assertThat(history.unreadableBy(now, List.of(former, now))).hasSize(1);
+  }
+
+  @Test
   void aRenameIsRefusedEvenIfItTakesSeveralDeploys() {
     record Both(long balance, List<Zip> addresses, long cents) {}
     record Renamed(long cents, List<Zip> addresses) {}
