@@ -132,6 +132,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Occurrences that fell in an outage fired as one](missed-occurrences-fire-separately.md)
 - [A paused node's calls passed the limit in flight](paused-node-passes-limit.md)
 - [Quiet shards rushed the provider after an outage](small-shards-rush-provider.md)
+- [A service under the least rate was paced, and sound sagas were undone](quiet-service-undoes-sagas.md)
+- [A service with steady answers lost a third of its declared rate](steady-service-loses-declared-rate.md)
 
 ## Values
 
