@@ -41,6 +41,8 @@ The worst, [a cluster that stopped for good](bugs/large-answers-wedge-shard.md),
 The second wave of fixes went the same way. Testers found regressions in deleting undos, webhooks, schedules, pacing, limits, maps' keys, kept results, the sink and `assume-lost`. Twice the cure was to do less:
 an undo deletes only if it is its object's last, and a schedule that is set again is replaced whole.
 
+Deleting undos then broke a fourth time. `Undos.mayHoldOlderValue` infers from a journal entry's number that a step made its object, which is wrong after a refusal, and for the steps of 0.4.0. It should be the next rule to go.
+
 ## Leads that nobody has run
 
 - A webhook's own untaken round may hide another route's taken one, after a rollback. An id that two former webhooks have had gets 409 for good, even if nobody took it.
