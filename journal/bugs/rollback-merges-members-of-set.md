@@ -11,4 +11,4 @@ Shapes were compared once each, so a record that is in a list and also in a set 
 
 **Test.** `SchemaTest.aMessageMayNotLoseAFieldThatTellsMembersOrKeysApart`.
 
-At first the rule applied to the whole history, so a change that 0.4.0 had allowed barred every later deploy and restore (`old-set-change-bars-upgrade`, from another independent tester). It now applies only between the running builds and the next. A restore is not checked for it.
+At first the rule applied to the whole history, so a change that 0.4.0 had allowed barred every later deploy and restore (`old-set-change-bars-upgrade`, from another independent tester). It now [excuses a loss that the running builds already have](second-rollback-merges-set.md).

@@ -1,8 +1,8 @@
 """A running saga's input has a set of two lines that differ only in an added field. The build is rolled back to one with an
 Unknown, and then to one without. Fails if both go ahead, and the saga then can't complete.
-With CONTROL=1 the build with the Unknown is skipped."""
+It also fails if a restore accepts the oldest build. With CONTROL=1 the build with the Unknown is skipped."""
 import atexit
-from harness import CONTROL, Cluster, build, need, skald, verdict
+from harness import CONTROL, TMP, Cluster, build, need, skald, verdict
 
 c = Cluster("Shop", build("Shop.java", 1), nodes=1, start=False)
 c.alive = lambda: [0]
@@ -10,6 +10,11 @@ atexit.register(skald, "down", "--dir", c.dir)
 need(skald("up", "--dir", c.dir)[0] == 0 and c.wait_healthy(), "skald up")
 cart = {"lines": [{"sku": "shirt", "size": "M"}, {"sku": "shirt", "size": "L"}]}
 need(c.saga("checkout/c1", cart)["status"] == "running", "the saga did not start")
+need(skald("backup", "--dir", c.dir, "--to", TMP + "/backup")[0] == 0, "the backup failed")
+code, said = skald("restore", "--from", TMP + "/backup", "--dir", TMP + "/new", "--classpath", build("Shop.java", 3))
+if code == 0:
+    verdict(False, "a restore accepted the build that lacks the field")
+need("/size" in said, said[-300:])
 for number in [3] if CONTROL else [2, 3]:
     code, said = skald("upgrade", "--dir", c.dir, "--classpath", build("Shop.java", number), "--timeout", 90)
     if code:

@@ -147,6 +147,13 @@ public final class Builds {
     return old == null ? Schema.empty() : OldSchema.read(old.bytes());
   }
 
+  /** The schemas of the builds that the nodes run. Only the directory's shard has any. */
+  public static List<Schema> runningIn(Rows rows) {
+    return rows.keys(Table.BUILDS.key().u8(BUILD), Integer.MAX_VALUE).stream()
+        .map(key -> Json.read(rows.require(key, Row.Raw::read).bytes(), Manifest.class).schema())
+        .toList();
+  }
+
   /** Those of every type that the cluster has run. Only the directory's shard has any. */
   public static Placements placementsIn(Rows rows) {
     return agreementIn(rows).placements().with(historyIn(rows).byWholeKey());

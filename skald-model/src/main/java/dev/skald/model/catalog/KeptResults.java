@@ -6,6 +6,7 @@ import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.Masks;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.value.ValueCodec.Role;
@@ -215,6 +216,9 @@ public final class KeptResults {
         earlierVersion(codec, hash)
             .orElseThrow(
                 () -> new UnreadableException("no migration's old type is declared as it was"));
+    if (Masks.mayBeIn(codec.earlier(version).stored().model())) {
+      throw new UnreadableException("answers may mask or round a part of it");
+    }
     return Json.writeAnswer(migrate(type, requireNonNull(AnswerJson.tree(json)), codec, version));
   }
 

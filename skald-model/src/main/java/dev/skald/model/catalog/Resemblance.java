@@ -3,8 +3,11 @@ package dev.skald.model.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.model.json.AnswerJson;
+import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.RecordField;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 
@@ -24,9 +27,19 @@ final class Resemblance {
     try {
       JsonNode read = shown(AnswerJson.valueWithZeroes(json, type));
       return read.getNodeType() == json.getNodeType() && hasFieldsOf(json, read);
-    } catch (IllegalStateException another) {
-      return false;
+    } catch (IllegalStateException unread) {
+      // A customized record need not read its own answers, so only names can rule it out.
+      return AnswerTypes.UNMIGRATED.hashOf(type) != 0 && namesOnlyFieldsOf(json, type);
     }
+  }
+
+  private static boolean namesOnlyFieldsOf(JsonNode json, JavaType type) {
+    return json.isObject()
+        && type.isRecordType()
+        && Stream.concat(RecordField.of(type).stream(), RecordField.derivedOf(type).stream())
+            .map(RecordField::name)
+            .toList()
+            .containsAll(json.propertyNames());
   }
 
   static JsonNode shown(Object value) {

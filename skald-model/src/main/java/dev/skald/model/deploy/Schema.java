@@ -8,13 +8,13 @@ import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The forms of data that a build reads and writes, or that any of a cluster's builds has written.
@@ -35,9 +35,6 @@ public record Schema(
    * As long as {@link #RESULT}, since a directory of release 0.4.0 cuts either off by its length.
    */
   private static final String DUTIES = "the duties of ";
-
-  private static final String MAY_MERGE =
-      "which may be all that tells a set's members or a map's keys apart. Keep the field, or add a migration.";
 
   /** The most paths that one sentence names. */
   private static final int MAX_PATHS = 10;
@@ -239,7 +236,8 @@ public record Schema(
 
   private boolean isReadBy(Schema build, String what) {
     Value next = build.values.get(what);
-    return next == null || (!lacksMigrations(what, next) && obstacles(what, next, build).isEmpty());
+    return next == null
+        || (!lacksMigrations(what, next) && obstacles(what, next, build, null).isEmpty());
   }
 
   /** This history, without just those values for which {@code build} had to be forced. */
@@ -247,7 +245,7 @@ public record Schema(
     Schema rest = union(empty());
     build.values.forEach(
         (what, next) -> {
-          if (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty()) {
+          if (lacksMigrations(what, next) || !obstacles(what, next, build, null).isEmpty()) {
             rest.values.remove(what);
           }
         });
@@ -280,6 +278,18 @@ public record Schema(
    * sentence each. Commands' results are left to {@link #commandsUnreadableBy}.
    */
   public List<String> unreadableBy(Schema build) {
+    return reasonsAgainst(build, null);
+  }
+
+  /**
+   * The same for a cluster's history. Release 0.4.0 let a set's members lose a field, so such a
+   * loss does not count if all the {@code running} builds have it already.
+   */
+  public List<String> unreadableBy(Schema build, List<Schema> running) {
+    return reasonsAgainst(build, running);
+  }
+
+  private List<String> reasonsAgainst(Schema build, @Nullable List<Schema> running) {
     List<String> reasons = new ArrayList<>();
     migrated.forEach(
         (name, record) -> {
@@ -293,7 +303,7 @@ public record Schema(
           if (next.use == Use.COMMAND_RESULT) {
             return;
           } else if (!lacksMigrations(what, next)) {
-            reasons.addAll(obstacles(what, next, build));
+            reasons.addAll(obstacles(what, next, build, running));
           } else if (next.use == Use.STATE || !namedRecords) {
             reasons.addFirst(lacksMigration(what, written(what).size() - 1));
           }
@@ -304,20 +314,6 @@ public record Schema(
               .formatted(lacked));
     }
     return reasons;
-  }
-
-  /**
-   * The same for a cluster's history. A field that a set's members have lost counts only if one of
-   * the {@code running} builds has it, since release 0.4.0 allowed such a loss.
-   */
-  public List<String> unreadableBy(Schema build, List<Schema> running) {
-    Set<String> reasons = new LinkedHashSet<>(unreadableBy(build));
-    reasons.removeIf(reason -> reason.endsWith(MAY_MERGE));
-    running.stream()
-        .flatMap(now -> now.unreadableBy(build).stream())
-        .filter(reason -> reason.endsWith(MAY_MERGE))
-        .forEach(reasons::add);
-    return List.copyOf(reasons);
   }
 
   /** The collections that {@code build} lacks, of the object types to which it adds one. */
@@ -345,7 +341,8 @@ public record Schema(
   }
 
   /** A value is migrated only when it is next used, so every version may still be stored. */
-  private List<String> obstacles(String what, Value next, Schema build) {
+  private List<String> obstacles(
+      String what, Value next, Schema build, @Nullable List<Schema> running) {
     List<String> reasons = new ArrayList<>();
     List<SortedSet<String>> written = written(what);
     for (int version = 0; version < written.size(); version++) {
@@ -361,9 +358,13 @@ public record Schema(
             "It lacks a stored field of %s at %s, so turns that change such a value would wait. Keep the field, or add a migration.",
             what,
             change.erased);
+        if (running != null) {
+          change.distinguishing.removeIf(
+              path -> running.stream().allMatch(now -> isLostTo(now, what, path)));
+        }
         add(
             reasons,
-            "It lacks a stored field of %s at %s, " + MAY_MERGE,
+            "It lacks a stored field of %s at %s, which may be all that tells a set's members or a map's keys apart. Keep the field, or add a migration.",
             what,
             change.distinguishing);
       }
@@ -374,6 +375,15 @@ public record Schema(
           change.unfilled);
     }
     return reasons;
+  }
+
+  private boolean isLostTo(Schema build, String what, String path) {
+    Value value = build.values.get(what);
+    int last = written(what).size() - 1;
+    return value == null
+        || lacksMigrations(what, value)
+        || new ShapeChange(this, written(what).get(last), build, value, last)
+            .distinguishing.contains(path);
   }
 
   private static void add(

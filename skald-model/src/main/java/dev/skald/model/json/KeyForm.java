@@ -51,6 +51,11 @@ record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly, @Nullable S
             || !key.toString().startsWith(key.getClass().getSimpleName() + "["));
   }
 
+  /** Whether answers show such a key's own {@code toString()}, which is read as its string. */
+  static boolean takesOwnTextForString(Class<?> type) {
+    return isOneString(type) && OVERRIDES_TO_STRING.get(type);
+  }
+
   /** {@code field} holds the map, and may name a reader for its keys. */
   static KeyForm of(JavaType type, @Nullable BeanProperty field) {
     try (JsonParser empty = JsonMappers.LENIENT.createParser("")) {

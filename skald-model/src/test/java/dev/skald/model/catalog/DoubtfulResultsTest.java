@@ -3,12 +3,16 @@ package dev.skald.model.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.App;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,6 +92,78 @@ class DoubtfulResultsTest {
     assertThatThrownBy(
             () -> new Catalog(app).keptResults().ofCall(Json.type(Receipt.class), shown, hash))
         .hasMessageContaining("does not read it");
+  }
+
+  record Card(String number) {
+    @JsonKey
+    String masked() {
+      return "****";
+    }
+  }
+
+  record Iban(String number) {
+    @Override
+    public String toString() {
+      return "****";
+    }
+  }
+
+  record Sku(@JsonValue String id) {}
+
+  @Test
+  void norOneInWhichAMaskMayStandForAValue() {
+    record ByCard(Map<Card, Long> paid) {}
+    record ByIban(Map<Iban, Long> paid) {}
+    record Rounded(@JsonFormat(pattern = "HH:mm") LocalTime at) {}
+
+    for (Object old :
+        List.of(
+            new ByCard(Map.of(new Card("4111"), 20L)),
+            new ByIban(Map.of(new Iban("DE02"), 20L)),
+            new Rounded(LocalTime.of(9, 30, 59)))) {
+      assertThatThrownBy(() -> migrated(old)).hasMessageContaining("mask");
+    }
+  }
+
+  @Test
+  void butAnnotationsThatLoseNothingBarNoMigration() {
+    record Line(Sku sku, Iban payer, @JsonFormat(shape = JsonFormat.Shape.STRING) long price) {}
+
+    assertThat(migrated(new Line(new Sku("shirt"), new Iban("DE02"), 20)))
+        .isEqualTo(Json.writeAnswer(new Receipt(1)));
+  }
+
+  private static byte[] migrated(Object old) {
+    App app = App.named("shop").migration(Receipt.class, old.getClass(), any -> new Receipt(1));
+    long hash = AnswerTypes.UNMIGRATED.hashOf(old.getClass());
+    return new Catalog(app)
+        .keptResults()
+        .ofCall(Json.type(Receipt.class), Json.writeAnswer(old), hash);
+  }
+
+  @Test
+  void aResultIsInDoubtThoughTheOldTypeCannotReadItsOwnAnswers() {
+    record Old(
+        long amount, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) List<String> notes) {
+      Old {
+        notes = List.copyOf(notes);
+      }
+    }
+    Catalog next =
+        new Catalog(
+            App.named("shop")
+                .migration(Receipt.class, Old.class, old -> new Receipt(100 * old.amount)));
+    Old old = new Old(25, List.of("vip"));
+    byte[] shown = Json.writeAnswer(old);
+    long unknown = AnswerTypes.UNMIGRATED.hashOf(Written.class);
+
+    assertThat(
+            next.keptResults()
+                .fitsOldType(Stored.shownAs(next.storeUndeclared(old), shown), unknown))
+        .isTrue();
+    assertThat(next.keptResults().mayBeOutdated(Json.type(Receipt.class), shown, unknown)).isTrue();
+    assertThat(next.keptResults().fitsOldType(next.storeUndeclared(new Parcel(5, "a")), 0))
+        .isFalse();
   }
 
   private boolean isOutdated(Class<?> type, Object result, long hash) {

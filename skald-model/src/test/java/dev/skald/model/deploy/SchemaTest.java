@@ -162,6 +162,19 @@ class SchemaTest {
   }
 
   @Test
+  void unlessARunningBuildKeepsItInAnUnknown() {
+    record Street(String zip, Optional<String> street) {}
+    record Open(String zip, Unknown rest) {}
+    Schema now = inputOf(Set.class, Open.class);
+    Schema history = Schema.empty().union(inputOf(Set.class, Street.class)).union(now);
+
+    assertThat(history.unreadableBy(inputOf(Set.class, Zip.class), List.of(now)))
+        .singleElement()
+        .asString()
+        .contains("/street");
+  }
+
+  @Test
   void aRenameIsRefusedEvenIfItTakesSeveralDeploys() {
     record Both(long balance, List<Zip> addresses, long cents) {}
     record Renamed(long cents, List<Zip> addresses) {}
