@@ -40,6 +40,8 @@ final class Translator<E> {
 
   record Deliver(WebhookEvent event, Agreement agreement) implements Next {}
 
+  private record Body(byte[] bytes, long hash) {}
+
   private final Webhook<E> webhook;
   private final Catalog catalog;
   private final String sender;
@@ -67,9 +69,15 @@ final class Translator<E> {
           ? new Deliver(eventOf(Delivery.ignore(), stored), agreement)
           : new Reply(Answer.problem(400, String.valueOf(e.getMessage())));
     }
-    return event == null
-        ? new Reply(Answer.problem(400, "The body must not be null"))
-        : new Deliver(eventOf(webhook.mapping().apply(event), stored), agreement);
+    if (event == null) {
+      return new Reply(Answer.problem(400, "The body must not be null"));
+    }
+    Delivery delivery = webhook.mapping().apply(event);
+    try {
+      return new Deliver(eventOf(delivery, stored), agreement);
+    } catch (BadJsonException e) {
+      return new Reply(Answer.problem(400, "Its delivery is unfit. " + e.getMessage()));
+    }
   }
 
   /** One record may stand for all kinds of event, and those that are ignored lack its fields. */
@@ -99,7 +107,7 @@ final class Translator<E> {
     for (Delivery delivery : deliveries) {
       try {
         stops.add(stopOf(delivery, stops.size() == deliveries.size() - 1, stored));
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | BadJsonException e) {
         if (stops.isEmpty()) {
           throw e;
         }
@@ -147,12 +155,12 @@ final class Translator<E> {
     if (plan == null || !plan.saga().exposed()) {
       throw new IllegalArgumentException(type + " must be in the application, and not internal");
     }
-    Codec<Object> codec = plan.codecFor(signal.name(), signal.value());
+    Body body = bodyOf(plan.codecFor(signal.name(), signal.value()), signal.value(), stored);
     var request =
         new Request.Signal(
             address(type, signal.id()),
             signal.name(),
-            stored ? codec.toStore(signal.value()) : Json.writeRequest(signal.value()),
+            body.bytes(),
             sender,
             mayBeEarly,
             stored ? signal.saga().version() : 0,
@@ -160,7 +168,7 @@ final class Translator<E> {
             null);
     return new WebhookEvent.ToSaga(
         request,
-        codec.hash(signal.value()),
+        body.hash(),
         plan.step(plan.signalStep(signal.name())).options().matching().isPresent());
   }
 
@@ -168,13 +176,27 @@ final class Translator<E> {
     Handler handler = catalog.handlerOf(call.message());
     Address.checkKey("The event's id", call.eventId());
     Address object = address(handler.owner(), call.key());
-    byte[] body =
-        stored ? handler.codec().toStore(call.message()) : Json.writeRequest(call.message());
+    Body body = bodyOf(handler.codec(), call.message(), stored);
     // Journals show this key. Only while the cluster has format 4 does it tell a repeat.
     String idempotencyKey = sender + ":" + handler.name() + ":" + call.eventId();
-    var request = new Request.Call(object, handler.name(), body, idempotencyKey, "", "", sender);
-    return new WebhookEvent.ToObject(
-        request, handler.codec().hash(call.message()), call.eventId(), call.created());
+    var request =
+        new Request.Call(object, handler.name(), body.bytes(), idempotencyKey, "", "", sender);
+    return new WebhookEvent.ToObject(request, body.hash(), call.eventId(), call.created());
+  }
+
+  /** A message or a signal may be just what a client's may be, in whichever form it travels. */
+  private static Body bodyOf(Codec<Object> codec, Object value, boolean stored) {
+    byte[] json = Json.writeRequest(value);
+    if (!stored) {
+      return new Body(json, codec.hash(value));
+    }
+    codec.fromClient(json); // Its receiver does not look for missing fields in a stored value.
+    try {
+      return new Body(codec.toStore(value), codec.hash(value));
+    } catch (BadJsonException onlyAsJson) {
+      Object read = codec.fromClient(codec.toNode(value));
+      return new Body(codec.toStore(read), codec.hash(read));
+    }
   }
 
   private Address address(String type, @Nullable String key) {

@@ -27,6 +27,10 @@ import dev.skald.testkit.cluster.Node;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +43,14 @@ class WebhookRepeatsTest extends ApiFixture {
       @Override
       public Till apply(Till till, Turn<Till> turn) {
         return new Till(till.cents + cents);
+      }
+    }
+
+    record Tagged(String payment, Collection<String> tags, Map<String, Object> details)
+        implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return new Till(till.cents + tags.size());
       }
     }
 
@@ -307,6 +319,30 @@ class WebhookRepeatsTest extends ApiFixture {
 
     assertThat(post("psp", add("t1", 5))).isEqualTo(200);
     assertThat(cents("t1")).isEqualTo(500);
+  }
+
+  @Test
+  void aMessageThatLacksARequiredFieldIsRefusedIfItIsNeeded() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    Delivery lacking =
+        Delivery.call(new Till.Tagged(null, List.of("gift"), Map.of()), "t1", "e1", created);
+
+    assertThat(post("psp", lacking)).isEqualTo(400);
+    assertThat(post("psp", paid(1).orElse(lacking))).isEqualTo(500);
+    assertThat(post("psp", paid(100).orElse(lacking))).isEqualTo(200);
+    assertThat(cents("t1")).isZero();
+  }
+
+  @Test
+  void aMessageMayHoldWhatOnlyItsJsonCanCarry() throws IOException {
+    begin("psp");
+    Map<String, Object> details = new HashMap<>(Map.of("at", created));
+    var message = new Till.Tagged("p1", details.keySet(), details);
+
+    assertThat(post("psp", Delivery.call(message, "t1", "e1", created))).isEqualTo(200);
+    assertThat(post("psp", Delivery.call(message, "t1", "e1", created))).isEqualTo(200);
+    assertThat(cents("t1")).isOne();
   }
 
   @Test
