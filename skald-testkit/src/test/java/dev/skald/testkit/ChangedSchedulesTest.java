@@ -127,10 +127,7 @@ class ChangedSchedulesTest {
     assertThat(ask(resume).status()).isEqualTo(200);
     passMinutes(5);
 
-    OpenBug.expect(
-        "A later schedule overtakes occurrences whose handler is paused",
-        () -> assertThat(keys).hasSize(2),
-        () -> assertThat(keys).isEmpty());
+    assertThat(keys).hasSize(2);
   }
 
   private Cluster start(@Nullable Snapshot backup, long seed) {

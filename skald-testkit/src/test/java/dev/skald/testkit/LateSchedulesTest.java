@@ -12,12 +12,16 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Late occurrences keep their order, and none fires once its schedule has been replaced. */
 class LateSchedulesTest {
@@ -72,6 +76,76 @@ class LateSchedulesTest {
       }
     }
 
+    @Exposed
+    record Reset(String cron, String price, boolean cancelFirst) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        if (cancelFirst) {
+          turn.cancel("often");
+        }
+        turn.schedule("often", Recurrence.cron(cron, ZoneOffset.UTC), new Bill(price));
+        return new Plan(plan.bills + "/", false);
+      }
+    }
+
+    @Exposed
+    record Term(int idleSchedules, String ending) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        for (int i = 0; i < idleSchedules; i++) {
+          turn.schedule("idle" + i, turn.now().plus(Duration.ofDays(1)), new End());
+        }
+        turn.schedule("often", EACH_MINUTE, new Bill("a"));
+        turn.schedule(
+            "end",
+            turn.now().plusSeconds(180),
+            switch (ending) {
+              case "cancel" -> new End();
+              case "delete" -> new Close();
+              default -> new Reset("* * * * *", "b", false);
+            });
+        return plan;
+      }
+    }
+
+    /** Its bills come back as one, to the object that is made anew. */
+    record Close() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.delete();
+        turn.send(new Bill(plan.bills + "x"), turn.key());
+        return plan;
+      }
+    }
+
+    @Exposed
+    record Crowd(Instant at) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        for (int i = 0; i < 9000; i++) {
+          turn.schedule("idle" + i, at, new Idle());
+        }
+        return plan;
+      }
+    }
+
+    @Exposed
+    record Overload() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("idle", Recurrence.every(Duration.ofMillis(1)), new Idle());
+        turn.schedule("end", turn.now().plusSeconds(3), new Bill("a"));
+        return plan;
+      }
+    }
+
+    record Idle() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        return plan;
+      }
+    }
+
     record Bill(String price) implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
@@ -104,7 +178,7 @@ class LateSchedulesTest {
     send("instalment", new Plan.Instalment(1));
     stopFor(120_000);
 
-    assertThat(billsAfter(60_000)).startsWith("123");
+    assertThat(billsAfter(60_000)).isEqualTo("1234");
   }
 
   @Test
@@ -124,15 +198,68 @@ class LateSchedulesTest {
   }
 
   @Test
-  void aLateOccurrenceOfACronKeepsTheEventThatItHadWhenDue() {
-    leaveOneLate("a");
-    send("choose", new Plan.Choose("b", false));
+  void aLateOccurrenceFiresBeforeTheCallThatReplacesItsCron() {
+    runToTenPastTheMinute();
+    send("reset", new Plan.Reset("* * * * *", "a", false));
+    send("crowd", new Plan.Crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 49_000)), "q");
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+    assertThat(billsAfter(51_000)).isEqualTo("/");
 
-    String bills = billsAfter(120_000);
-    OpenBug.expect(
-        "Replacing a cron drops its late occurrences",
-        () -> assertThat(bills).isEqualTo("abb"),
-        () -> assertThat(bills).isEqualTo("bb"));
+    send("reset", new Plan.Reset("* * * * *", "b", false));
+
+    assertThat(billsAfter(0)).isEqualTo("/a/");
+    assertThat(billsAfter(60_000)).isEqualTo("/a/b");
+  }
+
+  @Test
+  void aCronIsNotReplacedWhileItsLateOccurrenceIsPaused() {
+    leavePaused("* * * * *", 120_000);
+    Plan.Reset dearer = new Plan.Reset("* * * * *", "b", false);
+    assertThat(ask(Request.call("plan", "p", "reset", Json.write(dearer), "")).status())
+        .isEqualTo(429);
+
+    bills(Request.Pause.Verb.RESUME);
+    send("reset", dearer);
+
+    assertThat(billsAfter(60_000)).isEqualTo("/aa/b");
+  }
+
+  @Test
+  void unlessItIsCancelledFirst() {
+    leavePaused("* * * * *", 120_000);
+    send("reset", new Plan.Reset("* * * * *", "a", true));
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(60_000)).isEqualTo("//a");
+  }
+
+  @Test
+  void aRandomCronThatIsSetAgainKeepsItsLateOccurrences() {
+    leavePaused("0~59/2 * * * *", 240_000);
+    send("reset", new Plan.Reset("0~59/2 * * * *", "a", false));
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(120_000)).isEqualTo("//aaa");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cancel,aaa.", "delete,aaax", "replace,aaa/bb"})
+  void anEndingWaitsForEarlierOccurrencesAmongManySchedules(String ending, String bills) {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(40, ending));
+    stopFor(300_000);
+
+    assertThat(billsAfter(10_000)).isEqualTo(bills);
+  }
+
+  @Test
+  void anIntervalThatCanNotKeepUpHoldsOtherSchedulesOnlyBriefly() {
+    for (String plan : List.of("p", "q", "r", "s", "t", "u")) {
+      send("overload", new Plan.Overload(), plan);
+    }
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+
+    assertThat(billsAfter(4500)).isEqualTo("a");
   }
 
   @Test
@@ -147,6 +274,17 @@ class LateSchedulesTest {
     runToTenPastTheMinute();
     send("choose", new Plan.Choose(price, true));
     cluster.time().runFor(60_000);
+  }
+
+  private void leavePaused(String cron, long millis) {
+    runToTenPastTheMinute();
+    send("reset", new Plan.Reset(cron, "a", false));
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(millis);
+  }
+
+  private void bills(Request.Pause.Verb verb) {
+    assertThat(ask(new Request.Pause(0, verb, "plan", "bill")).status()).isEqualTo(200);
   }
 
   private void runToTenPastTheMinute() {
@@ -165,7 +303,11 @@ class LateSchedulesTest {
   }
 
   private void send(String handler, Event<Plan> event) {
-    assertThat(ask(Request.call("plan", "p", handler, Json.write(event), "")).status())
+    send(handler, event, "p");
+  }
+
+  private void send(String handler, Event<Plan> event, String plan) {
+    assertThat(ask(Request.call("plan", plan, handler, Json.write(event), "")).status())
         .isEqualTo(200);
   }
 

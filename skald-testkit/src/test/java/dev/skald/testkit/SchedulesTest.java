@@ -290,11 +290,7 @@ class SchedulesTest {
 
     assertThat(send("cron", new Meter.Cron("* * * * *")).status()).isEqualTo(200);
 
-    int ticks = ticksAt(start + 310_000);
-    OpenBug.expect(
-        "Setting the same cron again drops its late occurrences",
-        () -> assertThat(ticks).isEqualTo(5),
-        () -> assertThat(ticks).isEqualTo(2));
+    assertThat(ticksAt(start + 310_000)).isEqualTo(5);
   }
 
   @Test

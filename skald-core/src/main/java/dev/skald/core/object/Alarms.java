@@ -13,24 +13,32 @@ import dev.skald.core.metrics.Counters;
 import dev.skald.core.object.schedule.Occurrences;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Rows;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
-import dev.skald.model.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
 final class Alarms {
-  /** How often a schedule looks whether an earlier one of its object has had its turn. */
-  private static final long LOOK_AGAIN_MILLIS = 20;
+  /** Where a schedule gets its turn. */
+  private enum Place {
+    FIRST,
+    /**
+     * In place of the first in the queue. It can't pass that on, or a chain would fill the stack.
+     */
+    LENT,
+    OUTSIDE
+  }
 
   private final TurnContext context;
   private final Turns turns;
   private final Outbox outbox;
   private final ScheduleBook schedules;
+  private final ScheduleOrder order;
   private final SlowTurns slow;
   private final Spacing spacing;
 
@@ -42,8 +50,10 @@ final class Alarms {
       Turns turns,
       Outbox outbox,
       ScheduleBook schedules,
+      ScheduleOrder order,
       SlowTurns slow,
       Spacing spacing) {
+    this.order = order;
     this.slow = slow;
     this.spacing = spacing;
     this.context = context;
@@ -79,25 +89,29 @@ final class Alarms {
     if (schedules.aside().hasAnyOf(due.timer().object())) {
       schedules.setAside(due.timer(), due.schedule()); // An object's schedules keep their order.
     } else {
-      fire(due.timer(), due.schedule(), true);
+      fire(due.timer(), due.schedule(), Place.FIRST);
     }
   }
 
   private void fireOldestAside() {
     ScheduleBook.Due due = schedules.release();
     if (due != null) {
-      fire(due.timer(), due.schedule(), false);
+      fire(due.timer(), due.schedule(), Place.OUTSIDE);
     }
   }
 
-  private void fire(ScheduleBook.Timer timer, Schedule schedule, boolean firstInQueue) {
+  private void fire(ScheduleBook.Timer timer, Schedule schedule, Place place) {
     ObjectRow object = ObjectRow.load(context.rows, timer.object());
     if (object.life != timer.life()) {
       schedules.replace(timer, schedule, null);
       return;
     }
-    CodeName code = new CodeName(timer.object().type(), schedule.handler());
-    if (slow.mustQueue(timer.object(), code)) {
+    ScheduleBook.Due due = new ScheduleBook.Due(timer, schedule);
+    ScheduleBook.Due earlier = order.before(due);
+    CodeName code = due.code();
+    if (earlier != null) {
+      giveWay(due, schedule.failures(), earlier, place);
+    } else if (slow.mustQueue(timer.object(), code)) {
       Runnable attempt = () -> fireIfTaken(timer);
       if (schedule.isRequeued()
           ? slow.enqueueBacklog(timer.object(), code, attempt)
@@ -106,13 +120,44 @@ final class Alarms {
       } else {
         putOff(timer, schedule, code, schedule.failures());
       }
-      return;
+    } else {
+      runTurn(object, due, place);
     }
-    ScheduleBook.Due earlier = schedules.overtakenBy(timer, schedule);
-    if (earlier != null) {
-      giveWay(timer, schedule, earlier, firstInQueue);
-      return;
+  }
+
+  /**
+   * Fires that occurrence, or one that precedes it, at once, since a turn waits for it. Returns
+   * whether that has brought the turn any nearer.
+   */
+  boolean hasten(ObjectRow object, ScheduleBook.Due awaited) {
+    ScheduleBook.Due first = order.firstOfItsObject(awaited);
+    if (first == null
+        || first.schedule().occurrence() > context.passed()
+        || schedules.getTaken(first.timer()) != null
+        || context.slowCode.isSlow(first.code(), object.address)
+        || isBarred(first)) {
+      return false;
     }
+    runTurn(object, first, Place.OUTSIDE);
+    Schedule left = schedules.get(first.timer());
+    return left == null
+        || left.occurrence() > first.schedule().occurrence()
+        || !order.isOwed(new ScheduleBook.Due(first.timer(), left));
+  }
+
+  /** Whether a pause or a quarantine keeps its handler from running. */
+  private boolean isBarred(ScheduleBook.Due due) {
+    try {
+      context.user.check(due.timer().object(), due.code());
+      return false;
+    } catch (Failure barred) {
+      return true;
+    }
+  }
+
+  private void runTurn(ObjectRow object, ScheduleBook.Due due, Place place) {
+    ScheduleBook.Timer timer = due.timer();
+    Schedule schedule = due.schedule();
     Recurrence recurrence = null;
     long occurrence = schedule.occurrence();
     try {
@@ -137,7 +182,13 @@ final class Alarms {
               turns.handler(timer.object(), schedule.handler()),
               schedule.body(),
               turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
-      if (firstInQueue && sendsToSlowReceiver(done)) {
+      ScheduleBook.Due dropped = order.droppedByFiring(due, done.turn());
+      if (dropped != null) {
+        order.hold(due);
+        giveWay(due, 0, dropped, place);
+        return;
+      }
+      if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
         schedules.setAside(timer, schedule);
         return;
       }
@@ -150,29 +201,32 @@ final class Alarms {
           entry(timer, schedule, Entry.Verdict.REFUSED, Failure.shorten(refusal.getMessage())));
     } catch (Failure failure) {
       int failures = schedule.failures() + 1;
-      putOff(timer, schedule, code, failures);
+      boolean untried =
+          (failure.code() == ResultCode.BUSY && failure.needsAnotherBuild()) || isBarred(due);
+      putOff(timer, schedule, due.code(), failures);
       context.stalledWork.report(
           timer.object(),
           StalledWork.Kind.SCHEDULE,
           timer.name(),
           failure.reason(),
           failures,
-          Bytes.EMPTY);
+          ScheduleOrder.noteOf(untried));
     }
   }
 
-  /**
-   * Requeues a schedule, and gives its turn to an earlier one of its object if that can take it.
-   */
-  private void giveWay(
-      ScheduleBook.Timer timer, Schedule schedule, ScheduleBook.Due earlier, boolean firstInQueue) {
+  /** Puts a schedule behind an earlier one of its object, which gets its turn if it can take it. */
+  private void giveWay(ScheduleBook.Due due, int failures, ScheduleBook.Due earlier, Place place) {
+    if (schedules.getTaken(earlier.timer()) != null) {
+      schedules.follow(due, earlier.timer());
+      return;
+    }
     long passed = context.passed();
-    boolean ready =
-        earlier.schedule().due() <= passed && schedules.getTaken(earlier.timer()) == null;
-    long due = ready ? passed : passed + LOOK_AGAIN_MILLIS;
-    schedules.replace(timer, schedule, schedule.dueAt(due, schedule.failures()));
-    if (ready && firstInQueue) {
-      fire(earlier.timer(), earlier.schedule(), true);
+    long next = Math.max(earlier.schedule().due(), passed);
+    boolean lends = place == Place.FIRST && next == passed;
+    Schedule schedule = due.schedule();
+    schedules.replace(due.timer(), schedule, schedule.dueAt(lends ? next : next + 1, failures));
+    if (lends) {
+      fire(earlier.timer(), earlier.schedule(), Place.LENT);
     }
   }
 
@@ -188,7 +242,7 @@ final class Alarms {
   private void fireIfTaken(ScheduleBook.Timer timer) {
     Schedule schedule = schedules.getTaken(timer);
     if (schedule != null) {
-      fire(timer, schedule, false);
+      fire(timer, schedule, Place.OUTSIDE);
     }
   }
 

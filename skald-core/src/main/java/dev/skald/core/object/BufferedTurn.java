@@ -61,6 +61,7 @@ final class BufferedTurn implements Turn<Object> {
   private final long now;
   private final boolean nowIsCertain;
   private final long offsetOfNow;
+  private final boolean keepsDraws;
   private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
@@ -95,6 +96,7 @@ final class BufferedTurn implements Turn<Object> {
     latestEpoch = context.restores.latest();
     nowIsCertain = context.time.certain();
     offsetOfNow = context.time.offset();
+    keepsDraws = context.rows.format() >= Schedule.DRAWS_FORMAT;
   }
 
   void readShardThrough(SideJob.LoopAccess loop) {
@@ -132,6 +134,15 @@ final class BufferedTurn implements Turn<Object> {
 
   boolean deletes() {
     return deletes;
+  }
+
+  boolean isFiring() {
+    return dueAt != null;
+  }
+
+  /** Occurrences before this time would have preceded the turn, had nothing been late. */
+  long actsFrom() {
+    return dueAt == null ? now + 1 : dueAt.toEpochMilli();
   }
 
   /** Marks the turn as a saga's step, whose result must be fit to read back. */
@@ -205,7 +216,7 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void schedule(String name, Instant at, Event<Object> event) {
     // Rounded up, so that it is never early.
-    schedule(name, null, Math.max(0, at.plusNanos(999_999).toEpochMilli()), event);
+    schedule(name, null, null, Math.max(0, at.plusNanos(999_999).toEpochMilli()), event);
   }
 
   @Override
@@ -213,14 +224,26 @@ final class BufferedTurn implements Turn<Object> {
     Recurrence recurrence =
         Occurrences.settled(
             given, (low, high) -> useShard(() -> context.loop.random().nextInt(low, high + 1)));
-    schedule(name, recurrence, Occurrences.first(recurrence, now().toEpochMilli()), event);
+    String drawnFrom =
+        keepsDraws && given instanceof Recurrence.Cron cron && !cron.equals(recurrence)
+            ? cron.expression()
+            : null;
+    schedule(
+        name, recurrence, drawnFrom, Occurrences.first(recurrence, now().toEpochMilli()), event);
   }
 
   private void schedule(
-      String name, @Nullable Recurrence recurrence, long at, Event<Object> event) {
+      String name,
+      @Nullable Recurrence recurrence,
+      @Nullable String drawnFrom,
+      long at,
+      Event<Object> event) {
     Address.checkKey("A schedule's name", name);
     Handler handler = ownHandler(event);
     Schedule schedule = Schedule.of(handler.name(), encode(handler.codec(), event), recurrence, at);
+    if (drawnFrom != null) {
+      schedule = schedule.drawnFrom(drawnFrom);
+    }
     // Its due time must tell nothing if a lost cluster may have set it sooner, or if it is past.
     boolean inherits = epoch < latestEpoch || (at < now && epoch != 0);
     add(new Effect.SetSchedule(name, inherits ? schedule.inEpoch(epoch) : schedule), name);

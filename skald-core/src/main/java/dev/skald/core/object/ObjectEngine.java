@@ -55,12 +55,15 @@ public final class ObjectEngine {
     Parking parking = new Parking(context);
     stepKeys = new StepKeys(context);
     warmer = new StepWarmer(context.rows, stepKeys.resident);
+    ScheduleOrder order = new ScheduleOrder(context, schedules);
     Turns turns =
-        new Turns(context, journal, outbox, calls, schedules, purger, stepKeys, slow, postings);
+        new Turns(
+            context, journal, outbox, calls, schedules, order, purger, stepKeys, slow, postings);
     clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
-    alarms = new Alarms(context, turns, outbox, schedules, slow, spacing);
+    alarms = new Alarms(context, turns, outbox, schedules, order, slow, spacing);
+    turns.hastenThrough(alarms::hasten);
   }
 
   public Response call(Address address, Request.Call request) throws Failure {

@@ -33,12 +33,13 @@ import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one message on one object, in two halves. {@link #run} calls the handler and changes
- * nothing; {@link #apply} carries out all that it asked for, and can't fail.
+ * Runs one message on one object, in two halves. {@link #run} calls the handler and applies none of
+ * its effects; {@link #apply} carries out all that it asked for, and can't fail.
  */
 final class Turns {
   /** The messages of a turn that sends more than this are bulk work. */
@@ -63,6 +64,8 @@ final class Turns {
   private final SlowTurns slow;
   private final StateSeals seals = new StateSeals();
   private final Postings postings;
+  private final ScheduleOrder order;
+  private BiPredicate<ObjectRow, ScheduleBook.Due> hasten = (object, due) -> false;
 
   Turns(
       TurnContext context,
@@ -70,11 +73,13 @@ final class Turns {
       Outbox outbox,
       CallIntake calls,
       ScheduleBook schedules,
+      ScheduleOrder order,
       Purger purger,
       StepKeys stepKeys,
       SlowTurns slow,
       Postings postings) {
     this.postings = postings;
+    this.order = order;
     this.slow = slow;
     this.context = context;
     this.journal = journal;
@@ -83,6 +88,11 @@ final class Turns {
     this.schedules = schedules;
     this.purger = purger;
     this.stepKeys = stepKeys;
+  }
+
+  /** Gives it {@link Alarms#hasten}. */
+  void hastenThrough(BiPredicate<ObjectRow, ScheduleBook.Due> alarms) {
+    hasten = alarms;
   }
 
   /** The handler of a stored message, which another build may have sent. */
@@ -137,6 +147,35 @@ final class Turns {
 
   /** As {@link #run}, but it is for the caller to say whether the turn may delete. */
   Done runUnguarded(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
+      throws Refusal, Failure {
+    Done done = runOnce(object, handler, body, invocation);
+    ScheduleBook.Due owed =
+        done.turn().isFiring() ? null : order.droppedByTurn(object, done.turn());
+    if (owed == null) {
+      return done;
+    }
+    // The cron that it replaces fires first, so the handler must see the state that this leaves.
+    for (boolean room = true; owed != null; room = context.hasRoom()) {
+      if (!room || !hasten.test(object, owed)) {
+        throw mustFollow(owed);
+      }
+      owed = order.droppedByTurn(object, done.turn());
+    }
+    done = runOnce(object, handler, body, invocation);
+    owed = order.droppedByTurn(object, done.turn());
+    if (owed != null) {
+      throw mustFollow(owed);
+    }
+    return done;
+  }
+
+  private static Failure mustFollow(ScheduleBook.Due owed) {
+    return Failure.notNow(
+        "it replaces a cron that is due, whose handler %s must run first"
+            .formatted(owed.schedule().handler()));
+  }
+
+  private Done runOnce(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     ObjectModel model = requireNonNull(context.catalog.object(handler.owner()));
     BufferedTurn turn = new BufferedTurn(context, object);
@@ -213,7 +252,7 @@ final class Turns {
     boolean fansOut = fansOut(done);
     for (Effect effect : done.turn().effects()) {
       if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {
-        carryOut(object, effect, trace, fansOut);
+        carryOut(object, effect, trace, fansOut, done.turn().actsFrom());
       }
     }
     if (deletes) {
@@ -238,7 +277,8 @@ final class Turns {
     object.save(context.rows);
   }
 
-  private void carryOut(ObjectRow object, Effect effect, String trace, boolean fansOut) {
+  private void carryOut(
+      ObjectRow object, Effect effect, String trace, boolean fansOut, long actsFrom) {
     switch (effect) {
       case Effect.Post post -> outbox.post(post.envelope(), Lane.EVENTS, fansOut);
       case Effect.Invoke invoke ->
@@ -246,7 +286,7 @@ final class Turns {
       case Effect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
-        schedules.replace(timer, hadAny ? schedules.get(timer) : null, set.schedule());
+        schedules.set(timer, hadAny ? schedules.get(timer) : null, set.schedule(), actsFrom);
       }
       case Effect.SetEntry set -> {
         beginLife(object);

@@ -12,6 +12,8 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,12 @@ public record Schedule(
   private static final int ONCE = 0;
   private static final int EVERY = 1;
   private static final int CRON = 3;
+
+  /** A cron with random ranges: its expression as drawn, its zone, and its expression as given. */
+  private static final int DRAWN_CRON = 4;
+
+  /** The first format that has {@link #drawnFrom}. */
+  public static final int DRAWS_FORMAT = 5;
 
   /** It comes before an epoch. No handler's name is empty, so no other row starts with it. */
   private static final int HAS_EPOCH = 0;
@@ -100,6 +108,11 @@ public record Schedule(
         in.skip(in.varint());
         in.skip(in.varint());
       }
+      case DRAWN_CRON -> {
+        in.skip(in.varint());
+        in.skip(in.varint());
+        in.skip(in.varint());
+      }
       case OldCron.KIND -> {
         return new Output(64)
             .u8(CRON)
@@ -119,7 +132,7 @@ public record Schedule(
       int kind = in.u8();
       return switch (kind) {
         case EVERY -> Recurrence.every(Duration.ofMillis(in.varlong()));
-        case CRON -> {
+        case CRON, DRAWN_CRON -> {
           String expression = in.string();
           Occurrences.parse(expression);
           yield Recurrence.cron(expression, ZoneId.of(in.string()));
@@ -143,6 +156,45 @@ public record Schedule(
     if (offset != null) {
       out.bool(true).i32(offset.getTotalSeconds());
     }
+  }
+
+  /** Notes the expression whose random ranges gave this cron. */
+  public Schedule drawnFrom(String expression) {
+    byte[] noted = new Output(64).raw(rule).string(expression).toBytes();
+    noted[0] = DRAWN_CRON;
+    return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch);
+  }
+
+  public boolean isInterval() {
+    return rule[0] == EVERY;
+  }
+
+  public boolean isCron() {
+    return rule[0] == CRON || rule[0] == DRAWN_CRON;
+  }
+
+  /** Whether both are crons, and were given the same expression and zone. */
+  boolean isSameCron(Schedule other) {
+    return isCron() && other.isCron() && cronAsGiven().equals(other.cronAsGiven());
+  }
+
+  private List<String> cronAsGiven() {
+    Input in = new Input(rule);
+    boolean drawn = in.u8() == DRAWN_CRON;
+    String expression = in.string();
+    String zone = in.string();
+    return List.of(drawn ? in.string() : expression, zone);
+  }
+
+  /** Whether it is the same cron, with the same event. */
+  public boolean repeats(Schedule other) {
+    return isSameCron(other) && handler.equals(other.handler) && Arrays.equals(body, other.body);
+  }
+
+  /** This event, for the occurrences that {@code old} has left. */
+  Schedule continuing(Schedule old) {
+    long next = old.failures == 0 ? old.due : old.occurrence;
+    return new Schedule(handler, body, old.rule, old.occurrence, next, 0, old.offset, epoch);
   }
 
   public Schedule inEpoch(int ofItsSetter) {

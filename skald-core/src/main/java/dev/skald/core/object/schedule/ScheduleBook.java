@@ -10,9 +10,10 @@ import dev.skald.core.state.SetAside;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,11 @@ public final class ScheduleBook {
   public record Timer(Address object, long life, String name) {}
 
   /** A schedule, with its place. */
-  public record Due(Timer timer, Schedule schedule) {}
+  public record Due(Timer timer, Schedule schedule) {
+    public CodeName code() {
+      return new CodeName(timer.object().type(), schedule.handler());
+    }
+  }
 
   private record DueAt(long time) implements Row {
     static DueAt read(Input in) {
@@ -42,9 +47,6 @@ public final class ScheduleBook {
   /** How far behind a requeued schedule was, and when. */
   private record Lag(long millis, long at) {}
 
-  /** An object's schedules are kept in order only if it has at most so many. */
-  private static final int MOST_ORDERED = 32;
-
   private static final long LAG_RENEWED_MILLIS = 1000;
   private static final long LAG_SHOWN_MILLIS = 5000;
 
@@ -53,13 +55,16 @@ public final class ScheduleBook {
   /** No schedule has been requeued for a later time than this. */
   private long requeuedUntil;
 
+  /** For a schedule that is taken, the keys of those that are taken until it has had its turn. */
+  private final Map<Timer, List<Key>> followers = new HashMap<>();
+
   private final TurnContext context;
   private final DueQueue timers;
   private final SetAside aside;
 
   public ScheduleBook(TurnContext context) {
     this.context = context;
-    requeuedUntil = context.passed();
+    requeuedUntil = context.now();
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
     aside = new SetAside(timers, context.settings.queueWindow());
   }
@@ -77,6 +82,10 @@ public final class ScheduleBook {
     if (before != null) {
       timers.remove(timerKey(timer, before.due()));
       context.rows.delete(row);
+      List<Key> waiting = followers.isEmpty() ? null : followers.remove(timer);
+      if (waiting != null) {
+        waiting.forEach(timers::giveBack);
+      }
       if (before.failures() > 0 && (after == null || after.failures() == 0)) {
         context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
       }
@@ -96,24 +105,39 @@ public final class ScheduleBook {
   }
 
   /**
-   * The earliest of the object's schedules, if requeuing may have let this one overtake it. One
-   * that is failing holds no other up.
+   * Sets a schedule in place of {@code stored}. A cron with the same times goes on from where it
+   * is, unless its event changes while it has an occurrence before {@code from}.
    */
-  public @Nullable Due overtakenBy(Timer timer, Schedule schedule) {
-    if (schedule.occurrence() > requeuedUntil && !timers.anyTaken()) {
-      return null;
+  public void set(Timer timer, @Nullable Schedule stored, @Nullable Schedule given, long from) {
+    if (stored == null || given == null || !given.isSameCron(stored)) {
+      replace(timer, stored, given);
+    } else if (stored.occurrence() >= from) {
+      replace(timer, stored, given.continuing(stored));
+    } else if (!given.repeats(stored)) {
+      replace(timer, stored, given);
     }
+  }
+
+  /** Whether an earlier occurrence that has not failed may be behind it, or out of the queue. */
+  public boolean mayOvertake(Schedule schedule) {
+    return schedule.occurrence() <= requeuedUntil || timers.anyTaken();
+  }
+
+  /** The rows of up to {@code limit} other schedules of the same object. */
+  public List<Key> beside(Timer timer, int limit) {
     Key all = Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()));
-    List<Key> rows = context.rows.page(all, all.endOfPrefix(), MOST_ORDERED + 1).keys();
-    if (rows.size() == 1 || rows.size() > MOST_ORDERED) {
-      return null;
-    }
-    return rows.stream()
-        .map(this::at)
-        .filter(other -> other.schedule.failures() == 0)
-        .filter(other -> other.schedule.occurrence() < schedule.occurrence())
-        .min(Comparator.comparingLong(other -> other.schedule.occurrence()))
-        .orElse(null);
+    Key own = rowKey(timer);
+    return context.rows.page(all, all.endOfPrefix(), limit + 1).keys().stream()
+        .filter(row -> !row.equals(own))
+        .limit(limit)
+        .toList();
+  }
+
+  /** Passes over a schedule until {@code taken} is replaced. Nothing is written. */
+  public void follow(Due due, Timer taken) {
+    Key key = timerKey(due.timer, due.schedule.due());
+    timers.take(key);
+    followers.computeIfAbsent(taken, unused -> new ArrayList<>()).add(key);
   }
 
   /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
