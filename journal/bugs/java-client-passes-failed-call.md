@@ -6,8 +6,11 @@
 
 **Fix.** A key of the caller's own declares that a call may be repeated. If such a call fails, other than with 400, 409, 410, 413 or 422, `Holdback` gives 429 to the calls to that object that were passed before its future failed.
 
-**What failed.** I first also held calls with their own keys behind any failed call. `everyCallTakesEffectOnceAndInOrderThroughFaults` showed that one caller's throwing handler then fails other callers' calls. A call without a key of its own has no repeat, and is still passed over.
+**What failed.** I first also held calls with their own keys behind any failed call. `everyCallTakesEffectOnceAndInOrderThroughFaults` showed that one caller's throwing handler then fails other callers' calls.
 
 **Cost.** Unrelated callers of that object may get the 429.
 
-**Test.** `CallsTest.noCallPassesOneThatFailedUnderItsOwnKey`.
+**Calls with the client's keys.** That first fix still passed over all of these, even one that ran out of time in an overload and never reached its object. Such a call now holds those behind it too.
+Only 403, 404 and 500 count as its verdict, as a refusal does. After a 500 the handler has run in its turn, so the object has seen the calls in send order. To hold there would let one bad event fail every call that is queued for its object, where 0.4.0 promised that they go on.
+
+**Tests.** `CallsTest`: `noCallPassesOneThatFailedUnderItsOwnKey` and `noCallPassesOneThatRanOutOfTime`.

@@ -65,7 +65,7 @@ final class Batcher {
       int bytes = settled.stream().mapToInt(Call::size).sum();
       budget.finish(settled.size(), bytes, () -> settled.forEach(Call::complete));
       settled.stream()
-          .filter(call -> call.inDoubt() || call.awaitsRepeat())
+          .filter(call -> call.inDoubt() || call.awaitsRepeat() || call.held)
           .forEach(call -> forgetIfEmpty(call.address));
     }
   }

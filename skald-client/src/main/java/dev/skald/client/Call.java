@@ -14,6 +14,9 @@ final class Call {
   /** The errors that are due to the call itself. */
   private static final Set<Integer> VERDICTS = Set.of(400, 409, 410, 413, 422);
 
+  /** These end a call too, unless the caller has given it a key by which to repeat it. */
+  private static final Set<Integer> HANDLER_ERRORS = Set.of(403, 404, 500);
+
   final Address address;
 
   /** Empty for a query. */
@@ -33,6 +36,9 @@ final class Call {
 
   /** Its number in its line, from 1. */
   long place;
+
+  /** Whether it lies behind a failed call, and so must not be sent. */
+  boolean held;
 
   /** What this attempt must follow. */
   String after = "";
@@ -111,10 +117,16 @@ final class Call {
     settled = true;
   }
 
-  /** Whether it has the caller's own key, and ended in an error that a repeat need not get. */
+  /** Whether it is a write that ended with no verdict. */
   boolean awaitsRepeat() {
-    boolean ownKey = !provesOrder && !idempotencyKey.isEmpty();
-    return ownKey && !last.succeeded() && !VERDICTS.contains(last.status());
+    return !idempotencyKey.isEmpty() && !hasVerdict();
+  }
+
+  /** Whether it has succeeded, or failed for a fault of its own. */
+  boolean hasVerdict() {
+    return last.succeeded()
+        || VERDICTS.contains(last.status())
+        || (provesOrder && HANDLER_ERRORS.contains(last.status()));
   }
 
   /** Whether the caller can see its outcome. */

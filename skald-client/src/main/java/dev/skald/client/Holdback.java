@@ -1,38 +1,50 @@
 package dev.skald.client;
 
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 
 /**
- * The places in a {@link Line} that lie behind a failed call: those of the calls that were passed
- * after it, and before its future failed.
+ * A {@link Line}'s failed calls and those held behind them, in the order in which to repeat them.
+ *
+ * <p>A new call is held too, unless the caller has been told of the oldest that it has yet to
+ * repeat. To wait until it knows of them all would fail for ever a caller that passes a new call as
+ * each one ends.
  */
 final class Holdback {
-  private long after;
-  private long upTo;
-  private @Nullable Call latest;
+  private final Deque<Call> toRepeat = new ArrayDeque<>(0);
 
-  /**
-   * {@code last} is the place of the line's newest call. A call that is itself behind a failed one
-   * does not prolong the hold, which would then catch that one's repeat.
-   */
-  void failed(Call call, long last) {
-    if (covers(call)) {
-      return;
+  /** {@code behind} are the unsettled calls after the failed one, in their order. */
+  void failed(Call call, List<Call> behind) {
+    toRepeat.removeIf(Call::reported);
+    for (Call later : behind.reversed()) {
+      if (!later.held) {
+        later.held = true;
+        toRepeat.addFirst(later);
+      }
     }
-    after = call.place > upTo ? call.place : Math.min(after, call.place);
-    upTo = last;
-    latest = call;
+    toRepeat.addFirst(call);
   }
 
   void added(Call call) {
-    upTo = isReported() ? upTo : call.place;
+    while (!toRepeat.isEmpty() && toRepeat.getFirst().hasVerdict()) {
+      toRepeat.removeFirst(); // It was on its way when it was held.
+    }
+    Call oldest = toRepeat.peekFirst();
+    if (oldest == null) {
+      return;
+    }
+    if (oldest.idempotencyKey.equals(call.idempotencyKey)) {
+      toRepeat.removeFirst();
+    } else if (!oldest.reported()) {
+      call.held = true;
+      toRepeat.addLast(call);
+    } else if (isReported()) {
+      toRepeat.clear();
+    }
   }
 
   boolean isReported() {
-    return latest == null || latest.reported();
-  }
-
-  boolean covers(Call call) {
-    return after < call.place && call.place <= upTo;
+    return toRepeat.isEmpty() || toRepeat.reversed().stream().allMatch(Call::reported);
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The unsettled calls to one object, in send order.
@@ -16,7 +17,7 @@ import java.util.List;
  *
  * <p>A query that is repeated runs anew, so no write is sent until those before it are settled.
  *
- * <p>A call under the caller's own key may be sent again, so none passes it if it fails.
+ * <p>A call that fails with no verdict may be sent again, so none passes it.
  */
 final class Line {
   final Address address;
@@ -75,8 +76,7 @@ final class Line {
     if (waiting.isEmpty() || resting || mustRewind) {
       return false;
     }
-    return inFlight == 0
-        || (chained && waiting.getFirst().provesOrder && !holdback.covers(waiting.getFirst()));
+    return inFlight == 0 || (chained && waiting.getFirst().provesOrder && !waiting.getFirst().held);
   }
 
   /** Moves calls into {@code batch} while they fit and can keep their order. */
@@ -87,7 +87,7 @@ final class Line {
     while (!waiting.isEmpty() && batch.fits(waiting.getFirst())) {
       Call call = waiting.getFirst();
       boolean query = call.idempotencyKey.isEmpty();
-      if ((pipelining && !call.provesOrder) || (behindQuery && !query) || holdback.covers(call)) {
+      if ((pipelining && !call.provesOrder) || (behindQuery && !query) || call.held) {
         return;
       }
       behindQuery = query;
@@ -155,7 +155,7 @@ final class Line {
         call.giveUp();
       } else if (!inDoubt.isEmpty()) {
         call.abandon();
-      } else if (holdback.covers(call)) {
+      } else if (call.held) {
         call.holdBack();
       } else {
         return;
@@ -166,8 +166,12 @@ final class Line {
   }
 
   private void noteFailure(Call call) {
-    if (call.awaitsRepeat()) {
-      holdback.failed(call, added);
+    if (call.awaitsRepeat() && !call.held) {
+      holdback.failed(
+          call,
+          Stream.concat(sent.stream(), waiting.stream())
+              .filter(other -> other.place > call.place && !other.settled())
+              .toList());
     }
     if (call.inDoubt()) {
       inDoubt.add(call);

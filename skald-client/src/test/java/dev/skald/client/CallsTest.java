@@ -419,13 +419,7 @@ class CallsTest {
 
   @Test
   void callsThatAreRepeatedAsTheyFailKeepTheirOrder() {
-    CountDownLatch queued = new CountDownLatch(1);
-    AtomicBoolean failed = new AtomicBoolean();
-    cluster.handler =
-        request -> {
-          queued.await();
-          return failed.getAndSet(true) ? cluster.batch(request) : Reply.problem(500);
-        };
+    CountDownLatch queued = failFirstBatch(500);
     try (SkaldClient client = connect()) {
       List<CompletableFuture<Integer>> calls =
           IntStream.rangeClosed(1, 5)
@@ -436,6 +430,74 @@ class CallsTest {
       calls.forEach(CompletableFuture::join);
     }
     assertThat(cluster.numbers("a")).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void aNewCallBehindARepeatDoesNotPassTheCallsThatAreHeld() {
+    CountDownLatch queued = failFirstBatch(500);
+    try (SkaldClient client = connect()) {
+      var calls = IntStream.rangeClosed(1, 5).mapToObj(n -> append(client, n, true)).toList();
+      var sixth =
+          calls
+              .getFirst()
+              .exceptionallyCompose(
+                  failure ->
+                      append(client, 1, true).thenCombine(append(client, 6, true), Math::max));
+      queued.countDown();
+
+      assertThatThrownBy(sixth::join).hasMessageContaining("held back");
+      IntStream.rangeClosed(2, 6).forEach(n -> append(client, n, true).join());
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void aCallerThatPassesANewCallAsEachEndsIsNotHeldForEver() {
+    CountDownLatch queued = failFirstBatch(500);
+    try (SkaldClient client = connect()) {
+      var calls =
+          IntStream.rangeClosed(1, 5)
+              .mapToObj(
+                  n ->
+                      append(client, n, true)
+                          .exceptionallyCompose(e -> append(client, n + 5, true)))
+              .toList();
+      queued.countDown();
+      calls.forEach(CompletableFuture::join);
+    }
+    assertThat(cluster.numbers("a")).containsExactly(6, 7, 8, 9, 10);
+  }
+
+  @Test
+  void noCallPassesOneThatRanOutOfTime() throws InterruptedException {
+    CountDownLatch queued = failFirstBatch(429);
+    options = options.withTimeout(Duration.ofSeconds(2));
+    try (SkaldClient client = connect()) {
+      var first = append(client, 1, false);
+      Thread.sleep(2100);
+      var second = append(client, 2, false);
+      queued.countDown();
+
+      assertThatThrownBy(first::join).hasMessageContaining("429");
+      assertThatThrownBy(second::join).hasMessageContaining("held back");
+      append(client, 1, false).join();
+      append(client, 2, false).join();
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2);
+  }
+
+  /** Nothing is answered until the latch opens. */
+  private CountDownLatch failFirstBatch(int status) {
+    CountDownLatch queued = new CountDownLatch(1);
+    AtomicBoolean failed = new AtomicBoolean();
+    cluster.handler =
+        request -> {
+          queued.await();
+          return request.body().get(0).has("after") || failed.getAndSet(true)
+              ? cluster.batch(request)
+              : Reply.problem(status);
+        };
+    return queued;
   }
 
   private static CompletableFuture<Integer> append(SkaldClient client, int number, boolean ownKey) {
