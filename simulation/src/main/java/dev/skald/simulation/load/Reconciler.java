@@ -118,9 +118,9 @@ public final class Reconciler {
         "After reconciling, whether " + charges + " stands", stands, isDue(reference));
   }
 
-  /** A listed id has a star in place of the name of any child of a step. */
+  /** A listed id has a star in place of the name of any child of a step, even an empty one. */
   private Optional<Boolean> correctionOfChild(String id) {
-    String anyItem = id.replaceAll("(~[^.~]+\\.[^.~]+\\.)[^~]+", "$1*");
+    String anyItem = id.replaceAll("(~[^.~]+\\.[^.~]+)[^~]*", "$1.*");
     return Optional.ofNullable(corrections.get(anyItem));
   }
 
