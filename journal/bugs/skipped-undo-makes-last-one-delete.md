@@ -4,13 +4,16 @@
 
 **Cause.** The later step's undo [was denied its deletion](overruled-deletion-skips-undo.md), and so reversed nothing. The last undo saw the same -10 and asked to delete too. That was carried out, and cleared the listing.
 
-**Fix.** No undo takes an object off the list: one that deletes a listed object lists it as `reconcile-deleted`. This covers undos that reversed only a part, or also sent an event, and needs no new encoding.
-While a step is known to be unreversed, the last undo does not delete at all, unless one of those steps made the object or its state is the initial one. So the operator still has its journal.
+**Fix.** Only an operator takes an object off the list. This covers undos that reversed only a part, or also sent an event, and needs no new encoding.
+
+**What failed.** We also kept the last undo from deleting an object that looked older than its steps. That [broke sound programs](refusal-bars-deleting-undo.md), and left this tab at -10, which was no more right than 0.
 
 **Rejected.** Never deleting a listed object. Two undos that both delete what their saga made work on 0.4.0, and the object's schedules would go on.
 
-**Not covered.** The tab is listed at -10, and not put back to 10: neither undo ever returns another state, and Skald can't tell them from undos that always delete. Dismissing the entry before the last undo has run lifts both guards.
+**Not covered.** The tab is deleted and listed, and not put back to 10. No rule can do that. Neither undo ever returns another state, so the 10 comes back only if the first deletion is carried out at once, and the earlier undo
+meets an empty tab. But take a saga that deposits 100 in a new account and then opens it, where the opening's undo only deletes. Skald sees the same from it, an undo that only asks to delete, and the same course would leave -100.
+Every release has promised that program that an undo never finds its object deleted.
 
-**Cost.** Programs whose undos all reverse and delete get an entry to dismiss. An older object whose undos all do nothing but delete is kept. A deleting undo reads one more row. Speed was not measured.
+**Cost.** Programs whose undos all reverse and delete get an entry to dismiss.
 
-**Test.** `DeletionTest.anUndoThatSeesAnUnreversedStep*`, `itStillDeletes*` and `anUndoThatDeletesAListedObject*`. `undosThatWouldAllDeleteDoNotTakeTurns` now expects the entry.
+**Test.** `DeletionTest.aLastUndoThatSees*` and `anUndoThatDeletesAListedObject*`. `undosThatWouldAllDeleteDoNotTakeTurns` now expects the entry.

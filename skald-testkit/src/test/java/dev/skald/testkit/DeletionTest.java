@@ -20,11 +20,20 @@ import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.api.View;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -291,6 +300,18 @@ class DeletionTest {
             return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
           });
 
+  /** The undo in the middle waits for other sagas' steps on "q". */
+  private static final Saga<Boolean, Boolean> BUY_AND_OPEN =
+      Saga.of(
+          "buy-and-open",
+          Boolean.class,
+          plan -> {
+            plan.step("pay", (in, done) -> new Purse.Add(0).to("p"));
+            plan.step("open", (in, done) -> new Purse.Use(true).to("q"));
+            plan.step("bonus", (in, done) -> new Purse.Bonus().to("p"));
+            return plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+          });
+
   private static final Saga<Boolean, Boolean> CHARGE_TWICE =
       Saga.of(
           "charge-twice",
@@ -330,6 +351,7 @@ class DeletionTest {
         .saga(RECOUNT)
         .saga(REOPEN)
         .saga(BUY)
+        .saga(BUY_AND_OPEN)
         .saga(CHARGE_TWICE)
         .saga(OPEN_TWICE)
         .saga(BRIEF);
@@ -465,7 +487,7 @@ class DeletionTest {
 
     assertUndos(40);
     assertDeleted();
-    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deleted");
+    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deletion");
   }
 
   @ParameterizedTest
@@ -478,8 +500,16 @@ class DeletionTest {
     assertThat(run.await()).isEqualTo(COMPENSATED);
     assertThat(sim.state(Purse.class, "p").coins).isEqualTo(10);
     assertThat(sim.refusedMessages()).singleElement().asString().contains("purse/p", "use/a");
+  }
+
+  @Test
+  void aClientThatDeletesAListedObjectLeavesItListed() throws Refusal {
+    startAndCancel(USE, new Uses(List.of("p"), List.of("p")));
+
     sim.call(new Purse.Close(), "p");
-    assertThat(sim.refusedMessages()).isEmpty();
+    sim.advance(Duration.ofMinutes(1));
+
+    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deletion");
   }
 
   @Test
@@ -507,23 +537,44 @@ class DeletionTest {
   }
 
   @Test
-  void anUndoThatSeesAnUnreversedStepLeavesAnOlderObjectListed() throws Refusal {
+  void aLastUndoThatSeesAnUnreversedStepLeavesItsObjectListed() {
     startAndCancel(CHARGE_TWICE, false);
 
-    assertThat(sim.call(new Purse.Exists(), "p")).isTrue();
     assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deletion");
     long coins = sim.state(Purse.class, "p").coins;
     OpenBug.expect(
         "Undos that only ask to delete reverse nothing",
         () -> assertThat(coins).isEqualTo(10),
-        () -> assertThat(coins).isEqualTo(-10));
+        () -> assertThat(coins).isZero());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p", "new"})
+  void theLastUndoDeletesWhoeverMadeItsObject(String purse) throws Refusal {
+    startAndCancel(OPEN_TWICE, purse);
+
+    assertThat(sim.state(Purse.class, purse).coins).isZero();
+    assertThat(sim.call(new Purse.Exists(), purse)).isFalse();
   }
 
   @Test
-  void itStillDeletesOneThatThoseStepsMade() throws Refusal {
-    startAndCancel(OPEN_TWICE, "new");
+  void anObjectStaysListedUntilItsUndoHasRunAgain() {
+    Cluster cluster = new Cluster(app(), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+    assertThat(cluster.time().runUntil(cluster::healthy, 60_000)).isTrue();
+    Function<Request, Response> ask =
+        request -> {
+          cluster.time().runFor(40_000);
+          return cluster.ask(cluster.node(0), request);
+        };
+    Request dismissal = new Request.Dismiss(new Address("purse", "p"), "reconcile-deletion");
+    ask.apply(Request.start("buy-and-open", "a", Json.write(true), 0));
+    ask.apply(Request.start("use", "b", Json.write(new Uses(List.of("q"), List.of())), 0));
+    ask.apply(Request.cancel("buy-and-open", "a"));
 
-    assertThat(sim.call(new Purse.Exists(), "new")).isFalse();
+    assertThat(ask.apply(dismissal).code()).isEqualTo(ResultCode.CONFLICT);
+
+    ask.apply(Request.cancel("use", "b"));
+    assertThat(Json.tree(ask.apply(dismissal).body()).path("dismissed").asInt()).isOne();
   }
 
   @Test
@@ -533,7 +584,7 @@ class DeletionTest {
     sim.call(new Purse.Close(), "p");
 
     assertUndos(2);
-    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deleted");
+    assertThat(sim.stalled()).singleElement().asString().contains("purse/p: reconcile-deletion");
   }
 
   @Test

@@ -242,8 +242,11 @@ final class Dispatcher {
     return sagas.addStatus(item.owner(), json);
   }
 
-  private Response dismiss(Request.Dismiss request) {
+  private Response dismiss(Request.Dismiss request) throws Failure {
     Address owner = request.address();
+    if (request.id().equals(Reconciliation.KEPT_OBJECT.id())) {
+      objects.checkMayUnlist(owner);
+    }
     int count = sagas.dismiss(owner, () -> refused.dismiss(owner, request.id())) ? 1 : 0;
     return Response.ok(new JsonObject().number("dismissed", count).toBytes());
   }

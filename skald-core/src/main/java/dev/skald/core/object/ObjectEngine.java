@@ -155,6 +155,11 @@ public final class ObjectEngine {
     steps.undo(undo);
   }
 
+  /** Fails if the entry of an object that was kept from deletion is still needed. */
+  public void checkMayUnlist(Address object) throws Failure {
+    steps.undos.checkMayUnlist(object);
+  }
+
   public void markWaiting(Envelope.Waiting notice) {
     steps.markWaiting(notice);
   }

@@ -33,7 +33,7 @@ final class Steps {
   private final Outbox outbox;
   private final StepKeys keys;
   private final Parking parking;
-  private final Undos undos;
+  final Undos undos;
 
   Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
     this.parking = parking;

@@ -24,7 +24,6 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.usercode.Failure;
-import dev.skald.core.usercode.Reconciliation;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
@@ -259,7 +258,6 @@ final class Turns {
       // Its journal ends here, but the feed of changes must tell of the deletion.
       addEntry(object, done.model(), entry.asDeletion(), Bytes.EMPTY);
       purger.add(object);
-      Reconciliation.KEPT_OBJECT.clear(context.stalledWork, object.address);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
       object.life = 0;

@@ -9,6 +9,7 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.UserCode;
@@ -29,8 +30,8 @@ import java.util.function.BiPredicate;
  *
  * <p>Only an object's last undo deletes it, and only by asking. Any other runs without its
  * deletion, and the object is listed. If deleting was all that it did, it has reversed nothing, so
- * it runs again after the last. No undo takes an object off the list, since nothing shows whether
- * one that was denied its deletion has reversed its step.
+ * it runs again after the last. Only an operator takes an object off the list, since nothing shows
+ * whether an undo that was denied its deletion has reversed its step.
  */
 final class Undos {
   /** The first format that has {@link Taken#entry} and {@link Taken#deletion}. */
@@ -67,12 +68,6 @@ final class Undos {
       }
     }
     List<StepId> again = toRunAgain(undo.to(), own);
-    if (turn.deletes() && !again.isEmpty() && mayHoldOlderValue(object, done)) {
-      turn.withdrawDeletion();
-    }
-    if (turn.deletes() && isKept(undo.to())) {
-      listAsDeleted(undo, taken);
-    }
     commit(object, done, undo, own, taken);
     if (turn.deletes()) {
       again.forEach(step -> keys.replace(step, Taken.CLOSED));
@@ -80,6 +75,15 @@ final class Undos {
       runAgain(object, undo, own, again);
     }
     return true;
+  }
+
+  /** Fails while an undo is to run again, since the last undo learns of that from the list. */
+  void checkMayUnlist(Address object) throws Failure {
+    if (keys.anyUndoable(object, (step, taken) -> taken.deletion() == Taken.Deletion.RUNS_AGAIN)) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "an undo has yet to run there: check the object once its sagas have ended");
+    }
   }
 
   /** Undos that would all delete need no order, and taking turns would cost each a retry. */
@@ -96,12 +100,6 @@ final class Undos {
 
   private boolean isKept(Address object) {
     return Reconciliation.KEPT_OBJECT.find(context.stalledWork, object) != null;
-  }
-
-  /** Whether it has a state to lose, and none of the steps still to be reversed made it. */
-  private boolean mayHoldOlderValue(ObjectRow object, Turns.Done done) throws Failure {
-    return !done.model().isInitial(object.state)
-        && !keys.anyUndoable(object.address, (step, taken) -> taken.entry() == 1);
   }
 
   /** Empty unless {@code own} is the last undo. Only a listed object can have any. */
@@ -153,16 +151,7 @@ final class Undos {
     Reconciliation.KEPT_OBJECT.list(
         context.stalledWork,
         undo.to(),
-        "the undo of %s for %s asked to delete it, which could have erased what other undos give back. Check its state, and delete it or dismiss this"
-            .formatted(taken.handler(), undo.saga()),
-        Bytes.EMPTY);
-  }
-
-  private void listAsDeleted(Envelope.Undo undo, Taken taken) {
-    Reconciliation.DELETED_OBJECT.list(
-        context.stalledWork,
-        undo.to(),
-        "the undo of %s for %s deleted it, after another undo had run without the deletion that it asked for. If that one did not reverse its step, put back what the object should hold. Then dismiss this"
+        "the undo of %s for %s ran without the deletion that it asked for, which could have erased what other undos give back. Once they have run, put right what the object holds, and dismiss this"
             .formatted(taken.handler(), undo.saga()),
         Bytes.EMPTY);
   }

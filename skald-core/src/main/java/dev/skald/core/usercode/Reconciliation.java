@@ -20,9 +20,6 @@ public record Reconciliation(String id) {
   /** An undo's deletion could not be carried out safely. */
   public static final Reconciliation KEPT_OBJECT = new Reconciliation(PREFIX + "-deletion");
 
-  /** Its last undo has deleted such an object, perhaps misled by the state that was kept. */
-  public static final Reconciliation DELETED_OBJECT = new Reconciliation(PREFIX + "-deleted");
-
   /** A shard has lost a saga whose steps others have applied. A repeat of it waits for this. */
   public static final Reconciliation LOST_SAGA = new Reconciliation(PREFIX + "-loss-saga");
 
