@@ -4,6 +4,6 @@
 
 **Fix.** Each pass looks at the three queues in each store. A store that has a backlog holds the metric at the last time when it had none. That is kept for each store, since on a busy node some store nearly always has one.
 
-**Left.** Index entries and a split's copies are removed by messages, which the receiving node can't know of. They count from their arrival. A shard whose queue is never empty at a pass holds the metric still, which errs on the safe side.
+**What we got wrong.** It ignored messages, and [took a busy queue for a stuck one](steady-deletions-hold-erasure-metric.md).
 
 **Test.** `ErasureTest.norWhatADeletionHasLeftToBeRemovedLater`.

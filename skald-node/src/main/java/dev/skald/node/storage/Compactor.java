@@ -1,8 +1,10 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Store;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.StoredRows;
 import dev.skald.core.state.Sweep;
-import dev.skald.core.state.Table;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.node.storage.rocks.Database;
 import dev.skald.node.storage.rocks.Expiry;
 import dev.skald.node.storage.rocks.ExpiryWindow;
@@ -94,22 +96,20 @@ final class Compactor {
     return !swept[0];
   }
 
-  /** Whether a deletion or a purge has left rows that the leader has still to remove. */
-  boolean hasRemovalsQueued(Database database) {
-    for (Table queue : Table.REMOVALS) {
-      byte[] from = queue.key().i64(0).toBytes();
-      byte[] to = queue.key().i64(1).toBytes();
-      boolean[] found = {false};
-      Store.RowVisitor first =
-          (key, value) -> {
-            found[0] = true;
-            return false;
-          };
-      if (!run(database.rows, () -> database.rows.scan(from, to, false, first)) || found[0]) {
-        return true;
-      }
+  /** Lets {@code reader} scan the rows that never expire. Says whether all could be read. */
+  boolean read(Database database, Consumer<StoredRows> reader) {
+    boolean[] whole = {true};
+    try {
+      reader.accept(
+          (prefix, visitor) -> {
+            byte[] from = prefix.toBytes();
+            byte[] to = new Key(from).endOfPrefix().bytes();
+            whole[0] &= run(database.rows, () -> database.rows.scan(from, to, false, visitor));
+          });
+    } catch (MalformedException unreadable) {
+      return false;
     }
-    return false;
+    return whole[0];
   }
 
   /**

@@ -7,10 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +29,7 @@ final class Eraser {
   private static final long POLL_MILLIS = 100;
 
   /** Says that data of any age may be left. Unlike 0, which means not yet known, it alerts. */
-  private static final long NOTHING_ERASED = 1000;
+  static final long NOTHING_ERASED = 1000;
 
   /**
    * When a pass began, in epoch milliseconds, and the last of the log's segments that it closed.
@@ -54,10 +54,10 @@ final class Eraser {
    */
   private boolean inherited = true;
 
-  /** For each store with removals queued, a time that all their deletions came after. */
-  private final Map<RocksStore, Long> backlogs = new HashMap<>();
+  private final List<PendingRemovals> removals =
+      List.of(PendingRemovals.queued(), PendingRemovals.sent());
 
-  /** The stores held every deletion before this time when they were last searched for backlogs. */
+  /** The stores held every deletion before this time when they were last searched for removals. */
   private long lookedAt;
 
   /** How far the log and the open stores have been erased. */
@@ -121,18 +121,24 @@ final class Eraser {
     boolean complete = await(() -> log.erase(due), deadline);
     boolean wasSweeping = sweeping;
     sweeping = stores.stream().anyMatch(store -> store.upkeep.holdsOtherHalf());
-    noteBacklogs();
+    removals.forEach(kind -> kind.search(stores, lookedAt));
     complete &= eraseStores();
     if (!threads.pause(0)) {
       return;
     }
     save();
     long strayFrom = oldestStray(began);
+    long removalFrom = oldestRemoval();
+    if (removalFrom > 0 && began - removalFrom > settings.limits.eraseWithin().toMillis()) {
+      LOG.warn(
+          "Erasure is behind, since a shard is slow to remove deleted rows, or to take the messages"
+              + " that remove them. Look for a shard that is down or overloaded.");
+    }
     if (complete && !sweeping && !inherited) {
       reached =
           stores.stream()
               .mapToLong(store -> store.upkeep.oldestKeptUntil())
-              .reduce(backlogs.values().stream().reduce(before.time(), Math::min), Math::min);
+              .reduce(Math.min(before.time(), removalFrom), Math::min);
     }
     lookedAt = complete && !inherited ? before.time() : lookedAt;
     inherited = false;
@@ -143,10 +149,12 @@ final class Eraser {
     }
   }
 
-  private void noteBacklogs() {
-    List<RocksStore> behind = stores.stream().filter(s -> s.upkeep.hasRemovalsQueued()).toList();
-    backlogs.keySet().retainAll(behind);
-    behind.forEach(store -> backlogs.putIfAbsent(store, lookedAt));
+  /** Work that is too new to be dated must not silence the alert for a backlog. */
+  private long oldestRemoval() {
+    long[] times = removals.stream().flatMapToLong(PendingRemovals::times).toArray();
+    return LongStream.of(times).anyMatch(time -> time == NOTHING_ERASED)
+        ? NOTHING_ERASED
+        : LongStream.of(times).min().orElse(Long.MAX_VALUE);
   }
 
   private boolean eraseStores() {

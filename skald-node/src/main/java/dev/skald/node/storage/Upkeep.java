@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.port.Position;
+import dev.skald.core.state.StoredRows;
 import dev.skald.node.storage.folder.Reserve;
 import dev.skald.node.storage.rocks.Database;
 import dev.skald.node.storage.rocks.Expiry;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -132,10 +134,10 @@ final class Upkeep {
     return database == null ? !live.isEmpty() : compactor.holdsOtherHalf(database);
   }
 
-  /** See {@link Compactor#hasRemovalsQueued}. */
-  boolean hasRemovalsQueued() {
+  /** See {@link Compactor#read}. */
+  boolean read(Consumer<StoredRows> reader) {
     Database database = live.current();
-    return database == null ? !live.isEmpty() : compactor.hasRemovalsQueued(database);
+    return database == null ? live.isEmpty() : compactor.read(database, reader);
   }
 
   /** Takes every replaced or deleted row out of the files, on this thread. Says if it could. */

@@ -5,11 +5,15 @@ import static dev.skald.node.storage.Rows.key;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.StoredParcel;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.Sweep;
 import dev.skald.core.state.Table;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Output;
 import dev.skald.node.storage.folder.Folders;
 import dev.skald.node.storage.rocks.Database;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
@@ -213,7 +218,7 @@ class ErasureTest {
   @ValueSource(strings = {"PURGE", "REDACTION", "REFUSAL_ERASURE"})
   void norWhatADeletionHasLeftToBeRemovedLater(Table queue) {
     erasedAfterTwoPasses();
-    byte[] queued = queue.key().i64(0).string("bob").toBytes();
+    byte[] queued = queued(queue, "bob", 1);
     long deleted = System.currentTimeMillis();
     save(new Rows().put(queued, Rows.value(1, 8)));
     await(() -> System.currentTimeMillis() > deleted);
@@ -221,6 +226,91 @@ class ErasureTest {
 
     save(new Rows().put(queued, null));
     assertThat(erasedAfterTwoPasses()).isGreaterThan(deleted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PURGE", "REDACTION", "REFUSAL_ERASURE"})
+  void aQueueThatIsNeverEmptyHoldsNothingBackWhileItsRowsChange(Table queue) {
+    erasedAfterTwoPasses();
+    long deleted = aMomentAgo();
+    for (int i = 1; i <= 4; i++) {
+      replace(queued(queue, "p" + (i - 1), 1), queued(queue, "p" + i, 1));
+      storage.eraser.pass();
+    }
+    assertThat(storage.erasedBefore()).isGreaterThan(deleted);
+  }
+
+  @Test
+  void aLongJournalCountsFromItsPurgeUntilItsLastEntryIsBlank() {
+    erasedAfterTwoPasses();
+    long purged = aMomentAgo();
+    for (int entry = 4; entry > 0; entry--) {
+      replace(queued(Table.REDACTION, "bob", entry + 1), queued(Table.REDACTION, "bob", entry));
+      storage.eraser.pass();
+    }
+    assertThat(storage.erasedBefore()).isPositive().isLessThanOrEqualTo(purged);
+  }
+
+  @Test
+  void aBacklogFromBeforeARestartRaisesTheAlert() {
+    save(new Rows().put(queued(Table.PURGE, "bob", 1), Rows.value(1, 8)));
+    long deleted = aMomentAgo();
+    storage.close();
+    start();
+    assertThat(erasedAfterTwoPasses()).isPositive().isLessThanOrEqualTo(deleted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aMessageThatRemovesDataCountsUntilItsReceiverHasHadTimeToErase(
+      boolean ofIndex, boolean spilled) {
+    erasedAfterTwoPasses();
+    long deleted = aMomentAgo();
+    Envelope message =
+        ofIndex ? indexEntry(false) : new Envelope.PurgeCopy(0, 1, new Address("sale", "bob"));
+    byte[] row = saveUnconfirmed(message, spilled);
+    erasedAfterTwoPasses();
+    assertThat(erasedAfterTwoPasses()).isPositive().isLessThanOrEqualTo(deleted);
+
+    save(new Rows().put(row, null));
+    assertThat(erasedAfterTwoPasses()).isLessThanOrEqualTo(deleted);
+    storage.eraser.pass();
+    assertThat(storage.erasedBefore()).isGreaterThan(deleted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void otherMessagesHoldNothingBack(boolean spilled) {
+    long sent = aMomentAgo();
+    saveUnconfirmed(indexEntry(true), spilled);
+    assertThat(erasedAfterTwoPasses()).isGreaterThan(sent);
+  }
+
+  private static Envelope indexEntry(boolean present) {
+    return new Envelope.IndexEntry(1, new Term(1, 2, 3), "bob", present, 0);
+  }
+
+  /** Gives the key of the row that holds the message. */
+  private byte[] saveUnconfirmed(Envelope message, boolean spilled) {
+    Output parcel = new Output(64);
+    message.writeTo(parcel);
+    byte[] row = spilled ? StoredParcel.spilledKey() : StoredParcel.residentKey();
+    save(new Rows().put(row, spilled ? parcel.toBytes() : StoredParcel.resident(parcel)));
+    return row;
+  }
+
+  private static byte[] queued(Table queue, String owner, long detail) {
+    return new Address("person", owner).writeTo(queue.key().i64(0)).i64(detail).toBytes();
+  }
+
+  private void replace(byte[] old, byte[] next) {
+    save(new Rows().put(old, null).put(next, Rows.value(1, 8)));
+  }
+
+  private static long aMomentAgo() {
+    long then = System.currentTimeMillis();
+    await(() -> System.currentTimeMillis() > then);
+    return then;
   }
 
   @Test
