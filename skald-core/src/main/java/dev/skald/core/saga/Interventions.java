@@ -14,6 +14,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.MalformedException;
@@ -69,15 +70,20 @@ final class Interventions {
     machine.unusedSignals.checkFormat(request);
     wakeIfDue(saga);
     int version = request.planVersion();
-    RequestBody body =
+    RequestBody sent =
         version > 0
             ? RequestBody.fromHandler(context, saga.address, request.body())
             : RequestBody.fromClient(context, saga.address, "", request.body());
     SagaRow.Signal earlier = saga.signal(request.name());
     if (request.offer() != null && earlier != null && earlier.ofEvent()) {
-      takeSecondEvent(saga, request, body, earlier);
+      takeSecondEvent(saga, request, sent, earlier);
       return saga;
     }
+    boolean differs =
+        version > 0
+            && earlier != null
+            && !repeats.ofSignal(sent, saga, earlier, plansOf(saga), true);
+    RequestBody body = differs ? asFormat4Sent(request, sent) : sent;
     boolean taken =
         signal(
             saga,
@@ -98,6 +104,20 @@ final class Interventions {
     }
     machine.unusedSignals.acknowledge(saga, request);
     return saga;
+  }
+
+  /** The saga may have had this very event as JSON, which can round or leave out a part of it. */
+  private RequestBody asFormat4Sent(Request.Signal request, RequestBody body) throws Failure {
+    Address saga = request.address();
+    SagaModel plan = context.catalog.saga(saga.type(), request.planVersion());
+    int step = plan == null ? -1 : plan.signalStep(request.name());
+    if (plan == null || step < 0) {
+      return body;
+    }
+    byte[] json =
+        context.user.read(
+            saga, () -> Json.writeRequest(plan.signalCodec(step).fromStore(request.body())));
+    return RequestBody.fromClient(context, saga, "", json);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.skald.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Delivery;
@@ -65,6 +66,12 @@ class WebhookRepeatsTest extends ApiFixture {
     }
   }
 
+  record Receipt(@JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") Instant at) {}
+
+  private static final Saga<Long, Receipt> BILL =
+      Saga.of(
+          "bill", Long.class, plan -> plan.awaitSignal("paid", Receipt.class, Duration.ofDays(9)));
+
   private static final long DAY = Duration.ofDays(1).toMillis();
 
   private final Cluster cluster =
@@ -87,7 +94,7 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   private static App shop(long leeway) {
-    return App.named("shop").object("till", new Till(0)).saga(sale(leeway));
+    return App.named("shop").object("till", new Till(0)).saga(sale(leeway)).saga(BILL);
   }
 
   @BeforeEach
@@ -407,6 +414,36 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void aSignalThatFormat4RoundedIsStillRecognised() throws IOException {
+    AtomicBoolean rolling = new AtomicBoolean(true);
+    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
+    cluster.time().runFor(5000);
+    Receipt receipt = new Receipt(Instant.parse("2030-01-01T10:00:30Z"));
+    send(Request.start("bill", "b", Json.write(1), 0));
+    assertThat(send(asJson(receipt)).code().succeeded()).isTrue();
+    rolling.set(false);
+    begin("psp");
+
+    Delivery other = Delivery.call(new Till.Add(7), "t1", "e2", created);
+    Receipt later = new Receipt(receipt.at.plusSeconds(60));
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", later).orElse(other))).isEqualTo(200);
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt).orElse(add("t1", 5))))
+        .isEqualTo(200);
+
+    assertThat(cents("t1")).isEqualTo(7);
+  }
+
+  @Test
+  void aNodeThatHasNotHeardOfTheLedgerGetsNoSignalTaken() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    agree(KeptKeys.LEDGER_FORMAT - 1, new KeptKeys(DAY, 0));
+
+    assertThat(post("psp", paid(100).orElse(add("t1", 100)))).isEqualTo(429);
+    assertThat(step()).isEqualTo("paid");
+  }
+
+  @Test
   void clientsCannotSendWhatOnlyAWebhookShould() throws IOException {
     namedTokens =
         "[any] signal:sale/* any-0123456789abcdef\n[own] signal:sale/paid own-0123456789abcdef\n";
@@ -429,6 +466,11 @@ class WebhookRepeatsTest extends ApiFixture {
     byte[] body = ("{\"cents\":" + cents + "}").getBytes(UTF_8);
     String key = "webhook:psp:" + handler + ":" + event;
     return new Request.Call(new Address("till", till), handler, body, key, "", "", "webhook:psp");
+  }
+
+  private static Request asJson(Receipt receipt) {
+    byte[] body = Json.writeRequest(receipt);
+    return new Request.Signal(new Address("bill", "b"), "paid", body, "webhook:psp", false);
   }
 
   private void begin(String... routes) throws IOException {
