@@ -8,6 +8,7 @@
 
 **Cost.** A sink that is really new must have its offsets deleted once, if it is made during a recovery. Offsets that were set while Skald was down must be set again.
 
-**Not covered.** A sink whose note is lost, and that stays stopped until after `end-recovery`, looks just like a new one.
+**After the recovery.** That first fix missed a sink whose note is lost, and that stays stopped until after `end-recovery`. It looks just like a new one: Connect tells a task where it begins, but not whether that place was committed.
+So ending the directory's recovery now leaves a row that keeps the doubt, and every later new sink of that cluster must have its offsets deleted once. A recovery that ends at format 4 leaves none, or the upgrade would stop every sink of a cluster that was once restored.
 
 **Test.** `SinkNotesTest`.

@@ -22,13 +22,21 @@ class SinkNotesTest {
         stage -> {
           Client client = stage.client;
           stage.world.awaitHealth();
-          HistoriesTest.lose(stage, () -> ask(client, "note-sink", "s", "old"));
+          HistoriesTest.lose(
+              stage,
+              () -> {
+                ask(client, "note-sink", "s", "old");
+                ask(client, "note-sink", "stopped", "old");
+              });
 
           assertThat(ask(client, "note-sink", "s", "new")).isNotEqualTo("new");
           ask(client, "forget-sink", "s", "new");
           assertThat(ask(client, "note-sink", "s", "newer")).isEqualTo("new");
           endRecovery(client);
-          assertThat(ask(client, "note-sink", "another", "new")).isEqualTo("new");
+          assertThat(ask(client, "note-sink", "s", "new")).isEqualTo("new");
+          assertThat(ask(client, "note-sink", "stopped", "new")).isNotEqualTo("new");
+          ask(client, "forget-sink", "stopped", "new");
+          assertThat(ask(client, "note-sink", "stopped", "new")).isEqualTo("new");
         });
   }
 
@@ -45,6 +53,7 @@ class SinkNotesTest {
           endRecovery(restored);
 
           assertThat(ask(restored, "note-sink", "s", "new")).isEqualTo("old");
+          assertThat(ask(restored, "note-sink", "younger", "new")).isNotEqualTo("new");
         });
   }
 

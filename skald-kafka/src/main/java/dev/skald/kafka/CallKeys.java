@@ -1,8 +1,11 @@
 package dev.skald.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
+import dev.skald.model.catalog.Address;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -10,15 +13,30 @@ import java.util.UUID;
  * them as {@code RecordKey}s and store them, so their form must never change.
  */
 final class CallKeys {
+  private static final int HASH_DIGITS = 8;
+
   private final String sink;
+
+  /** The hashes of the sink's handlers, if it has several. */
+  private final String listed;
 
   CallKeys(SinkConfig config) {
     long hash = UUID.nameUUIDFromBytes(config.name.getBytes(UTF_8)).getLeastSignificantBits();
     String former = String.join(",", config.getList(SinkConfig.FORMER_HANDLERS));
     sink = ":" + HexFormat.of().toHexDigits(hash) + ":" + former + ":";
+    List<String> handlers = config.getList(SinkConfig.HANDLER);
+    listed =
+        handlers.size() == 1
+            ? ""
+            : handlers.stream()
+                .map(name -> HexFormat.of().toHexDigits(name.hashCode()))
+                .collect(joining());
   }
 
   String of(Delivery delivery) {
-    return delivery.idempotencyKey() + sink + (delivery.flaw() == null ? "call" : "refuse");
+    String key = delivery.idempotencyKey() + sink + (delivery.flaw() == null ? "call" : "refuse");
+    int room = (Address.MAX_KEY_BYTES - key.length() - 1) / HASH_DIGITS * HASH_DIGITS;
+    int digits = Math.min(room, listed.length());
+    return digits > 0 ? key + ":" + listed.substring(0, digits) : key;
   }
 }

@@ -113,7 +113,8 @@ final class HistoryWatch {
       throw new ConnectException(
           ("Skald's history has changed from %s to %s, by a restore or by assume-lost, so it may have"
                   + " lost records whose offsets are committed. While Skald is up, stop the connector,"
-                  + " set its offsets to before the loss through Connect, and resume it")
+                  + " set its offsets to before the loss through Connect, and resume it. If it is"
+                  + " a new connector, delete its offsets instead")
               .formatted(own, other));
     }
   }

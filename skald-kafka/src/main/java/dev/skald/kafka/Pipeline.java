@@ -39,11 +39,13 @@ final class Pipeline implements AutoCloseable {
   private final MessageReader reader;
   private final Transport transport;
   private final HistoryWatch history;
+  private final DeadLetterWatch writes;
   private final int bufferBytes;
   private volatile @Nullable Throwable crash;
 
   Pipeline(SinkConfig config, @Nullable ErrantRecordReporter deadLetters, InstantSource clock) {
     this.deadLetters = deadLetters;
+    writes = new DeadLetterWatch(config, deadLetters != null);
     bufferBytes = config.getInt(SinkConfig.BUFFER);
     ClientOptions options = config.options();
     transport = new Transport(options);
@@ -127,13 +129,23 @@ final class Pipeline implements AutoCloseable {
             throw new ConnectException("A record could not be delivered", crash);
           }
           backlogs.values().forEach(Backlog::failIfStuck);
-          return bytes < bufferBytes;
+          if (!writes.anyFailed()) {
+            return bytes < bufferBytes;
+          } else if (bytes > 0) {
+            return false; // If the dead letter is one of these, its backlog can name it.
+          }
+          throw new ConnectException(
+              "Connect could not write a record to the dead-letter topic, and the worker's log says"
+                  + " why. No offset has been committed since. Mend the cause and restart the task");
         });
   }
 
   /** The offsets that are safe to commit, after a wait for the records that are under way. */
   Map<TopicPartition, OffsetAndMetadata> settled(
       Map<TopicPartition, OffsetAndMetadata> read, Duration patience) {
+    if (!await(patience, writes::allEnded) || writes.anyFailed()) {
+      return Map.of();
+    }
     await(patience, () -> advance() == 0);
     Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);
     backlogs.forEach(

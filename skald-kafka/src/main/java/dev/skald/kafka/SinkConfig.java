@@ -17,6 +17,10 @@ final class SinkConfig extends ClusterConfig {
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
   static final String BUFFER = "skald.buffer.bytes";
+
+  /** The connector numbers its tasks, since Connect doesn't tell a task its own number. */
+  static final String TASK = "skald.task";
+
   static final String ISOLATION = "consumer.override.isolation.level";
   static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name";
 
@@ -57,11 +61,13 @@ final class SinkConfig extends ClusterConfig {
               "A task takes no more records while those that it holds have this many bytes.");
 
   final String name;
+  final String task;
   final Instant replayUntil;
 
   SinkConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
     name = settings.getOrDefault("name", "unnamed");
+    task = settings.getOrDefault(TASK, "unknown");
     if (getString(OBJECT).isEmpty() != startsSagas()
         || getList(HANDLER).isEmpty() != startsSagas()) {
       throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));

@@ -1,8 +1,9 @@
 package dev.skald.kafka;
 
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
@@ -40,7 +41,13 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
-    return Collections.nCopies(maxTasks, settings);
+    return IntStream.range(0, maxTasks).mapToObj(this::settingsOf).toList();
+  }
+
+  private Map<String, String> settingsOf(int task) {
+    Map<String, String> numbered = new HashMap<>(settings);
+    numbered.put(SinkConfig.TASK, Integer.toString(task));
+    return numbered;
   }
 
   @Override

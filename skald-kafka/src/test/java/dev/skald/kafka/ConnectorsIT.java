@@ -131,6 +131,27 @@ class ConnectorsIT extends Rig {
   }
 
   @Test
+  void noOffsetPassesARecordThatConnectCanNeitherConvertNorWrite() throws Exception {
+    broker.create("unread", "unread-dead");
+    broker.send("unread", "unread", "not JSON ".repeat(20_000));
+    broker.send("unread", "unread", Tape.append(0));
+    Map<String, String> config = appends("unread", "producer.override.max.request.size=100000");
+    config.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+    config.put("value.converter.schemas.enable", "false");
+    worker.configure("unread", config);
+    eventually(
+        "an end", () -> !worker.failures("unread").isEmpty() || broker.committed("unread") > 0);
+    assertThat(broker.committed("unread")).isZero();
+    assertThat(worker.failures("unread")).contains("dead-letter topic");
+
+    config.remove("producer.override.max.request.size");
+    worker.configure("unread", config);
+    awaitCommitted("unread", 2);
+    deadLetters("unread", 1);
+    assertThat(nodes.tape("unread")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
   void aSagaStartsOnceWithItsKeysFirstRecord() throws Exception {
     broker.create("sagas", "sagas-dead");
     String first = "{\"tape\":\"spliced\",\"by\":1}";

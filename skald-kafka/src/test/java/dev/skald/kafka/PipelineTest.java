@@ -171,6 +171,22 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
+  void anUnreadRecordStaysADeadLetterForEverySinkThatListsTheSameHandler() {
+    List<SinkRecord> records = appends("succeeded", 0);
+    records.getFirst().headers().addString("skald.handler", "add");
+    assertThat(replay(records)).hasSize(1);
+
+    assertThat(replay(records, "name=successor", "skald.handler=add,append"))
+        .singleElement()
+        .asString()
+        .contains("could not read");
+    assertThat(tape("succeeded").length()).isZero();
+
+    assertThat(replay(records, "name=neighbour", "skald.handler=add")).isEmpty();
+    assertThat(tape("succeeded").length()).isOne();
+  }
+
+  @Test
   void aStartThatCouldNotBeReadStaysADeadLetter() {
     String[] sagas = {"skald.object=", "skald.handler=", "skald.saga=splice"};
     for (String value : List.of("text", "{\"tape\":\"unread\",\"by\":1}")) {

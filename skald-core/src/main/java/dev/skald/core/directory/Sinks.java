@@ -27,7 +27,23 @@ public final class Sinks {
 
   private static final byte[] UNKNOWN = "an unknown one".getBytes(UTF_8);
 
+  /** Present once a recovery has ended in which notes may have been lost. */
+  private static final Key LOSS = Key.of(prefix());
+
   private Sinks() {}
+
+  /** A sink that has lost its note may stay stopped for any time, so the doubt must last. */
+  public static void beforeRecoveryEnds(BatchContext context) {
+    if (context.shard.id() == Directory.SHARD
+        && context.rows.format() >= Request.SINKS_FORMAT
+        && context.restores.recovering()) {
+      context.rows.put(LOSS, new Row.Raw(UNKNOWN));
+    }
+  }
+
+  private static boolean mayHaveLostNotes(BatchContext context) {
+    return context.restores.recovering() || context.rows.get(LOSS, Row.Raw::read) != null;
+  }
 
   /** Whether that row of the directory is a sink's note, which outlasts a restore. */
   public static boolean isNote(Key row) {
@@ -36,8 +52,7 @@ public final class Sinks {
 
   /**
    * Gives the history that is then noted for the sink. The first to be noted stays until a reset,
-   * which may name the next. During a recovery, a sink with no note may have lost it with its
-   * records.
+   * which may name the next. After a loss, a sink with no note may have lost it with its records.
    */
   static Response run(BatchContext context, Request.Cluster request) throws Failure {
     if (context.rows.format() < Request.SINKS_FORMAT) {
@@ -60,7 +75,7 @@ public final class Sinks {
         throw new Failure(
             ResultCode.CONFLICT, "a cluster may have " + MOST_SINKS + " sinks; reset unused ones");
       }
-      noted = new Row.Raw(!resets && context.restores.recovering() ? UNKNOWN : request.body());
+      noted = new Row.Raw(!resets && mayHaveLostNotes(context) ? UNKNOWN : request.body());
       context.rows.put(key, noted);
     }
     return Response.ok(Json.write(Map.of("history", new String(noted.bytes(), UTF_8))));

@@ -2,6 +2,7 @@ package dev.skald.core.leader;
 
 import dev.skald.core.backup.Restores;
 import dev.skald.core.context.Context;
+import dev.skald.core.directory.Sinks;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -48,6 +49,7 @@ final class CallRelease {
     }
     boolean ends = request.all() ? restores.any() : restores.recovering();
     JsonObject answer = new JsonObject().number("ended", ends ? 1 : 0);
+    Sinks.beforeRecoveryEnds(context);
     restores.end(request.epoch(), context.now());
     if (request.all()) {
       restores.forget();

@@ -106,7 +106,7 @@ final class ClientCalls {
     if (record != null && record.handler().equals(request.handler())) {
       KeyedRecords.Earlier first = KeyedRecords.repeatedBy(context, address, record);
       if (first != null) {
-        if (record.owns(first.key()) || record.refuse()) {
+        if (record.owns(first.key()) || record.refuse() || first.key().refuse()) {
           return outcomeOf(first, request);
         }
         key = keyOf(address, first.key().text());

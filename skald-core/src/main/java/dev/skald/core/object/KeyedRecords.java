@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what an object has made of a Kafka record. A call repeats an earlier one with the same sink
- * or the same handler. So either can be renamed, and yet two sinks can call two handlers.
+ * or the same handler. So either can be renamed, and yet two sinks can call two handlers. A record
+ * that a sink could not read is refused under that sink's first handler, and so for every sink that
+ * lists that one.
  */
 final class KeyedRecords {
   private static final int PAGE = 16;
@@ -62,7 +64,12 @@ final class KeyedRecords {
         .findFirst()
         .or(
             () ->
-                all.stream().filter(each -> each.key.handler().equals(call.handler())).findFirst());
+                all.stream().filter(each -> each.key.handler().equals(call.handler())).findFirst())
+        .or(
+            () ->
+                all.stream()
+                    .filter(each -> each.key.refuse() && call.lists(each.key.handler()))
+                    .findFirst());
   }
 
   private static List<Earlier> callsOf(TurnContext context, Address object, String record) {

@@ -1,18 +1,22 @@
 package dev.skald.core.object;
 
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The idempotency key of a Kafka sink's call: {@code kafka:TOPIC:PARTITION:OFFSET:TIME:HANDLER},
- * which from format 5 goes on with {@code :SINK:FORMER:call} or {@code :SINK:FORMER:refuse}.
+ * which from format 5 goes on with {@code :SINK:FORMER:call} or {@code :SINK:FORMER:refuse}. A sink
+ * of several handlers adds {@code :LISTED}.
  *
  * @param record all that comes before the handler
  * @param sink the hash of the connector's name, or empty in the shorter form
  * @param formerHandlers the sink's {@code skald.former.handlers}
  * @param refuse whether the sink can't read the record, and only wants a refusal stored
+ * @param listed the hash codes of the sink's handlers, in eight hex digits each
  */
 record RecordKey(
     String text,
@@ -20,10 +24,12 @@ record RecordKey(
     String handler,
     String sink,
     List<String> formerHandlers,
-    boolean refuse) {
+    boolean refuse,
+    String listed) {
   private static final Pattern FORM =
       Pattern.compile(
-          "(kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):)([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse))?");
+          "(kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):)([^:]+)"
+              + "(?::([0-9a-f]{16}):([^:]*):(call|refuse)(?::([0-9a-f]+))?)?");
 
   /** Gives null for any other client's key. */
   static @Nullable RecordKey parse(String text) {
@@ -41,7 +47,19 @@ record RecordKey(
         parts.group(2),
         named ? parts.group(3) : "",
         named && !parts.group(4).isEmpty() ? List.of(parts.group(4).split(",", -1)) : List.of(),
-        "refuse".equals(parts.group(5)));
+        "refuse".equals(parts.group(5)),
+        Objects.toString(parts.group(6), ""));
+  }
+
+  /** Whether the sink has several handlers, of which that is one. */
+  boolean lists(String other) {
+    String hash = HexFormat.of().toHexDigits(other.hashCode());
+    for (int at = 0; at < listed.length(); at += hash.length()) {
+      if (listed.startsWith(hash, at)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean namesSink() {
