@@ -10,6 +10,7 @@ import sagas
 import schedules
 import trees
 from history import answered, began, may_have_acted
+from shapes import family
 from load import PROBES
 from wire import unknown
 
@@ -208,11 +209,12 @@ def refused_events(h, check):
 
 def hook_ledger(h, check):
     """Every acknowledged event is used, fallen back or listed: exactly one."""
-    listed = Counter((r["key"], r["body"]["value"]) for r in h.final.get("refused", []) if "value" in r["body"])
-    tries = trees.gather(h)
+    listed, tries = h.listed_signals, trees.gather(h)
+    skipping = {saga for op in h.of("tree") for _, saga, job in family(op["type"], op["id"], op["job"]) if not job["waits"]}
     hooks = {(op["id"], op["go"]["value"]): op for op in h.of("hook")}
     for k, n in listed.items():
-        check("only an undone saga's signal is listed, once", n == 1 and h.final["sagas"][k[0]]["status"] == "compensated", k, n)
+        check("a signal is listed once, and only if its saga was undone or skipped the wait",
+              n == 1 and (h.final["sagas"][k[0]]["status"] == "compensated" or k[0] in skipping), k, n)
     for k, op in hooks.items():
         names = ("pay", "resort") if op["type"] in ("timed", "bound") else ("seal",)
         used = [t for t in tries[op["id"]] if t.name in names and t.effects]

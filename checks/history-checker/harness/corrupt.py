@@ -218,6 +218,11 @@ def webhook_lost(h):
     next(entry for entry in h.final["logs"][hook["key"]] if entry["v"] == hook["v"])["k"] = "nothing"
 
 
+def early_signal_not_listed(h):
+    taken = {op["body"]["value"] for op in h.of("ask") if op["what"] == "signal" and answered(op, 200)}
+    h.final["refused"].remove(next(row for row in h.final["refused"] if row["body"].get("value") in taken and h.final["sagas"][row["key"]].get("step")))
+
+
 def successor_dropped(h):
     op = next(call["op"] for call in h.calls if call["path"] == "/before" and call["effect"]).removesuffix(" before")
     h.calls = [call for call in h.calls if call["op"] != op]
@@ -300,6 +305,7 @@ DAMAGE = {
         absent_child_started: "2 no client starts a child",
         unmatched_signal_taken: "2 a signal that does not match is passed over",
         webhook_lost: "2 one signal is taken, and its value used",
+        early_signal_not_listed: "a kept signal is listed exactly if its saga never came to the wait",
         successor_dropped: "2 a call is handed over once settled, and then finished",
         limit_passed_by_one: "no second has more attempts begin than the declared limit",
         clients_batch_reordered: "4 a batch is handled in array order",

@@ -1,7 +1,7 @@
 """What a run left in its folder."""
 import json
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from wire import unknown
 
@@ -60,6 +60,7 @@ class History:
         self.calls_of = defaultdict(list)
         for call in self.calls:
             self.calls_of[call["op"]].append(call)
+        self.listed_signals = Counter((row["key"], row["body"]["value"]) for row in self.final.get("refused", []) if "value" in row["body"])
 
     def find(self, kind, v):
         return self.entries.get((kind, v), [])

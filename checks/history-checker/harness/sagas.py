@@ -20,6 +20,17 @@ def timed_out_at(wait, final):
     return final.get("step") == wait and final.get("reason", "").startswith(("its signal", "it was not decided"))
 
 
+def unused_signals(saga, saga_id, reached_wait):
+    """For clients' and handlers' signals. `reached_wait` is None if the record does not show that."""
+    signals = [op for op in saga.of("signal") if not op.get("hook")]
+    for op in signals:
+        listed = saga.h.listed_signals[saga_id, op["body"]["value"]]
+        if not any(may_have_acted(attempt) for same in signals if same["body"] == op["body"] for attempt in same["tries"]):
+            saga.check("7 a refused signal is not listed", not listed, op)
+        elif answered(op, 200) and reached_wait is not None:
+            saga.check("a kept signal is listed exactly if its saga never came to the wait", listed == (not reached_wait), op, listed)
+
+
 def effects(h):
     """saga id -> "do" or "undo" -> step -> what happened, each with the time of its handler."""
     found = defaultdict(lambda: {"do": defaultdict(list), "undo": defaultdict(list)})
@@ -85,6 +96,7 @@ class Saga:
             self.atomic()
             self.order()
             self.cancels_and_signals()
+            unused_signals(self, self.saga["id"], self.reached_wait())
             self.cause()
             self.callbacks()
 
@@ -173,6 +185,12 @@ class Saga:
             self.check("2 one signal is taken, and its value used", self.done["last"][0]["ref"] in possible, self.done["last"], self.of("signal"))
         if accepted and timed_out_at("verdict", self.final):
             self.check("2 one signal is taken, and its value used", False, accepted)
+
+    def reached_wait(self):
+        step = self.final.get("step")
+        if "last" in self.done or step in ("verdict", "granted", "last"):
+            return True
+        return False if step or not {"a", "b"} <= self.done.keys() else None
 
     def wait_began(self):
         return max(effect["t"] for step, each in self.done.items() if stage(step) < 3 for effect in each)

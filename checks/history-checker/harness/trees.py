@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from history import answered, began, may_have_acted
 from operating import FOUND
-from sagas import RANK, SLACK, timed_out_at
+from sagas import RANK, SLACK, timed_out_at, unused_signals
 from shapes import SHAPES, WAIT, children
 
 TOO_LATE = ("not decided within", "did not end within", "signal did not come")
@@ -139,6 +139,7 @@ class Member:
         if self.status in ("completed", "compensated"):
             self.order()
             self.signals()
+            unused_signals(self, self.id, self.reached_wait())
             self.results()
         if self.status == "compensated":
             self.cause()
@@ -219,6 +220,15 @@ class Member:
         if self.applied("seal"):
             return int(self.applied("seal").seen.split(" ")[-1])
         return next((op["body"]["value"] for op in self.of("signal") if answered(op, 200)), None)
+
+    def reached_wait(self):
+        if not self.job["waits"]:
+            return False
+        steps, blamed = list(self.plan), self.final.get("step")
+        before, after = steps[:steps.index("go")], steps[steps.index("go"):]
+        if not all(map(self.applied, before)) or any(one.name == blamed for step in before for one in self.plan[step]):
+            return False
+        return True if blamed or any(self.tries[step] for step in after) else None
 
     def signals(self):
         if not self.job["waits"]:
