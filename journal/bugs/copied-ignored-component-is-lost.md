@@ -11,5 +11,7 @@
 **Cost.** One more run of the constructor, and the walk, for each such component that has no `equals`.
 
 **Still open.** The walk can't see into a JDK class with neither `equals` nor a telling text, such as a cloned `MessageDigest`, and it skips `transient` fields. A component that the constructor always replaces counts as derived, even if it is then changed in place.
+Each of those is also what a sound helper does when it fills a memo, and 0.4.0 ran such programs. No rule that sees only values can refuse one and accept the other, and refusing both [blocked undos](derived-component-blocks-undo.md).
+For the same reason, a helper whose text changes with use is refused, as data would be. `ValueCodecTest.soIsDataThatLooksLikeAMemo` is expected to fail.
 
 **Test.** `ValueCodecTest.dataThatNothingCanCompareIsRefusedToo` and the two after it.

@@ -8,6 +8,7 @@
 
 **Cost.** Such a row, its journal entry and its callback may have 2 MiB. A result whose clients' form alone passes 1 MiB is now too large with a callback, as it was without one.
 
-**Not mended.** A row that was written without the clients' form looks like one whose two forms are the same. It shows the stored form until it expires or is purged.
+**What 0.4.0 kept.** A row without the clients' form looks like one whose two forms are the same. So a customized result of format 4 and over half a MiB is never shown as stored. `LargeResults` writes it again
+through a callback's type that gives back the same bytes and the same hash. With no such callback the answer is 410, even if nothing was hidden. A plain record whose accessor masks a field is not seen.
 
-**Test.** `HiddenFieldsTest.oneStaysHiddenInALargeResultThatACallbackAlsoGets`.
+**Test.** `HiddenFieldsTest.oneStaysHiddenInALargeResultThatACallbackAlsoGets` and the one after it, and the check `old-large-result-shows-hidden-field`.

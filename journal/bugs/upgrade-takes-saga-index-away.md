@@ -10,6 +10,7 @@ The list is in the filling's row, among the ids that 0.4.0 drops, so it outlasts
 
 **Cost.** A saga that 0.4.0 left out of a new index because its input had gone stays out, as that release's manual said. Nothing tells it from one that did not match.
 
-**Still open.** An index has another id than in 0.4.0 if its saga's input has a migration, or if a condition names a constant whose stored name is not its name in Java. It counts as new, and gives 409 until the sagas whose input had gone at the upgrade have expired.
+**Still open.** An index has another id than in 0.4.0 if its saga's input has a migration, or if a condition names a constant whose stored name is not its name in Java. It counts as new, and gives 409 until the sagas whose input had gone at the upgrade have expired (`upgrade-takes-migrated-index-away`).
+Their entries can't be carried over, since a term hashes the id together with values that are stored nowhere else. Keeping 0.4.0's id would bring back [the bug that changed it](retired-plan-empties-saga-index.md), as a 409 whenever a plan is retired or an input migrated.
 
 **Test.** `FillStateTest`, and `IndexFaultsTest.itThenAnswersThoughASagaThatItLeftOutHasLostItsInput`.

@@ -15,8 +15,11 @@ import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.LargeResults;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
+import dev.skald.model.value.Stored;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,22 @@ class HiddenFieldsTest {
     assertThat(fieldsShown(10)).containsExactly("picture");
     assertThat(fieldsShown(600_000)).containsExactly("picture");
     assertThat(fieldsShown(Json.MAX_BYTES - 100)).containsExactly("picture");
+  }
+
+  @Test
+  void andInOneThatWasKeptWithoutItsClientsForm() {
+    Catalog catalog = new Catalog(App.named("bank").object("holder", new Holder(0)));
+    Card card = new Card("x".repeat(600_000), 1234);
+    byte[] stored = catalog.storeUndeclared(card);
+    long hash = catalog.answerTypes().hashOfValue(card);
+    assertThat(LargeResults.mayLackClientsForm(stored, List.of(), hash)).isTrue();
+    assertThat(LargeResults.mayLackClientsForm(stored, List.of(), 0)).isFalse();
+
+    byte[] both = new LargeResults(catalog).withClientsForm(stored, hash).orElseThrow();
+
+    assertThat(Json.tree(Stored.json(both)).propertyNames()).containsExactly("picture");
+    assertThat(LargeResults.mayLackClientsForm(both, List.of(), hash)).isFalse();
+    assertThat(new LargeResults(catalog).withClientsForm(stored, hash + 1)).isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -267,6 +268,66 @@ class IndexTest {
 
     assertThat(sim.find(ofA)).containsExactly("kept");
     assertThat(sim.stalled()).isEmpty();
+  }
+
+  @Test
+  void anEndedSagaWhoseInputHasGoneIsFiledAgainOnceAMigrationIsMended() {
+    Saga<Payment, ?> slow = waiting(1, Payment.class, Duration.ofDays(3));
+    Index<Void> byOrder = Index.of(slow, "byOrder").by("input.order");
+    App app = PLAIN.saga(slow).index(byOrder);
+    Sim sim = Sim.of(app);
+    sim.start(slow, "s", new Payment("a"));
+    sim.upgrade(app.migration(Payment.class, OldPayment.class, old -> new Payment("wrong")));
+    sim.advance(Duration.ofHours(73));
+
+    sim.upgrade(app.migration(Payment.class, OldPayment.class, old -> new Payment(old.order())));
+
+    OpenBug.expect(
+        "Nothing is left from which to work out its terms",
+        () -> assertThat(sim.find(byOrder, "a")).containsExactly("s"),
+        () -> assertThat(sim.find(byOrder, "wrong")).containsExactly("s"));
+  }
+
+  @Test
+  void anEndedSagaWhoseInputCannotBeReadStaysAsItWasFiled() {
+    Saga<Payment, ?> quick = waiting(1, Payment.class, Duration.ofSeconds(1));
+    Index<Void> byOrder = Index.of(quick, "byOrder").by("input.order");
+    Index<Void> byStatus = Index.of(quick, "byStatus").by("status");
+    Index<Void> ofA = Index.of(quick, "ofA").where("input.order", "a");
+    App app = PLAIN.saga(quick).index(byOrder);
+    Sim sim = Sim.of(app);
+    sim.start(quick, "s", new Payment("a")).await();
+
+    sim.upgrade(
+        app.migration(Payment.class, OldPayment.class, old -> new Payment(old.order().substring(2)))
+            .index(byStatus)
+            .index(ofA));
+
+    assertThat(sim.find(byOrder, "a")).containsExactly("s");
+    assertThat(sim.find(byStatus, "completed")).containsExactly("s");
+    assertThatThrownBy(() -> sim.find(ofA)).hasMessageContaining("still being filled");
+  }
+
+  @Test
+  void aSagaThatItsPlanHasGotQuarantinedHoldsUpNoIndex() {
+    Saga<Payment, Void> greedy =
+        Saga.of(
+            "greedy",
+            Payment.class,
+            plan ->
+                plan.step(
+                    "pay",
+                    (it, done) -> {
+                      throw new OutOfMemoryError();
+                    }));
+    Index<Void> byOrder = Index.of(greedy, "byOrder").by("input.order");
+    Sim sim = Sim.of(PLAIN.saga(greedy).index(byOrder));
+
+    sim.start(greedy, "s", new Payment("a"));
+
+    assertThat(sim.find(byOrder, "a")).containsExactly("s");
+    sim.upgrade(INDEXED.saga(greedy).index(byOrder));
+    assertThat(sim.find(byOrder, "a")).containsExactly("s");
   }
 
   @Test

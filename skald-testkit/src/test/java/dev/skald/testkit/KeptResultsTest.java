@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Exposed;
+import dev.skald.api.Named;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
@@ -13,11 +14,14 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A result that is kept for clients meets a later migration. */
@@ -110,6 +114,88 @@ class KeptResultsTest {
     assertThat(repeated(call("many", "k")).body())
         .asString(UTF_8)
         .isEqualTo("{\"a\":[{\"amount\":500}]}");
+  }
+
+  @Test
+  void anOptionalResultGoesOnlyThroughTheMigrationsThatItHasMissed() {
+    record Cents(long amount) {}
+    App once =
+        MIGRATED.saga(
+            Saga.of(
+                "maybe",
+                String.class,
+                plan ->
+                    plan.pointOfNoReturn()
+                        .finish("pay", (key, done) -> new Till.Pay().to(key))
+                        .map(Optional::of)));
+    App twice = once.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount + 1));
+    askOn(once, start("maybe", "s"));
+
+    assertThat(askOn(twice, start("maybe", "s")).body()).asString(UTF_8).contains("{\"amount\":6}");
+
+    byte[] unnumbered = new Catalog(FIRST).storeUndeclared(new Receipt(5)); // As 0.4.0 stored it.
+    long hash = new Catalog(once).answerTypes().hashOf(Receipt.class);
+    assertThat(new Catalog(twice).keptResults().ofSaga(List.of(Receipt.class), unnumbered, hash))
+        .isEqualTo(Json.write(new Receipt(6)));
+  }
+
+  /** Its results are of other types than the till's. */
+  record Kiosk() {
+    record Sum(long amount) {}
+
+    @Exposed
+    @Named("pay")
+    record Take() implements Command<Kiosk, Sum> {
+      @Override
+      public Reply<Kiosk, Sum> apply(Kiosk kiosk, Turn<Kiosk> turn) {
+        return turn.reply(kiosk, new Sum(5));
+      }
+    }
+
+    @Exposed
+    @Named("wrap")
+    record Count() implements Command<Kiosk, Long> {
+      @Override
+      public Reply<Kiosk, Long> apply(Kiosk kiosk, Turn<Kiosk> turn) {
+        return turn.reply(kiosk, 5L);
+      }
+    }
+  }
+
+  private static final App KIOSK = App.named("shop").object("till", new Kiosk());
+
+  @Test
+  void aResultWithNoRecordInItHasMissedNoMigration() {
+    askOn(KIOSK, call("wrap", "k"));
+
+    assertThat(askOn(MIGRATED, call("wrap", "k")).body()).asString(UTF_8).isEqualTo("5");
+  }
+
+  @Test
+  void norHasAnyAfterADeployThatAddsNone() {
+    askOn(
+        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
+        call("pay", "k"));
+
+    assertThat(askOn(MIGRATED, call("pay", "k")).body())
+        .asString(UTF_8)
+        .isEqualTo("{\"amount\":5}");
+  }
+
+  @Test
+  void norAfterOneThatAddsOnlyAnotherRecords() {
+    record Note(String text) {}
+    askOn(
+        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
+        call("pay", "k"));
+
+    byte[] repeat =
+        askOn(MIGRATED.migration(Note.class, String.class, Note::new), call("pay", "k")).body();
+
+    OpenBug.expect(
+        "A handler's former result passes for the first version of its new one",
+        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(5))),
+        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(500))));
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -191,6 +194,34 @@ class LateRepeatsTest {
                 taking(Order.class).saga(plan(2, Migrated.class)),
                 "{'labels':['a','b']}"))
         .isEqualTo(410);
+  }
+
+  record Till() {
+    @Exposed
+    record Pay(long amount) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return till;
+      }
+    }
+  }
+
+  @Test
+  void aRepeatThatCannotBeReadForNowIsNotToldThatNothingWasDone() {
+    App app = App.named("shop").object("till", new Till());
+    Cluster cluster = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    Node node = cluster.node(0);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    Request first = Request.call("till", "t", "pay", Json.write(Map.of("amount", 5)), "k");
+    Request respelt = Request.call("till", "t", "pay", Json.write(Map.of("amount", "5")), "k");
+    assertThat(cluster.ask(node, first).status()).isEqualTo(200);
+
+    cluster.ask(node, new Request.Pause(0, Request.Pause.Verb.PAUSE, "till", "pay"));
+
+    assertThat(cluster.ask(node, first).status()).isEqualTo(200);
+    assertThat(cluster.ask(node, respelt).status()).isEqualTo(503);
+    cluster.ask(node, new Request.Pause(0, Request.Pause.Verb.RESUME, "till", "pay"));
+    assertThat(cluster.ask(node, respelt).status()).isEqualTo(200);
   }
 
   private static App awaiting(int version, String signal) {

@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Action;
@@ -9,6 +10,7 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Keyed;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
@@ -338,6 +340,30 @@ class UpgradeCheckTest {
     assertThatThrownBy(() -> sim.upgrade(rest.object("desk", new Answering())))
         .hasMessageContaining("no result from handler desk.reserve");
     sim.upgrade(rest.object("desk", new New())); // It may go altogether.
+    sim.upgrade(rest);
+    assertThatThrownBy(() -> sim.upgrade(rest.object("desk", new Answering())))
+        .hasMessageContaining("no result from handler desk.reserve");
+  }
+
+  @Test
+  void aCollectionThatWasReplacedByForceBarsNoLaterOne() {
+    record First() {
+      static final Keyed<Amount> FEES = new Keyed<>("fees", Amount.class);
+    }
+    record Second() {
+      static final Keyed<Amount> DUES = new Keyed<>("dues", First.FEES.valueType());
+    }
+    record Third() {
+      static final Keyed<Amount> DUES = Second.DUES;
+      static final Keyed<Amount> FINES = new Keyed<>("fines", Amount.class);
+    }
+    Sim sim = Sim.of(OLD.object("book", new First()));
+    assertThatThrownBy(() -> sim.upgrade(OLD.object("book", new Second())))
+        .hasMessageContaining("rename");
+
+    sim.forceDeploy(OLD.object("book", new Second())).finish();
+
+    assertThatCode(() -> sim.upgrade(OLD.object("book", new Third()))).doesNotThrowAnyException();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.KeptResults;
+import dev.skald.model.catalog.LargeResults;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
@@ -46,8 +47,12 @@ public record FirstAnswers(TurnContext context) {
   }
 
   /** The result that a saga has stored under that version of its plan. */
-  public Response ofSaga(Address saga, int version, byte[] stored, List<String> classes, long hash)
+  public Response ofSaga(Address saga, int version, byte[] result, List<String> classes, long hash)
       throws Failure {
+    byte[] stored =
+        LargeResults.mayLackClientsForm(result, classes, hash)
+            ? withClientsForm(saga, result, hash)
+            : result;
     KeptResults kept = context.catalog.keptResults();
     SagaModel plan = context.catalog.saga(saga.type(), version);
     Class<?> declared = plan == null ? Object.class : plan.saga().resultType();
@@ -79,11 +84,28 @@ public record FirstAnswers(TurnContext context) {
         });
   }
 
+  private byte[] withClientsForm(Address saga, byte[] stored, long hash) throws Failure {
+    return run(saga, stored, () -> new LargeResults(context.catalog).withClientsForm(stored, hash))
+        .orElseThrow(
+            () ->
+                new Failure(
+                    ResultCode.GONE,
+                    "the saga completed, but no callback now takes its result's class, so its hidden fields can't be told"));
+  }
+
+  private <T> T run(Address owner, byte[] result, UserCode.Code<T> code) throws Failure {
+    try {
+      return context.user.runFirmly(owner, UserCode.inputOf("migrate", result), code);
+    } catch (Failure failure) {
+      throw RequestBody.ofPossibleRepeat(failure);
+    }
+  }
+
   private Response migrate(
       Address owner, String outcome, byte[] first, Supplier<Response> migration) throws Failure {
-    return context.user.runFirmly(
+    return run(
         owner,
-        UserCode.inputOf("migrate", first),
+        first,
         () -> {
           try {
             Response migrated = migration.get();

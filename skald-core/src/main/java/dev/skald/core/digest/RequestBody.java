@@ -112,6 +112,22 @@ public final class RequestBody {
    */
   public boolean repeats(RequestDigest first, List<Codec<Object>> codecs, FirstBody firstBody)
       throws Failure {
+    try {
+      return compare(first, codecs, firstBody);
+    } catch (Failure failure) {
+      throw stored == null ? ofPossibleRepeat(failure) : failure;
+    }
+  }
+
+  /** A 429 or a 500 would tell a client that nothing was done, though its first request was. */
+  static Failure ofPossibleRepeat(Failure failure) {
+    return failure.code().isTransient()
+        ? new Failure(ResultCode.UNKNOWN, failure.reason())
+        : failure;
+  }
+
+  private boolean compare(RequestDigest first, List<Codec<Object>> codecs, FirstBody firstBody)
+      throws Failure {
     if (!first.isOfEarlierRelease() && first.handler() != handlerHash()) {
       return false;
     } else if (hasTextOf(first)) {

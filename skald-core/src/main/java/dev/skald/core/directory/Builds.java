@@ -231,7 +231,9 @@ public final class Builds {
     if (manifests.put(digest, manifest) == null) {
       put(BUILD, digest, manifest.toJson());
       place(Placements.of(manifest.parts()));
-      setHistory(history.union(manifest.schema()));
+      Schema schema = manifest.schema();
+      boolean forced = next != null && next.forced() && next.digest() == digest;
+      setHistory(forced ? history.withCollectionsReplacedBy(schema) : history.union(schema));
     }
     if (before != null && !digestByNode.containsValue(before)) {
       manifests.remove(before);
@@ -442,6 +444,7 @@ public final class Builds {
     Set<String> leaving = new TreeSet<>();
     if (next != null) {
       buildsOf(counted).forEach(build -> leaving.addAll(build.parts()));
+      leaving.addAll(next.build().parts()); // One may come back with a result that it never had.
       leaving.removeAll(stayingIn(next.build(), counted));
     }
     List<BuildsView.Node> nodes = new ArrayList<>();

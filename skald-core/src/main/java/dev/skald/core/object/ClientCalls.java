@@ -40,19 +40,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers clients' calls and reads, and remembers each answer under its idempotency key. */
 final class ClientCalls {
+  private static final int MIGRATIONS_FORMAT = 5;
   private static final Response NO_RESULT = Response.ok(new JsonObject().toBytes());
 
   /**
    * A call's answer, under its key.
    *
    * @param entry the end of the object's journal just after the call. Formats 1 and 2 lack it.
+   * @param migrations the hash of those that the answering build had, or 0 if none are known
    */
-  private record Remembered(long expiresAt, RequestDigest digest, Response response, Head entry)
+  private record Remembered(
+      long expiresAt, RequestDigest digest, Response response, Head entry, long migrations)
       implements Row {
     /** Stands where formats 1 to 3 have the response's status. */
     private static final int HAS_DIGEST = 0;
 
-    private static final int MOST_OTHER_BYTES = RequestDigest.MAX_BYTES + 56;
+    private static final int MOST_OTHER_BYTES = RequestDigest.MAX_BYTES + 64;
 
     static Remembered read(Input in) {
       long expiresAt = in.i64();
@@ -60,19 +63,23 @@ final class ClientCalls {
       if (in.duplicate().u8() == HAS_DIGEST) {
         in.skip(1);
         RequestDigest digest = RequestDigest.readAfter(text, in);
-        return new Remembered(expiresAt, digest, Response.read(in), Head.read(in));
+        return new Remembered(
+            expiresAt, digest, Response.read(in), Head.read(in), in.remaining() > 0 ? in.i64() : 0);
       }
       Response response = Response.read(in);
       Head entry = in.remaining() > 0 ? Head.read(in) : Head.NONE;
       long meaning = in.remaining() > 0 ? in.i64() : 0;
       return new Remembered(
-          expiresAt, RequestDigest.ofEarlierRelease(text, meaning), response, entry);
+          expiresAt, RequestDigest.ofEarlierRelease(text, meaning), response, entry, 0);
     }
 
     @Override
     public void writeTo(Output out) {
       response.writeTo(digest.writeAfterText(out.i64(expiresAt).i64(digest.text()).u8(HAS_DIGEST)));
       entry.writeTo(out);
+      if (migrations != 0) {
+        out.i64(migrations);
+      }
     }
 
     @Override
@@ -119,14 +126,16 @@ final class ClientCalls {
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
       Handler handler = handlerOf(request);
-      return handler == null
+      return handler == null || earlier.migrations() == migrationsHash()
           ? earlier.response()
           : new FirstAnswers(context).ofCall(address, handler, earlier.response());
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
     Response response = runOrRefuse(object, request, body);
     Head entry = object.journal;
-    context.rows.put(key, new Remembered(context.expiry(), body.digest(), response, entry));
+    long migrations = context.rows.format() < MIGRATIONS_FORMAT ? 0 : migrationsHash();
+    context.rows.put(
+        key, new Remembered(context.expiry(), body.digest(), response, entry, migrations));
     return response;
   }
 
@@ -139,6 +148,10 @@ final class ClientCalls {
     return handler.equals(repeat.handler()) || first.key().refuse()
         ? first.answer()
         : Response.problem(ResultCode.REFUSED, "the handler \"" + handler + "\" has refused it");
+  }
+
+  private long migrationsHash() {
+    return context.catalog.keptResults().migrationsHash();
   }
 
   private boolean isHandled(Address object, String key) {
@@ -192,7 +205,7 @@ final class ClientCalls {
   }
 
   static void remember(TurnContext context, Key key, RequestDigest digest, Response response) {
-    context.rows.put(key, new Remembered(context.expiry(), digest, response, Head.NONE));
+    context.rows.put(key, new Remembered(context.expiry(), digest, response, Head.NONE, 0));
   }
 
   private static @Nullable Remembered recall(TurnContext context, Key key) {

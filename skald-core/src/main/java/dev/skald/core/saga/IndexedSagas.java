@@ -7,6 +7,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
@@ -123,7 +124,14 @@ final class IndexedSagas implements Owners {
             ? requireNonNullElse(repeats.inputOf(saga), Bytes.EMPTY)
             : Bytes.EMPTY;
     if (plan != null && input.length > 0) {
-      return new Owners.Reading(finalTermsOf(saga, plan, input), saga.expiresAt);
+      try {
+        return new Owners.Reading(finalTermsOf(saga, plan, input), saga.expiresAt);
+      } catch (Failure failure) {
+        if (!failure.needsAnotherBuild() || failure.code() == ResultCode.BUSY) {
+          throw failure;
+        }
+        return readWithoutCode(saga, indexes, Bytes.EMPTY); // This build can't read its input.
+      }
     }
     SagaModel newest = requireNonNull(context.catalog.saga(owner.type()));
     if (input.length > 0 && wasReadAs(saga, newest, indexes)) {
@@ -229,7 +237,7 @@ final class IndexedSagas implements Owners {
     List<String> signals = awaited(saga, plan);
     Object parsed = saga.input;
     String status = saga.status.label;
-    return context.user.runFirmly(
+    return context.user.read(
         saga.address,
         () -> {
           Object input = parsed != null ? parsed : plan.input().fromStore(stored);

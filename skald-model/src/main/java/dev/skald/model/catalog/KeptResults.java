@@ -1,5 +1,7 @@
 package dev.skald.model.catalog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.model.json.AnswerJson;
@@ -42,6 +44,7 @@ public final class KeptResults {
   private static final String STILL_USED = "=";
 
   private final AnswerTypes types;
+  private final long migrationsHash;
   private final Set<Class<?>> oldTypes = new HashSet<>();
   private final Map<Class<?>, Codec<Object>> migrated = new HashMap<>();
   private final Map<String, Optional<Class<?>>> classes = new ConcurrentHashMap<>();
@@ -57,6 +60,16 @@ public final class KeptResults {
       }
     }
     oldTypes.removeAll(migrated.keySet());
+    migrationsHash =
+        migrated.values().stream()
+            .map(codec -> (codec.type().toCanonical() + " " + codec.version()).getBytes(UTF_8))
+            .mapToLong(text -> Bytes.hash(text, 0, text.length))
+            .sum();
+  }
+
+  /** Equal for builds that have as many migrations of each record, and 0 with none. */
+  public long migrationsHash() {
+    return migrationsHash;
   }
 
   /**
@@ -166,6 +179,9 @@ public final class KeptResults {
    * type reads the result. This runs the application's code.
    */
   public boolean mayBeOutdated(JavaType type, byte[] json, long hash) {
+    if (hash == PLAIN && !new String(json, ISO_8859_1).contains("{\"")) {
+      return false; // It holds no field of any record.
+    }
     return isOutdated(type, hash)
         || (hasOtherHash(type, hash)
             && AnswerTypes.UNMIGRATED.hashOf(type) != PLAIN
@@ -212,10 +228,7 @@ public final class KeptResults {
     if (codec == null) {
       throw new UnreadableException("a migrated record lies inside it");
     }
-    int version =
-        earlierVersion(codec, hash)
-            .orElseThrow(
-                () -> new UnreadableException("no migration's old type is declared as it was"));
+    int version = requireEarlierVersion(codec, hash);
     if (Masks.mayBeIn(codec.earlier(version).stored().model())) {
       throw new UnreadableException("answers may mask or round a part of it");
     }
@@ -231,9 +244,24 @@ public final class KeptResults {
     byte[] json = Stored.json(stored);
     Codec<Object> codec = migrated.get(type);
     if (codec != null && Stored.isVersioned(stored) && stored[Stored.HEADER] == '{') {
-      return Json.writeAnswer(codec.fromStore(stored));
+      return Json.writeAnswer(codec.fromStore(withVersion(stored, codec, hash)));
     }
     return ofCall(Json.type(json[0] == '[' ? type.arrayType() : type), json, hash);
+  }
+
+  /** A record in an {@code Optional} is stored with a 0, however many migrations it has had. */
+  private byte[] withVersion(byte[] stored, Codec<Object> codec, long hash) {
+    return Stored.version(stored, 0) > 0
+            || hash == PLAIN
+            || hash == AnswerTypes.UNMIGRATED.hashOf(codec.type())
+        ? stored
+        : Stored.withVersion(stored, requireEarlierVersion(codec, hash));
+  }
+
+  private int requireEarlierVersion(Codec<Object> codec, long hash) {
+    return earlierVersion(codec, hash)
+        .orElseThrow(
+            () -> new UnreadableException("no migration's old type is declared as it was"));
   }
 
   private OptionalInt earlierVersion(Codec<Object> codec, long hash) {

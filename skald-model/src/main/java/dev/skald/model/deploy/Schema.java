@@ -36,6 +36,9 @@ public record Schema(
    */
   private static final String DUTIES = "the duties of ";
 
+  /** Marks a collection that a forced build has replaced, until some build has it again. */
+  private static final String GIVEN_UP = "the loss of ";
+
   /** The most paths that one sentence names. */
   private static final int MAX_PATHS = 10;
 
@@ -194,6 +197,7 @@ public record Schema(
     build.values.forEach(
         (what, value) ->
             all.addWritten(what, value.use, value.versions.size() - 1, value.versions.getLast()));
+    build.values.keySet().forEach(what -> all.values.remove(GIVEN_UP + what));
     build.migrated.forEach((name, record) -> all.migrated.merge(name, record, Migrated::union));
     return all;
   }
@@ -238,6 +242,14 @@ public record Schema(
     Value next = build.values.get(what);
     return next == null
         || (!lacksMigrations(what, next) && obstacles(what, next, build, null).isEmpty());
+  }
+
+  /** This history with a forced build, whose added collections are known to be no renames. */
+  public Schema withCollectionsReplacedBy(Schema build) {
+    Schema all = union(build);
+    collectionsReplacedBy(build)
+        .forEach(what -> all.addWritten(GIVEN_UP + what, Use.MESSAGE, 0, Set.of()));
+    return all;
   }
 
   /** This history, without just those values for which {@code build} had to be forced. */
@@ -321,6 +333,7 @@ public record Schema(
     return build.byWholeKey().byPrefix().keySet().stream()
         .filter(type -> !build.collectionsLackedBy(this, type).isEmpty())
         .flatMap(type -> collectionsLackedBy(build, type).stream())
+        .filter(what -> !values.containsKey(GIVEN_UP + what))
         .toList();
   }
 

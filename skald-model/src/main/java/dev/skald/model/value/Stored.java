@@ -35,6 +35,13 @@ public final class Stored {
     return bytes[from + 1] & 0xFF;
   }
 
+  /** A copy that counts that many migrations. */
+  public static byte[] withVersion(byte[] stored, int version) {
+    byte[] copy = stored.clone();
+    copy[1] = (byte) version;
+    return copy;
+  }
+
   /**
    * Whether it has a version and can be read, unlike one that an earlier format stored or that is
    * only shown.
@@ -43,6 +50,11 @@ public final class Stored {
     return stored.length > HEADER
         && hasHeader(stored, 0, stored.length)
         && stored[HEADER] != Marker.SHOWN;
+  }
+
+  /** Whether clients are shown other JSON than is stored. */
+  public static boolean hasShownForm(byte[] stored) {
+    return storedEnd(stored) < stored.length;
   }
 
   /** Any stored value as plain JSON. JSON that was never stored is left as it is. */
@@ -64,11 +76,15 @@ public final class Stored {
 
   /** As {@link #json}, but what is stored, even if clients are shown something else. */
   public static byte[] storedJson(byte[] stored) {
+    return json(Arrays.copyOf(stored, storedEnd(stored)));
+  }
+
+  private static int storedEnd(byte[] stored) {
     int end = HEADER;
     while (end < stored.length && stored[end] != Marker.SHOWN) {
       end++;
     }
-    return json(Arrays.copyOf(stored, end));
+    return end;
   }
 
   /** As {@link #json}, and a record that has had migrations begins with {@code "@version"}. */

@@ -336,6 +336,21 @@ class SchemaTest {
   }
 
   @Test
+  void oneThatWasReplacedByForceBarsNoLaterOne() {
+    record Larger() {
+      static final Keyed<Zip> PLACES = RenamedBook.PLACES;
+      static final Keyed<Zip> DEPOTS = new Keyed<>("depots", Zip.class);
+    }
+    Schema first = of(new Book());
+    Schema forced = of(new RenamedBook());
+    Schema history = Schema.empty().union(first).withCollectionsReplacedBy(forced);
+
+    assertThat(history.unreadableBy(of(new Larger()))).isEmpty();
+    assertThat(history.unreadableBy(first)).as("a rollback").isEmpty();
+    assertThat(history.union(first).unreadableBy(of(new Larger()))).hasSize(1);
+  }
+
+  @Test
   @SuppressWarnings("NullableOptional") // An application may declare one.
   void aFieldThatMayBeAbsentMustStaySo() {
     record Marked(@Nullable String zip) {}

@@ -20,6 +20,7 @@ import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
+import dev.skald.testsupport.OpenBug;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -442,6 +443,31 @@ class ValueCodecTest {
     till.tally.entries.add(new Cents(5));
 
     assertRefused(till, "\"tally\"");
+  }
+
+  private static final class Count {
+    transient long cents;
+
+    @Override
+    public String toString() {
+      return "a count";
+    }
+  }
+
+  @Test
+  void soIsDataThatLooksLikeAMemo() {
+    record Till(@JsonIgnore Count count) {
+      Till {
+        count = count == null ? new Count() : count;
+      }
+    }
+    Till till = new Till(null);
+    till.count.cents = 5;
+
+    OpenBug.expect(
+        "Nothing tells data in an ignored component from a memo",
+        () -> assertRefused(till, "\"count\""),
+        () -> assertThat(roundTrip(till).count.cents).isZero());
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A repeat went through a migration that was older than it
+
+**Found by** an independent tester, on a real node. A handler began to answer with a record that had always had a migration, and repeats got 410. We then found that a result with the old type's fields was converted, from 5 to 500. No release had this bug.
+
+**Cause.** Every plain type has the hash 0, so the handler's former result passed for the new one's first version.
+
+**Fix.** In format 5, a key keeps a hash of the migrations that its build had. While those are the same, a repeat gets the first answer, and nothing is guessed. In any format, so does one whose answer has no field.
+
+**Cost.** Eight bytes for each key, in an application that has migrations.
+
+**Still open.** The former result is still taken for the first version if the deploy that switches the class also adds some migration, or if the key is from format 4. That is how a renamed class looks.
+
+**Tests.** `KeptResultsTest.aResultWithNoRecordInItHasMissedNoMigration` and the two after it. The last is expected to fail.
