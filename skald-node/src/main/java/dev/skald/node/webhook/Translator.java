@@ -184,18 +184,20 @@ final class Translator<E> {
     return new WebhookEvent.ToObject(request, body.hash(), call.eventId(), call.created());
   }
 
-  /** A message or a signal may be just what a client's may be, in whichever form it travels. */
   private static Body bodyOf(Codec<Object> codec, Object value, boolean stored) {
-    byte[] json = Json.writeRequest(value);
     if (!stored) {
-      return new Body(json, codec.hash(value));
+      return new Body(Json.writeRequest(value), codec.hash(value));
     }
-    codec.fromClient(json); // Its receiver does not look for missing fields in a stored value.
+    Object sent = asFromClient(codec, value);
+    return new Body(codec.toStore(sent), codec.hash(sent));
+  }
+
+  /** Checks a value as a client's, and gives what its JSON reads as, unless that loses a part. */
+  private static Object asFromClient(Codec<Object> codec, Object value) {
     try {
-      return new Body(codec.toStore(value), codec.hash(value));
-    } catch (BadJsonException onlyAsJson) {
-      Object read = codec.fromClient(codec.toNode(value));
-      return new Body(codec.toStore(read), codec.hash(read));
+      return codec.fromClient(codec.toNode(value));
+    } catch (IllegalArgumentException maskedOrRounded) {
+      return value;
     }
   }
 

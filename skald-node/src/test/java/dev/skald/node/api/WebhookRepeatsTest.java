@@ -26,6 +26,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -51,7 +52,8 @@ class WebhookRepeatsTest extends ApiFixture {
         implements Event<Till> {
       @Override
       public Till apply(Till till, Turn<Till> turn) {
-        return new Till(till.cents + tags.size());
+        BigDecimal fee = (BigDecimal) details.getOrDefault("fee", BigDecimal.ZERO);
+        return new Till(till.cents + tags.size() - fee.longValue());
       }
     }
 
@@ -342,14 +344,17 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void aMessageMayHoldWhatOnlyItsJsonCanCarry() throws IOException {
+  void aMessageArrivesAsAClientsJsonWould() throws IOException {
     begin("psp");
     Map<String, Object> details = new HashMap<>(Map.of("at", created));
+    var priced = new Till.Tagged("p2", List.of(), Map.of("fee", 2.5));
     var message = new Till.Tagged("p1", details.keySet(), details);
 
     assertThat(post("psp", Delivery.call(message, "t1", "e1", created))).isEqualTo(200);
     assertThat(post("psp", Delivery.call(message, "t1", "e1", created))).isEqualTo(200);
     assertThat(cents("t1")).isOne();
+    assertThat(post("psp", Delivery.call(priced, "t2", "e2", created))).isEqualTo(200);
+    assertThat(cents("t2")).isEqualTo(-2);
   }
 
   @Test
