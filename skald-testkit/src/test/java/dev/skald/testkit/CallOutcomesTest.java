@@ -544,6 +544,85 @@ class CallOutcomesTest {
     assertThat(keys.stream().distinct()).hasSize(status == 200 ? 2 : 1);
   }
 
+  @Test
+  void aCallIsNotRefusedWhileARequestStandsThatItsReaderAccepted() {
+    answers("/room", 303);
+    answers("/flight", 402);
+    bank.run =
+        attempt ->
+            attempt
+                .http(request(attempt, "/room"), answer -> "booked")
+                .thenCombine(post(attempt, "/flight"), String::concat);
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("has been applied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"202,running", "429,compensated"})
+  void norWhileAnotherIsStillBeingProcessed(int answer, String status) {
+    answers("/room", answer);
+    answers("/flight", 402);
+    bank.run =
+        attempt -> post(attempt, "/flight").thenCombine(post(attempt, "/room"), String::concat);
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @Test
+  void aDeclineMayFollowTheReaderOfTheLastRequest() {
+    answers("/charge", 503, 402);
+    bank.run =
+        attempt ->
+            attempt
+                .http(request(attempt, "/charge"), answer -> answer)
+                .thenCompose(
+                    answer ->
+                        CompletableFuture.failedStage(
+                            answer.status() == 402
+                                ? Refusal.keyChecked("declined")
+                                : answer.retryLater()));
+
+    assertThat(sell(true)).isEqualTo("compensated");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "request,true,running",
+    "blocking,true,running",
+    "successor,true,running",
+    "request,false,compensated",
+    "blocking,false,compensated",
+    "successor,false,compensated"
+  })
+  void blockingWorkThatALookUpHasSkippedStillStands(String style, boolean spends, String status) {
+    answers("/charge", 402);
+    answers("/last", 402);
+    List<String> spent = new ArrayList<>();
+    Function<Attempt, CompletionStage<String>> charge =
+        attempt -> {
+          if (style.equals("blocking")) {
+            return attempt.blocking(
+                () -> {
+                  throw attempt.number() == 1 ? new IOException() : Refusal.keyChecked("declined");
+                });
+          } else if (attempt.number() == 1) {
+            return CompletableFuture.failedStage(new IOException());
+          }
+          return style.equals("request") ? post(attempt, "/charge") : attempt.then(new Bank.Last());
+        };
+    bank.run =
+        attempt ->
+            attempt
+                .harmless(attempt.blocking(() -> spends && spent.isEmpty()))
+                .thenCompose(
+                    due ->
+                        due ? attempt.blocking(() -> spent.add("voucher")) : completedStage(true))
+                .thenCompose(unused -> charge.apply(attempt));
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
   private static String outcome(Http.Response answer) throws Refusal {
     return switch (answer.status()) {
       case 200 -> "done";

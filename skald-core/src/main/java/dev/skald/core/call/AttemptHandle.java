@@ -57,10 +57,13 @@ final class AttemptHandle implements Attempt {
   private boolean lookedUp;
 
   /**
-   * The last thing that the action asked for, if that is a request with no reader, and the action
-   * had heard of all else by then. What follows its answer is then its reader in all but name.
+   * The last thing that the action asked for, if that is a request, and the action had heard of all
+   * else by then. What follows its answer is then its reader in all but name.
    */
   private @Nullable Fate unread;
+
+  /** Whether that request has a reader after all, whose word on a 2xx is final. */
+  private boolean hasReader;
 
   /** The requests, look-ups and blocking calls whose ends the action has yet to hear of. */
   private int unheard;
@@ -122,7 +125,7 @@ final class AttemptHandle implements Attempt {
   }
 
   synchronized @Nullable Fate unread() {
-    return unread;
+    return hasReader && unread != null && unread.isApplied() ? null : unread;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -140,7 +143,7 @@ final class AttemptHandle implements Attempt {
 
   /** Whether a change has left, and had no answer that says what became of it. */
   synchronized boolean leftInDoubt() {
-    return answered + unsent < changes;
+    return answered + unsent < changes || requests.anyPending();
   }
 
   synchronized boolean metOverload() {
@@ -186,7 +189,8 @@ final class AttemptHandle implements Attempt {
     Requests.Asked asked = requests.ask(request, false);
     Fate fate = asked.fate();
     synchronized (this) {
-      unread = ownReader || unheard > 0 ? null : fate;
+      unread = unheard > 0 ? null : fate;
+      hasReader = ownReader;
       lastOutsider = entered.contains(THREAD.get()) ? null : THREAD.get();
     }
     return watch(

@@ -42,8 +42,8 @@ final class CodeAttempt extends InFlightCall {
   /** The requests that were saved by the mark. Any other must wait for a commit of its own. */
   private final List<SavedRequest> savedAtMark = requests.saved();
 
-  /** Whether the committed call says that the action may have begun blocking work. */
-  private volatile boolean blockingSaved;
+  /** Has what the committed call says of the action's blocking work. */
+  private volatile Trail blockingSaved;
 
   /** For each request that waits for such a commit, oldest first, what would save it again. */
   private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
@@ -71,7 +71,7 @@ final class CodeAttempt extends InFlightCall {
     env = home.context().env;
     inNextTurn = home.inNextTurn();
     attempt = new AttemptHandle(this, requests, code.call());
-    blockingSaved = trail().blocked();
+    blockingSaved = trail();
   }
 
   @Override
@@ -155,7 +155,7 @@ final class CodeAttempt extends InFlightCall {
 
   /** Begins blocking work once the row says so, since no later attempt may hand over without it. */
   <T> CompletionStage<T> block(Callable<T> work) {
-    if (blockingSaved) {
+    if (isBlockingSaved()) {
       return beginBlocking(work);
     }
     CompletableFuture<CompletionStage<T>> begun = new CompletableFuture<>();
@@ -163,16 +163,25 @@ final class CodeAttempt extends InFlightCall {
     return begun.thenCompose(result -> result);
   }
 
+  private boolean isBlockingSaved() {
+    Trail saved = blockingSaved;
+    return saved.blocked() && saved.effects() >= requests.effects();
+  }
+
   private <T> void saveAndBlock(Callable<T> work, CompletableFuture<CompletionStage<T>> begun) {
     if (ended()) {
       begun.complete(CompletableFuture.failedStage(heldUp()));
       return;
+    } else if (isBlockingSaved()) { // It has been declared harmless meanwhile.
+      begun.complete(beginBlocking(work));
+      return;
     }
+    Trail blocking = trail().blocking(requests.effects());
     save(
-        trail().blocking(),
+        blocking,
         () -> saveAndBlock(work, begun),
         () -> {
-          blockingSaved = true;
+          blockingSaved = blocking;
           begun.complete(ended() ? CompletableFuture.failedStage(heldUp()) : beginBlocking(work));
         });
   }

@@ -109,6 +109,6 @@ final class OldCalls implements Migration.Step {
 
   /** A call that is in doubt with no saved request may be so by its blocking work. */
   private static Trail trailOf(List<SavedRequest> requests, long firstAt) {
-    return new Trail(null, requests, List.of(), firstAt != 0 && requests.isEmpty());
+    return new Trail(null, requests, List.of(), firstAt != 0 && requests.isEmpty(), 0);
   }
 }

@@ -18,6 +18,9 @@ public final class Fate {
   private boolean harmless;
   private @Nullable Throwable failure;
 
+  /** Whether the service took it, but its reader could not tell the outcome, as of a 202. */
+  private boolean pending;
+
   /** Whether a reader has made a result of its answer, as of a 400 for "already refunded". */
   private boolean accepted;
 
@@ -56,6 +59,7 @@ public final class Fate {
       applied = true;
       return;
     }
+    pending |= answer != null && status < 400 && thrown != null && !(thrown instanceof Refusal);
     refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
     inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);
@@ -89,6 +93,15 @@ public final class Fate {
     return !isAbandoned() && (applied || refusedForGood || (refused && open == 0 && !inDoubt));
   }
 
+  /** Whether it had a 2xx that no reader rejected, or is blocking work that returned. */
+  public synchronized boolean isApplied() {
+    return applied;
+  }
+
+  synchronized boolean isPending() {
+    return pending && !harmless && !settled();
+  }
+
   synchronized boolean isHarmless() {
     return harmless;
   }
@@ -114,7 +127,7 @@ public final class Fate {
 
   /** Whether it has had an effect that a refusal of the call would leave behind. */
   synchronized boolean stands() {
-    return applied && !harmless;
+    return (applied || accepted) && !harmless;
   }
 
   synchronized boolean isRefusedForGood() {

@@ -20,6 +20,9 @@ final class Fates {
   /** Whether blocking work that has left {@link #work} stands. */
   private boolean earlierWorkStands;
 
+  /** How many of those pieces were not harmless. */
+  private long earlierEffects;
+
   /** A request that was open when the action went on from elsewhere. */
   private @Nullable Fate passed;
 
@@ -29,9 +32,15 @@ final class Fates {
 
   Fate ofNewWork(boolean inDoubt) {
     earlierWorkStands |= first(work, Fate::stands) != null;
+    earlierEffects += work.stream().filter(fate -> fate.settled() && !fate.isHarmless()).count();
     work.removeIf(Fate::settled);
     work.add(new Fate(inDoubt));
     return work.getLast();
+  }
+
+  /** How many pieces of blocking work have been asked for, and not declared harmless. */
+  long effects() {
+    return earlierEffects + work.stream().filter(fate -> !fate.isHarmless()).count();
   }
 
   Collection<Fate> ofRequests() {
@@ -76,8 +85,8 @@ final class Fates {
    * Why the action can't be taken to have had no effect, or null.
    *
    * @param anyInDoubt whether only a refusal of its key can show that a request was not applied
-   * @param unasked how many saved requests this attempt has left out
-   * @param unread a request with no reader, whose answer the action has read as this refusal
+   * @param unasked how many saved requests and pieces of blocking work this attempt has left out
+   * @param unread a request whose answer the action has read as this refusal
    */
   @Nullable String againstRefusal(boolean anyInDoubt, int unasked, @Nullable Fate unread) {
     if (anyStands(unread)) {
@@ -85,7 +94,9 @@ final class Fates {
     }
     boolean open = first(fate -> fate.isAwaited() || fate.isAbandoned()) != null;
     // A refusal for good speaks for one key. If no reader threw it, that is the one still in doubt.
-    boolean read = first(Fate::isRefusedForGood) != null || (unread != null && unread.stands());
+    boolean read =
+        first(Fate::isRefusedForGood) != null
+            || (unread != null && unread.isApplied() && unread.stands());
     int spokenFor = read ? 0 : 1;
     long unsettled = unasked + all().filter(fate -> !fate.settled() && !fate.isHarmless()).count();
     return open || (anyInDoubt && unsettled > spokenFor)

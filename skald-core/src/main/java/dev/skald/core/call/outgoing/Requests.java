@@ -34,6 +34,12 @@ public final class Requests {
   private static final int MOST_REQUESTS = 1000;
   private static final int MOST_HEAD_CHARS = 4096;
 
+  /** The first format that has {@link Trail#effects}. */
+  private static final int EFFECTS_FORMAT = 5;
+
+  /** Each piece of blocking work that is counted waits for a commit. */
+  private static final int MOST_EFFECTS = 8;
+
   private static final String SAVE_THE_DECISION =
       "Ask for the same requests in every attempt and build, in one order and under fixed keys."
           + " Otherwise look up in one action and pass on what it found with attempt.then(next), or"
@@ -52,6 +58,8 @@ public final class Requests {
 
   /** Whether an attempt that the backup knows of had begun blocking work, as any retry repeats. */
   private final boolean blockedBefore;
+
+  private final int effectsBefore;
 
   /** Whether this attempt has asked for something whose answer a lost cluster need not have had. */
   private volatile boolean lookedUp;
@@ -83,6 +91,7 @@ public final class Requests {
     this.keys = keys;
     saved = trail.requests();
     blockedBefore = trail.blocked();
+    effectsBefore = trail.effects();
     skipsBlockingWork = trail.blocked();
     this.earlierInDoubt = earlierInDoubt;
   }
@@ -151,6 +160,15 @@ public final class Requests {
     fate.begun();
     skipsBlockingWork = false;
     return fate;
+  }
+
+  /** The {@link Trail#effects} that must be durable before the blocking work so far begins. */
+  public synchronized int effects() {
+    return format < EFFECTS_FORMAT ? 0 : (int) Math.min(fates.effects(), MOST_EFFECTS);
+  }
+
+  private int skippedEffects() {
+    return (int) Math.max(0, effectsBefore - fates.effects());
   }
 
   /** The saved request that {@code fresh} repeats, or itself. */
@@ -243,6 +261,11 @@ public final class Requests {
     fates.passOpen();
   }
 
+  /** Whether a request that has had its answer may still be applied. */
+  public synchronized boolean anyPending() {
+    return fates.ofRequests().stream().anyMatch(Fate::isPending);
+  }
+
   /** Whether the action has yet to hear of a request that bears on its outcome. */
   public synchronized boolean anyAwaited() {
     return fates.awaitedRequest() != null;
@@ -280,7 +303,7 @@ public final class Requests {
   /** Why that refusal does not show that all of the action is without effect, or null. */
   public synchronized @Nullable String againstRefusal(boolean anyInDoubt, @Nullable Fate unread) {
     int unasked = (int) saved.stream().filter(each -> !fates.wasAskedFor(each.key())).count();
-    return fates.againstRefusal(anyInDoubt, unasked, unread);
+    return fates.againstRefusal(anyInDoubt, unasked + skippedEffects(), unread);
   }
 
   /** Lets the action hand over, or throws IllegalStateException. */
@@ -308,9 +331,9 @@ public final class Requests {
     requireAllAsked("The action can't hand over");
   }
 
-  /** Whether the action has had an effect that it has not declared harmless. */
+  /** Whether the action may have had an effect that it has not declared harmless. */
   public synchronized boolean anyStands() {
-    return fates.anyStands(null);
+    return fates.anyStands(null) || skippedEffects() > 0;
   }
 
   private void requireAllAsked(String otherwise) {

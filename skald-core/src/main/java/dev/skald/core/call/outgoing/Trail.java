@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param requests what that action may have sent, in the order in which it first asked
  * @param runners the nodes that have run an attempt's code, and were not seen to finish
  * @param blocked whether that action may have begun blocking work, which can't be saved
+ * @param effects the most pieces of that work that one attempt began and did not declare harmless
  */
 public record Trail(
     @Nullable Successor successor,
     List<SavedRequest> requests,
     List<Integer> runners,
-    boolean blocked) {
-  public static final Trail NONE = new Trail(null, List.of(), List.of(), false);
+    boolean blocked,
+    int effects) {
+  public static final Trail NONE = new Trail(null, List.of(), List.of(), false, 0);
 
   private static final int MOST_SHOWN_CHARS = 2000;
 
@@ -37,11 +39,10 @@ public record Trail(
           default -> Successor.read(in, Successor.Earlier.MAY_STAND);
         };
     byte[] body = successor == null ? actionBody : successor.body();
-    return new Trail(
-        successor,
-        in.list(item -> SavedRequest.read(item, body, callKey)),
-        in.list(Input::varint),
-        in.bool());
+    List<SavedRequest> requests = in.list(item -> SavedRequest.read(item, body, callKey));
+    List<Integer> runners = in.list(Input::varint);
+    int work = in.u8();
+    return new Trail(successor, requests, runners, work > 0, Math.max(0, work - 1));
   }
 
   public void writeTo(Output out, byte[] actionBody, String callKey) {
@@ -59,7 +60,7 @@ public record Trail(
     for (int node : runners) {
       out.varint(node);
     }
-    out.bool(blocked);
+    out.u8(blocked ? 1 + effects : 0);
   }
 
   public int weight() {
@@ -109,20 +110,20 @@ public record Trail(
   }
 
   public Trail sending(List<SavedRequest> saved) {
-    return new Trail(successor, saved, runners, blocked);
+    return new Trail(successor, saved, runners, blocked, effects);
   }
 
-  public Trail blocking() {
-    return new Trail(successor, requests, runners, true);
+  public Trail blocking(int begun) {
+    return new Trail(successor, requests, runners, true, Math.max(effects, begun));
   }
 
   /** None of its action's requests was applied. What earlier actions decided still stands. */
   public Trail unapplied() {
-    return successor == null ? NONE : new Trail(successor, List.of(), List.of(), false);
+    return successor == null ? NONE : new Trail(successor, List.of(), List.of(), false, 0);
   }
 
   public Trail handedTo(Successor next) {
-    return new Trail(next, List.of(), runners, false);
+    return new Trail(next, List.of(), runners, false, 0);
   }
 
   /**
@@ -134,13 +135,13 @@ public record Trail(
     }
     List<Integer> more = new ArrayList<>(runners);
     more.add(node);
-    return new Trail(successor, requests, more, blocked);
+    return new Trail(successor, requests, more, blocked, effects);
   }
 
   /** The latest attempt of that node has ended, with nothing left running. */
   public Trail finishedBy(int node) {
     List<Integer> fewer = new ArrayList<>(runners);
     fewer.remove(Integer.valueOf(node));
-    return new Trail(successor, requests, fewer, blocked);
+    return new Trail(successor, requests, fewer, blocked, effects);
   }
 }

@@ -1,0 +1,11 @@
+# A call was refused beside a charge that was still processing
+
+**Found by** an independent tester, on real nodes. A step charged two cards at once. One was declined, and the other answered 200, "processing", at which its reader threw `RetryLater`. The saga was `compensated`, and that card was charged.
+
+**Cause.** Whether an attempt had left anything in doubt was judged by statuses alone, and a 200 seemed to tell the outcome.
+
+**Fix.** A request is in doubt if its status is under 400, and its reader neither returns nor refuses.
+
+**Rejected.** Doubting every answer at which a reader throws. A decline beside a 429 would stall, though neither has any effect.
+
+**Test.** `CallOutcomesTest.norWhileAnotherIsStillBeingProcessed`.
