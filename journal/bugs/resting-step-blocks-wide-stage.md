@@ -6,6 +6,6 @@ An independent tester (a model) found it on real processes. A step rested for a 
 
 **Fix.** Single steps and waits begin at once, beside the pages. A page must have the last places among the branches, so a later try of such a step takes the place of the refused one, whose key is freed first.
 
-**Still open.** A piece of a `finishAll` that stalls holds up the later pages, though it is listed. So does a step in a stage that 0.4.0 had already cut into pages.
+**Still open.** A step with further tries holds up the later pages of a stage that 0.4.0 had already cut.
 
 **Test.** `WideFinalStagesTest`.

@@ -7,6 +7,4 @@ It was a known issue, which an independent tester (a model) showed on real proce
 **Fix.** `WideStages` keeps the planned pages in the leader's memory, and stores about 2 MiB in each turn. None begins until all are stored. A new leader deletes what it finds, and plans afresh.
 We refused to run the plan again for each part, since it need not give the same work twice. A page now ends at 1 MiB too. Until the cluster has format 5 such a stage still waits, as 0.4.0 would leave the pages behind.
 
-**Still open.** Over 100,000 pieces, whose rows one turn must delete.
-
 **Test.** `WideFinalStagesTest`.

@@ -140,6 +140,7 @@ public final class Leader {
             task(WorkClass.BULK, context.rows::anyToExplore, context.rows::explore),
             task(WorkClass.BULK, calls::isCounting, calls::countPage),
             task(WorkClass.BULK, sagas.redactor()::hasWork, sagas.redactor()::run),
+            task(WorkClass.BULK, sagas.spentPages()::hasWork, sagas.spentPages()::run),
             task(WorkClass.BULK, objects::anyToPurge, objects::purge),
             task(WorkClass.BULK, cleanup::hasWork, cleanup::run),
             bulkThatSends(surveys::hasWork, surveys::run));

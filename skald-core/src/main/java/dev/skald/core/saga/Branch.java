@@ -146,6 +146,11 @@ final class Branch {
     return attempt == null ? 0 : attempt.number();
   }
 
+  /** Of a saga that is going forward. A try that was refused is closed, and needs nothing more. */
+  boolean isSettled() {
+    return state == State.APPLIED || state == State.CLOSED;
+  }
+
   boolean awaitsReply() {
     return kind == Kind.OBJECT && state == State.PENDING;
   }

@@ -8,8 +8,12 @@ import dev.skald.core.state.Rows;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +21,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a final stage that is too wide for its saga's row, which can no longer be refused. All its
  * work is stored first, and one page at a time is among the saga's branches. Each page takes the
- * places, and so the steps' keys, of the one before, which is safe since nothing final is undone.
+ * places, and so the steps' keys, of the one before, which is safe since nothing final is undone. A
+ * piece that has stalled keeps its place, and the later pages flow around it.
  *
  * @param done how many pages have been put away, in all the saga's stages
  * @param left how many of this stage's are running or queued
  * @param first the place of the running page's first branch
+ * @param stragglers the branches of earlier pages that have kept their places, in order
  */
-record FinalPages(int done, int left, int first) {
+record FinalPages(int done, int left, int first, List<Home> stragglers) {
   private static final int PAGE = 1000;
+
+  /** This many stalled pieces hold up the later pages, which bounds the saga's row. */
+  private static final int TOO_MANY_STRAGGLERS = PAGE;
+
+  private static final int STRAGGLERS_FORMAT = 5;
 
   /** A page takes no more pieces once it has this much. */
   private static final int PAGE_BYTES = 1 << 20;
 
   // These follow the kind of row that ChildRows has in the same table.
-  private static final int PAGES = 4;
-  private static final int DETAILS = 5;
+  static final int PAGES = 4;
+  static final int DETAILS = 5;
 
   record Applied(Branch branch, int page, int place) {
     SagaStore.@Nullable Detail detail(Rows rows, SagaRow saga) {
@@ -39,12 +50,34 @@ record FinalPages(int done, int left, int first) {
     }
   }
 
-  static FinalPages read(Input in) {
-    return new FinalPages(in.varint(), in.varint(), in.varint());
+  /** Says where in which page the saga's branch at {@code index} belongs. */
+  record Home(int index, int page, int place) {
+    static Home read(Input in) {
+      return new Home(in.varint(), in.varint(), in.varint());
+    }
+  }
+
+  static FinalPages read(Input in, boolean hasStragglers) {
+    return new FinalPages(
+        in.varint(), in.varint(), in.varint(), hasStragglers ? in.list(Home::read) : List.of());
   }
 
   void writeTo(Output out) {
     out.varint(done).varint(left).varint(first);
+    if (!stragglers.isEmpty()) {
+      out.varint(stragglers.size());
+      stragglers.forEach(home -> out.varint(home.index).varint(home.page).varint(home.place));
+    }
+  }
+
+  private Home homeOf(int index) {
+    int found =
+        Collections.binarySearch(
+            stragglers, new Home(index, 0, 0), Comparator.comparingInt(Home::index));
+    int stragglersBefore = -found - 1;
+    return found >= 0
+        ? stragglers.get(found)
+        : new Home(index, done, index - first - stragglersBefore);
   }
 
   /** Cuts a stage's work into the rows of its pages. */
@@ -80,22 +113,76 @@ record FinalPages(int done, int left, int first) {
   /** Begins a stage of {@code count} stored pages, and gives the first. */
   static List<Planner.Piece> begin(Rows rows, SagaRow saga, int count) {
     int done = doneIn(saga);
-    saga.pages = new FinalPages(done, count, saga.branches.size());
+    saga.pages = new FinalPages(done, count, saga.branches.size(), List.of());
     return count == 0 ? List.of() : queued(rows, saga, done);
   }
 
+  /** Whether a page is running, and waits for nothing that should hold up what follows it. */
+  static boolean canTurn(Rows rows, SagaRow saga) {
+    FinalPages pages = saga.pages;
+    if (pages == null || pages.left == 0) {
+      return false;
+    }
+    if (pages.left == 1 || rows.format() < STRAGGLERS_FORMAT) {
+      return saga.allAppliedFrom(pages.first);
+    }
+    int stalled = 0;
+    for (Branch branch : saga.branches.subList(pages.first, saga.branches.size()).reversed()) {
+      if (!branch.isSettled() && (!isStalled(branch) || ++stalled == TOO_MANY_STRAGGLERS)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
-   * Puts away the page that has been applied, and gives the next, which is empty after the last.
+   * Puts away all that has been applied, and gives the next page, which is empty after the last.
+   * Its work must take the places of the closed branches that are left between stragglers, in
+   * order, before any new place.
    */
   static List<Planner.Piece> turn(Rows rows, SagaRow saga) {
     FinalPages pages = requireNonNull(saga.pages);
-    List<Branch> applied = saga.branches.subList(pages.first, saga.branches.size());
-    Output out = new Output(4096).varint(applied.size());
-    applied.forEach(branch -> branch.writeTo(out));
+    List<Home> stragglers = new ArrayList<>();
+    Output out =
+        new Output(4096).varint(saga.branches.size() - pages.first - pages.stragglers.size());
+    for (int index = pages.first; index < saga.branches.size(); index++) {
+      Branch branch = saga.branches.get(index);
+      Home home = pages.homeOf(index);
+      if (home.page == pages.done) {
+        (branch.isSettled() ? branch : onceApplied(branch)).writeTo(out);
+      }
+      if (branch.isSettled()) {
+        saga.branches.set(index, copyOf(branch, Branch.State.CLOSED));
+      } else {
+        stragglers.add(home);
+      }
+    }
     rows.put(pageKey(saga, pages.done), new Row.Raw(out.toBytes()));
-    applied.clear();
-    saga.pages = new FinalPages(pages.done + 1, pages.left - 1, pages.first);
+    int end = stragglers.isEmpty() ? pages.first : stragglers.getLast().index + 1;
+    saga.branches.subList(end, saga.branches.size()).clear();
+    saga.pages = new FinalPages(pages.done + 1, pages.left - 1, pages.first, stragglers);
     return pages.left == 1 ? List.of() : queued(rows, saga, pages.done + 1);
+  }
+
+  /**
+   * A straggler is put away as it must be by the end of its stage, before which no plan can ask for
+   * its result. So mending it rewrites no page.
+   */
+  private static Branch onceApplied(Branch straggler) {
+    Branch applied = copyOf(straggler, Branch.State.APPLIED);
+    applied.hasDetail = true;
+    return applied;
+  }
+
+  private static Branch copyOf(Branch branch, Branch.State state) {
+    Branch copy = new Branch(branch.step, branch.stage, branch.kind, branch.target);
+    copy.settle(state);
+    return copy;
+  }
+
+  /** Whether it keeps failing, and no other try can take its place. */
+  private static boolean isStalled(Branch branch) {
+    return branch.attempt == null && (branch.failures > 0 || !branch.stall.isEmpty());
   }
 
   /** The work of the pages after the running one. */
@@ -118,12 +205,14 @@ record FinalPages(int done, int left, int first) {
     return new Planner.Piece(branch, name, body, callName.isEmpty() ? null : callName);
   }
 
-  /** Where the branch at that place keeps its detail, if it belongs to the running page. */
+  /** Where the branch at that place keeps its detail, if it belongs to a page. */
   static @Nullable Key detailKey(SagaRow saga, int index) {
     FinalPages pages = saga.pages;
-    return pages == null || pages.left == 0 || index < pages.first
-        ? null
-        : detailKey(saga, pages.done, index - pages.first);
+    if (pages == null || pages.left == 0 || index < pages.first) {
+      return null;
+    }
+    Home home = pages.homeOf(index);
+    return detailKey(saga, home.page, home.place);
   }
 
   private static Key detailKey(SagaRow saga, int page, int place) {
@@ -137,8 +226,13 @@ record FinalPages(int done, int left, int first) {
         .<Applied>mapMulti(
             (page, found) -> {
               List<Branch> branches = reader.apply(page).list(Branch::read);
+              Set<Integer> inRow =
+                  requireNonNull(saga.pages).stragglers.stream()
+                      .filter(home -> home.page == page)
+                      .map(Home::place)
+                      .collect(Collectors.toSet());
               for (int place = 0; place < branches.size(); place++) {
-                if (branches.get(place).state != Branch.State.CLOSED) {
+                if (branches.get(place).state != Branch.State.CLOSED && !inRow.contains(place)) {
                   found.accept(new Applied(branches.get(place), page, place));
                 }
               }

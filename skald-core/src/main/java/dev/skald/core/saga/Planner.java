@@ -50,10 +50,7 @@ final class Planner {
   private static final int MAX_CALLS = 100;
   static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-  /**
-   * Once a saga has decided to complete, its pieces are limited only by the turn that deletes their
-   * rows.
-   */
+  /** Before {@link SpentPages#FORMAT}, one turn must delete the rows of all a saga's pieces. */
   private static final int MAX_DECIDED_BRANCHES = 100_000;
 
   /** The first format in which a saga keeps the classes of its result. */
@@ -479,13 +476,9 @@ final class Planner {
 
   /** Work after the decision is never undone, so it can be stored and run a page at a time. */
   private void checkFinalLimits(SagaRow saga, List<Piece> pieces) throws Failure {
-    long earlier = saga.branches.size() + (saga.pages == null ? 0 : pagedOut(saga).count());
-    if (earlier + pieces.size() > MAX_DECIDED_BRANCHES) {
-      throw new Failure(
-          ResultCode.TOO_LARGE,
-          "past its point of no return, a saga may have up to "
-              + MAX_DECIDED_BRANCHES
-              + " pieces of work");
+    if (context.rows.format() < SpentPages.FORMAT
+        && saga.branches.size() + pagedOut(saga).count() + pieces.size() > MAX_DECIDED_BRANCHES) {
+      throw Failure.duringDeploy("it has too many pieces of work until every node is upgraded");
     }
   }
 

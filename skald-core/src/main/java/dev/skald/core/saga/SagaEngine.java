@@ -214,7 +214,10 @@ public final class SagaEngine {
   }
 
   private Response describe(SagaRow saga, ResultCode ifRunning) {
-    if (saga.status == SagaRow.Status.COMPLETED && saga.result.length == 0 && !saga.purged) {
+    if (saga.status == SagaRow.Status.COMPLETED
+        && saga.result.length == 0
+        && !saga.purged
+        && !saga.lacksResult()) {
       return COMPLETED;
     } else if (saga.resultIsAmbiguous) {
       return Response.problem(
@@ -230,6 +233,12 @@ public final class SagaEngine {
   }
 
   private Response resultOf(SagaRow saga) throws Failure {
+    if (saga.lacksResult()) {
+      throw new Failure(
+          ResultCode.GONE,
+          "the saga completed, but only its steps' results were kept, in its journal: "
+              + saga.reason);
+    }
     return saga.result.length == 0 || saga.resultIsAmbiguous
         ? NO_RESULT
         : new FirstAnswers(context)
@@ -530,9 +539,7 @@ public final class SagaEngine {
   }
 
   public void callStalled(Call call, String reason) {
-    SagaRow saga = running(call.owner());
-    saga.branches.get(call.key().branch()).stall = reason;
-    machine.save(saga);
+    machine.callStalled(running(call.owner()), call.key().branch(), reason);
   }
 
   /** A call needs another build. If that is being rolled out, its saga waits for it. */
@@ -657,6 +664,10 @@ public final class SagaEngine {
     if (address != null) {
       wake(running(address), false);
     }
+  }
+
+  public SpentPages spentPages() {
+    return store.spentPages;
   }
 
   public RunningSagas counts() {

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * which does all that has become possible and saves the saga, within the same batch.
  */
 final class SagaMachine {
+  /** Earlier releases would take a result that was not kept for null. */
+  private static final int LACKING_RESULTS_FORMAT = 5;
+
   private final TurnContext context;
   private final SagaStore store;
   private final SagaJournal journal;
@@ -138,7 +141,9 @@ final class SagaMachine {
       try {
         Tries.Next next = Tries.canAdvance(branch) ? tries.advance(saga, model, branch) : null;
         if (next != null && saga.hasPagesLeft() && i < requireNonNull(saga.pages).first()) {
-          launchInPlace(saga, model, i, next);
+          // Pages take all the last places, so a try beside them takes that of the refused one.
+          freeForReuse(saga, i);
+          launchInPlace(saga, model, i, next.piece(), next.number());
         } else if (next != null) {
           launch(saga, model, List.of(next.piece()), next.number());
         }
@@ -208,6 +213,15 @@ final class SagaMachine {
     branch.time = ticket;
     branch.state = Branch.State.PENDING;
     proceed(saga);
+  }
+
+  /** A call has been listed for that reason, or is no longer listed if that is empty. */
+  void callStalled(SagaRow saga, int index, String reason) {
+    saga.branches.get(index).stall = reason;
+    if (FinalPages.canTurn(context.rows, saga)) {
+      goForward(saga);
+    }
+    save(saga);
   }
 
   void undone(SagaRow saga, int index) {
@@ -387,13 +401,18 @@ final class SagaMachine {
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
   void wake(SagaRow saga, boolean retryNow) {
     expire(saga);
+    int resentBytes = 0;
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
       Branch branch = saga.branches.get(i);
       boolean due = branch.timed() && branch.time <= context.passed();
       if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || retryNow)) {
         sendUndo(saga, i);
       } else if (branch.state == Branch.State.TO_RESEND && (due || retryNow)) {
-        resend(saga, i);
+        if (resentBytes < Planner.MAX_MESSAGE_BYTES) {
+          resentBytes += resend(saga, i);
+        } else {
+          branch.time = context.now() + 1; // Many pages' stragglers need many turns.
+        }
       }
     }
     if (saga.status != SagaRow.Status.COMPENSATING && !allApplied(saga)) {
@@ -411,15 +430,16 @@ final class SagaMachine {
     }
   }
 
-  private void resend(SagaRow saga, int index) {
+  /** Gives the bytes of the message that it has sent. */
+  private int resend(SagaRow saga, int index) {
     if (saga.status == SagaRow.Status.COMPENSATING) {
-      return; // It is about to be fenced, as any step that has not been applied.
+      return 0; // It is about to be fenced, as any step that has not been applied.
     }
     Branch branch = saga.branches.get(index);
     boolean undoable = saga.status == SagaRow.Status.RUNNING;
     if (!undoable) {
       // The refusal is recorded under the step's key, so that is freed first, on the same lane.
-      send(saga, new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
+      freeForReuse(saga, index);
     }
     SagaStore.Detail step = store.detail(saga, index);
     send(
@@ -433,6 +453,7 @@ final class SagaMachine {
             undoable,
             saga.epoch));
     branch.state = Branch.State.PENDING;
+    return step.body().length;
   }
 
   String currentStep(SagaRow saga) {
@@ -484,7 +505,7 @@ final class SagaMachine {
 
   private void goForward(SagaRow saga) {
     SagaModel launched = null;
-    while (!saga.ended() && (allApplied(saga) || saga.canTurnPage())) {
+    while (!saga.ended() && (allApplied(saga) || FinalPages.canTurn(context.rows, saga))) {
       SagaModel model = planner.planOf(saga);
       if (model == null) {
         stall(saga, Planner.lacking(saga));
@@ -507,14 +528,13 @@ final class SagaMachine {
         if (mustDecide(saga, model)) {
           decideOrPrepare(saga, model);
         } else if (saga.hasPagesLeft()) {
-          freeKeys(saga, requireNonNull(saga.pages).first(), 0, false);
-          launch(saga, model, FinalPages.turn(context.rows, saga), 0);
+          turnPage(saga, model);
           launched = model;
           if (saga.branches.stream().anyMatch(Tries::canAdvance)) {
             continue; // The stall is that of a step beside the pages.
           }
         } else if (saga.stages == model.stages()) {
-          saga.result = planner.result(saga, model);
+          keepResult(saga, model);
           freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           end(saga, SagaRow.Status.COMPLETED);
@@ -534,6 +554,41 @@ final class SagaMachine {
     if (launched != null && !launched.saga().published().isEmpty() && saga.awaitedStep() >= 0) {
       tellWaiters.accept(saga);
     }
+  }
+
+  /**
+   * A saga that has decided can't be undone for the size of its result, so it ends without it, and
+   * its clients are told that. A callback could not be told, so its saga stalls instead.
+   */
+  private void keepResult(SagaRow saga, SagaModel model) throws Failure {
+    try {
+      saga.result = planner.result(saga, model);
+    } catch (Failure failure) {
+      if (failure.code() != ResultCode.TOO_LARGE
+          || saga.status != SagaRow.Status.FINISHING
+          || saga.hasCallback
+          || context.rows.format() < LACKING_RESULTS_FORMAT) {
+        throw failure;
+      }
+      store.putReason(saga, "", failure.reason());
+    }
+  }
+
+  private void turnPage(SagaRow saga, SagaModel model) {
+    int first = requireNonNull(saga.pages).first();
+    for (int i = first; i < saga.branches.size(); i++) {
+      if (saga.branches.get(i).isSettled()) {
+        freeForReuse(saga, i);
+      }
+    }
+    List<Planner.Piece> page = FinalPages.turn(context.rows, saga);
+    int placed = 0;
+    for (int i = first; i < saga.branches.size() && placed < page.size(); i++) {
+      if (saga.branches.get(i).isSettled()) {
+        launchInPlace(saga, model, i, page.get(placed++), 0);
+      }
+    }
+    launch(saga, model, page.subList(placed, page.size()), 0);
   }
 
   /** Gives false if the stage needs more turns to be stored. */
@@ -630,26 +685,33 @@ final class SagaMachine {
     for (Planner.Piece piece : pieces) {
       Branch branch = piece.branch();
       store.addBranch(saga, branch);
-      if (branch.isWait()) { // Before any child beside it is told how much time is left.
-        branch.time = context.now() + model.step(branch.step).timeout().toMillis();
-      }
+      timeWait(model, branch); // Before any child beside it is told how much time is left.
     }
     for (int index = first; index < saga.branches.size(); index++) {
       launch(saga, model, index, pieces.get(index - first), tryNumber, since);
     }
   }
 
-  /**
-   * Pages take all the last places, so a try beside them takes that of the one that was refused.
-   */
-  private void launchInPlace(SagaRow saga, SagaModel model, int index, Tries.Next next) {
-    Branch refused = saga.branches.get(index);
-    if (refused.kind == Branch.Kind.OBJECT) {
-      send(saga, new Envelope.FreeKey(refused.target.hash(), saga.keyOf(index)));
+  private void timeWait(SagaModel model, Branch branch) {
+    if (branch.isWait()) {
+      branch.time = context.now() + model.step(branch.step).timeout().toMillis();
     }
-    store.replaceBranch(saga, index, next.piece().branch());
+  }
+
+  /** A key that is to be used again must be freed on its steps' lane, and not the callback's. */
+  private void freeForReuse(SagaRow saga, int index) {
+    Branch branch = saga.branches.get(index);
+    if (branch.kind == Branch.Kind.OBJECT) {
+      send(saga, new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
+    }
+  }
+
+  private void launchInPlace(
+      SagaRow saga, SagaModel model, int index, Planner.Piece piece, int tryNumber) {
+    store.replaceBranch(saga, index, piece.branch());
+    timeWait(model, piece.branch());
     saga.phaseAt = context.now();
-    launch(saga, model, index, next.piece(), next.number(), saga.phaseAt);
+    launch(saga, model, index, piece, tryNumber, saga.phaseAt);
   }
 
   private void launch(
@@ -820,17 +882,12 @@ final class SagaMachine {
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
   private void freeKeys(SagaRow saga, int firstStage) {
-    freeKeys(saga, 0, firstStage, saga.hasCallback);
-  }
-
-  /** A key that is to be used again must be freed on its steps' lane, and not the callback's. */
-  private void freeKeys(SagaRow saga, int firstPlace, int firstStage, boolean beforeCallback) {
-    for (int i = firstPlace; i < saga.branches.size(); i++) {
+    for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
         // A callback may delete an object only once its key is free, so the two share a lane.
         Lane lane =
-            beforeCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
+            saga.hasCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
         outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)), lane, false);
       }
     }

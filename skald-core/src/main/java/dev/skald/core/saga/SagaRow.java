@@ -85,6 +85,7 @@ final class SagaRow implements Row {
   private static final int HAS_CHILDREN = 4;
   private static final int WAIT_IS_SPREAD = 8;
   private static final int HAS_PAGES = 16;
+  private static final int HAS_STRAGGLERS = 32;
 
   // The flags that follow a result.
   private static final int IS_AMBIGUOUS = 1;
@@ -112,7 +113,10 @@ final class SagaRow implements Row {
   RequestDigest digest = RequestDigest.NONE;
   Head journal = Head.NONE;
 
-  /** The step that made it undo, and why; or its result as JSON. Empty if there is none. */
+  /**
+   * The step that made it undo, and why; or its result as JSON, or why that was not kept. Empty if
+   * there is none.
+   */
   String failedStep = "";
 
   String reason = "";
@@ -256,20 +260,19 @@ final class SagaRow implements Row {
     return pages != null && pages.left() > 0;
   }
 
-  /** Whether a page is running, and has been applied. */
-  boolean canTurnPage() {
-    return pages != null && pages.left() > 0 && allAppliedFrom(pages.first());
-  }
-
   /** Of a saga that is going forward. A try that was refused is closed, and does not count. */
   boolean allAppliedFrom(int first) {
     for (int i = branches.size() - 1; i >= first; i--) {
-      Branch.State state = branches.get(i).state;
-      if (state != Branch.State.APPLIED && state != Branch.State.CLOSED) {
+      if (!branches.get(i).isSettled()) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether it completed with a result that was too large to keep. Since format 5. */
+  boolean lacksResult() {
+    return status == Status.COMPLETED && !reason.isEmpty();
   }
 
   boolean isInTree() {
@@ -530,7 +533,7 @@ final class SagaRow implements Row {
     int flags = in.u8();
     deferred = (flags & HAS_DEFERRED) != 0 ? DeferredMessages.Queue.read(in) : null;
     parent = (flags & HAS_PARENT) != 0 ? ParentLink.read(in) : null;
-    pages = (flags & HAS_PAGES) != 0 ? FinalPages.read(in) : null;
+    pages = (flags & HAS_PAGES) != 0 ? FinalPages.read(in, (flags & HAS_STRAGGLERS) != 0) : null;
     hasChildren = (flags & HAS_CHILDREN) != 0;
     waitIsSpread = (flags & WAIT_IS_SPREAD) != 0;
   }
@@ -542,6 +545,7 @@ final class SagaRow implements Row {
         (deferred != null ? HAS_DEFERRED : 0)
             | (parent != null ? HAS_PARENT : 0)
             | (pages != null ? HAS_PAGES : 0)
+            | (pages != null && !pages.stragglers().isEmpty() ? HAS_STRAGGLERS : 0)
             | (hasChildren ? HAS_CHILDREN : 0)
             | (waitIsSpread ? WAIT_IS_SPREAD : 0));
     if (deferred != null) {
@@ -576,7 +580,8 @@ final class SagaRow implements Row {
 
   private int sizeBound() {
     int chars = failedStep.length() + reason.length() + stall.length() + trace.length();
-    int bytes = NUMBER_BYTES + result.length + (pages == null ? 0 : PART_NUMBER_BYTES);
+    int bytes = NUMBER_BYTES + result.length;
+    bytes += pages == null ? 0 : PART_NUMBER_BYTES * (1 + pages.stragglers().size());
     bytes += parent == null ? 0 : PART_NUMBER_BYTES + parent.key().parent().size();
     for (Signal signal : signals) {
       chars += signal.name().length();

@@ -114,6 +114,7 @@ final class SagaStore {
   private final Consumer<SagaRow> spilling;
   final RunningSagas running;
   final SagaWarmer warmer;
+  final SpentPages spentPages;
 
   /** Hears of a running saga's changes, and of its end. It is null unless sagas are indexed. */
   @Nullable Consumer<SagaRow> indexer;
@@ -127,6 +128,7 @@ final class SagaStore {
     resident = context.resident(Resident.Kind.SAGAS, ResidentSagas::new);
     idle = new IdleSagas(context, resident);
     warmer = new SagaWarmer(resident);
+    spentPages = new SpentPages(context);
     running = new RunningSagas(rows, resident);
     timers = context.newQueue(Table.SAGA_TIMER.key());
     aside = new SetAside(timers, context.settings.queueWindow());
@@ -323,7 +325,7 @@ final class SagaStore {
     Key input = originKey(saga);
     rows.delete(input);
     running.changed(saga.address, input, -1);
-    FinalPages.delete(rows, saga);
+    spentPages.add(saga);
     for (int i = 0; i < saga.branches.size(); i++) {
       if (saga.branches.get(i).hasDetail) {
         rows.delete(detailKey(saga, false, i));
@@ -428,7 +430,7 @@ final class SagaStore {
   }
 
   long nextDue() {
-    return Math.min(idle.nextDue(), timers.nextDue());
+    return Math.min(Math.min(idle.nextDue(), timers.nextDue()), spentPages.nextDue());
   }
 
   private Key timerKey(SagaRow saga) {

@@ -89,7 +89,7 @@ final class Ownership {
           QUARANTINE ->
           Clue.PREFIX;
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;
-      case SAGA_TIMER, PARKED_TIMER, INDEX_TIMER, PURGE, REFUSAL_ERASURE -> Clue.TIMER;
+      case SAGA_TIMER, PARKED_TIMER, INDEX_TIMER, PURGE, REFUSAL_ERASURE, SPENT_PAGES -> Clue.TIMER;
       case CALL -> Clue.VALUE;
       case DIRECTORY, BUILDS -> Clue.FIRST_SHARD;
     };

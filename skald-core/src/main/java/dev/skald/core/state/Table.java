@@ -79,6 +79,8 @@ public enum Table {
   REDACTION(37),
   /** A deleted object or a purged saga whose refused messages are still to be erased. */
   REFUSAL_ERASURE(38),
+  /** An ended saga whose wide stages are still to be removed. Since format 5. */
+  SPENT_PAGES(53),
   /** The secret behind the shard's calls' keys and used names. */
   SECRET(60),
   /** The hash of a saga's id, a call's name or a passed-over signal, which is spent for ever. */
@@ -108,7 +110,8 @@ public enum Table {
   public static final int OWNER_AT = 5;
 
   /** The queues whose rows that are due at time 0 stand for deleted data that is still stored. */
-  public static final List<Table> REMOVALS = List.of(PURGE, REDACTION, REFUSAL_ERASURE);
+  public static final List<Table> REMOVALS =
+      List.of(PURGE, REDACTION, REFUSAL_ERASURE, SPENT_PAGES);
 
   private final int id;
 
