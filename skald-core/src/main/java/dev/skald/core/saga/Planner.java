@@ -12,7 +12,6 @@ import dev.skald.api.StepOptions;
 import dev.skald.api.Work;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
@@ -277,7 +276,8 @@ final class Planner {
           && branch.tryNumber() == 0
           && asked.add(branch.step)) {
         List<Piece> sent =
-            ifKnown(() -> addPieces(saga, model, branch.step, new ArrayList<>()), List.of());
+            context.user.ifKnown(
+                () -> addPieces(saga, model, branch.step, new ArrayList<>()), List.of());
         if (sent.stream().flatMap(piece -> partsOf(saga, piece)).anyMatch(agreement::isLeaving)) {
           return true;
         }
@@ -309,11 +309,12 @@ final class Planner {
             Plan.Entry<Object> entry = model.step(step);
             if (entry.stage() >= saga.stages && !entry.kind().waits()) {
               pieces.addAll(
-                  ifKnown(() -> addPieces(saga, model, step, new ArrayList<>()), List.of()));
+                  context.user.ifKnown(
+                      () -> addPieces(saga, model, step, new ArrayList<>()), List.of()));
               checkLimits(saga, pieces);
             }
           }
-          return ifKnown(() -> resultOf(saga, model), Bytes.EMPTY);
+          return context.user.ifKnown(() -> resultOf(saga, model), Bytes.EMPTY);
         };
     try {
       context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
@@ -323,16 +324,6 @@ final class Planner {
         throw failure;
       }
       return failure.code() == ResultCode.TOO_LARGE ? failure.reason() : null;
-    }
-  }
-
-  private static <T> T ifKnown(UserCode.Code<T> code, T otherwise) throws Refusal, Failure {
-    try {
-      return code.run();
-    } catch (DamagedException damaged) {
-      throw damaged;
-    } catch (RuntimeException notYetKnown) {
-      return otherwise;
     }
   }
 
@@ -624,7 +615,7 @@ final class Planner {
 
     private StepResults findResults(int step) {
       Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
-      StepResults results = new StepResults(step, lastRead);
+      StepResults results = new StepResults(context.user, step, lastRead);
       if (saga.pages != null) {
         pagedOut(saga)
             .filter(done -> done.branch().step == step)

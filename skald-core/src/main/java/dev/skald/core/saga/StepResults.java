@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.usercode.UserCode;
 import dev.skald.model.value.Immutability;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -25,7 +26,10 @@ final class StepResults {
   /** Each gives a value that no earlier caller can have changed. */
   private final List<Supplier<@Nullable Object>> sources = new ArrayList<>(1);
 
-  StepResults(int step, @Nullable StepResults previous) {
+  private final UserCode user;
+
+  StepResults(UserCode user, int step, @Nullable StepResults previous) {
+    this.user = user;
     this.step = step;
     this.previous = previous;
   }
@@ -40,7 +44,7 @@ final class StepResults {
 
   /** One that could be changed is decoded afresh. */
   synchronized @Nullable Object decode(int index) {
-    Object value = sources.get(index).get();
+    Object value = user.<@Nullable Object>readLazily(sources.get(index));
     if (value == null || Immutability.holds(value)) {
       sources.set(index, () -> value);
     }

@@ -96,6 +96,9 @@ public final class UserCode {
   /** What the running code has spent on reading the shard, which is not its own doing. */
   private long shardNanos;
 
+  /** Why a {@link #readLazily} of the running code has failed. */
+  private @Nullable RuntimeException failedRead;
+
   private long quietUntil;
 
   public UserCode(
@@ -265,7 +268,7 @@ public final class UserCode {
     running = owner;
     loop.enterUserCode();
     try {
-      return fatalWork.noting(work, firstSlot, code);
+      return runUnlessAReadFails(work, code);
     } catch (UnreadableRowException unreadable) {
       throw Failure.wrongBuild(String.valueOf(unreadable.getMessage()));
     } catch (Refusal | Failure | DamagedException passedOn) {
@@ -307,6 +310,48 @@ public final class UserCode {
     outOfMemory.accept(owner);
     quarantine(owner);
     throw new Failure(ResultCode.FAILED, HUNG);
+  }
+
+  private <T extends @Nullable Object> T runUnlessAReadFails(long work, Code<T> code)
+      throws Refusal, Failure {
+    failedRead = null;
+    try {
+      return fatalWork.noting(work, firstSlot, code);
+    } finally {
+      requireNoFailedRead();
+    }
+  }
+
+  private void requireNoFailedRead() {
+    if (failedRead != null) {
+      throw failedRead;
+    }
+  }
+
+  /**
+   * Reads a stored value that the running code believes it has already. If this build can't, the
+   * run ends for that reason, whatever the code or an encoder makes of the exception.
+   */
+  public <T extends @Nullable Object> T readLazily(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (UnreadableException | DamagedException failed) {
+      failedRead = failed;
+      throw failed;
+    }
+  }
+
+  /** Inside {@link #run}, tries code that may need what can't be known yet. */
+  public <T> T ifKnown(Code<T> code, T otherwise) throws Refusal, Failure {
+    RuntimeException earlier = failedRead;
+    try {
+      return code.run();
+    } catch (DamagedException damaged) {
+      throw damaged;
+    } catch (RuntimeException notYetKnown) {
+      failedRead = failedRead instanceof DamagedException ? failedRead : earlier;
+      return otherwise;
+    }
   }
 
   /**
