@@ -50,6 +50,14 @@ class KeptResultsTest {
     }
 
     @Exposed
+    record Any() implements Command<Till, Map<String, Object>> {
+      @Override
+      public Reply<Till, Map<String, Object>> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, Map.of("a", new Receipt(5)));
+      }
+    }
+
+    @Exposed
     record Wrap() implements Command<Till, Wrapped> {
       @Override
       public Reply<Till, Wrapped> apply(Till till, Turn<Till> turn) {
@@ -204,6 +212,26 @@ class KeptResultsTest {
 
     assertThat(repeat.status()).isEqualTo(410);
     assertThat(repeat.body()).asString(UTF_8).contains("was applied", "amount");
+  }
+
+  @Test
+  void soDoesOneWhoseTypeLeavesTheRecordOpen() {
+    record Labelled<T>(String label, T value) {}
+    Saga<String, Labelled<Receipt>> saga =
+        Saga.of(
+            "generic",
+            String.class,
+            plan ->
+                plan.pointOfNoReturn()
+                    .finish("pay", (key, done) -> new Till.Pay().to(key))
+                    .map(paid -> new Labelled<>("a", paid)));
+    askOn(FIRST.saga(saga), start("generic", "old"));
+
+    assertThat(askOn(MIGRATED.saga(saga), start("generic", "old")).status()).isEqualTo(410);
+    assertThat(askOn(MIGRATED.saga(saga), start("generic", "new")).status()).isEqualTo(200);
+    assertThat(repeated(call("any", "old")).status()).isEqualTo(410);
+    askOn(MIGRATED, call("any", "new"));
+    assertThat(askOn(MIGRATED, call("any", "new")).status()).isEqualTo(200);
   }
 
   @Test

@@ -25,25 +25,32 @@ import tools.jackson.databind.JavaType;
  * migrated fails with 410.
  */
 public record FirstAnswers(TurnContext context) {
+  private static final String MAY_HOLD = "a migrated record may lie inside it";
+
   /** What to answer to a repeat of the call that got {@code first}. */
   public Response ofCall(Address object, Handler handler, Response first) throws Failure {
     KeptResults kept = context.catalog.keptResults();
     JavaType type = handler.resultCodec().type();
     long hash = first.typeHash();
-    if (first.code() != ResultCode.OK || !kept.hasOtherHash(type, hash)) {
+    boolean open = kept.isOpen(type);
+    if (first.code() != ResultCode.OK || !(open || kept.hasOtherHash(type, hash))) {
       return first;
     }
     return migrate(
         object,
         "the call was applied",
         first.body(),
-        () ->
-            kept.mayBeOutdated(type, first.body(), hash)
-                ? new Response(
-                    ResultCode.OK,
-                    kept.ofCall(type, first.body(), hash),
-                    context.catalog.answerTypes().hashOf(type))
-                : first);
+        () -> {
+          if (kept.mayBeOutdated(type, first.body(), hash)) {
+            return new Response(
+                ResultCode.OK,
+                kept.ofCall(type, first.body(), hash),
+                context.catalog.answerTypes().hashOf(type));
+          } else if (open && kept.fitsAnyOldType(first.body())) {
+            throw new UnreadableException(MAY_HOLD);
+          }
+          return first;
+        });
   }
 
   /** The result that a saga has stored under that version of its plan. */
@@ -59,7 +66,8 @@ public record FirstAnswers(TurnContext context) {
     Response first = new Response(ResultCode.OK, Stored.json(stored), hash);
     boolean lacksClass = kept.lacksClass(declared, classes, stored);
     List<Class<?>> changed = kept.changedClasses(declared, classes, hash);
-    if (changed.isEmpty() && !lacksClass) {
+    boolean open = kept.isOpen(classes);
+    if (changed.isEmpty() && !lacksClass && !open) {
       return first;
     }
     return migrate(
@@ -75,6 +83,9 @@ public record FirstAnswers(TurnContext context) {
               changed.stream()
                   .map(Json::type)
                   .anyMatch(type -> kept.mayBeOutdated(type, first.body(), hash));
+          if (!outdated && open && kept.fitsAnyOldType(stored)) {
+            throw new UnreadableException(MAY_HOLD);
+          }
           return outdated
               ? new Response(
                   ResultCode.OK,

@@ -23,7 +23,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
@@ -43,6 +45,10 @@ public final class KeptResults {
   /** Begins the name of a class that was a migration's old type even when it was a result. */
   private static final String STILL_USED = "=";
 
+  /** Begins a name that is no class's, but the {@link #migrationsHash} of the result's build. */
+  private static final String MIGRATIONS = "#";
+
+  private final OpenTypes open = new OpenTypes();
   private final AnswerTypes types;
   private final long migrationsHash;
   private final Set<Class<?>> oldTypes = new HashSet<>();
@@ -84,6 +90,9 @@ public final class KeptResults {
             .map(type -> oldTypes.contains(type) ? STILL_USED + type.getName() : type.getName())
             .sorted()
             .toList();
+    if (!migrated.isEmpty() && all.stream().map(Json::type).anyMatch(open::contains)) {
+      return Stream.concat(names.stream(), Stream.of(MIGRATIONS + migrationsHash)).toList();
+    }
     boolean container = !all.contains(value.getClass());
     return names.isEmpty() && container ? List.of(Object.class.getName()) : names;
   }
@@ -100,6 +109,7 @@ public final class KeptResults {
           && Bytes.indexOfEither(stored, Stored.HEADER, stored.length, '{', '{') < stored.length;
     }
     return names.stream()
+        .filter(name -> !name.startsWith(MIGRATIONS))
         .anyMatch(
             name ->
                 classes
@@ -113,15 +123,21 @@ public final class KeptResults {
    * this is a reason to refuse it, and never to convert it.
    */
   public boolean fitsOldType(byte[] stored, long hash) {
+    // A plain hash counts no migration, and the present one counts them all.
+    return fitsOldType(
+        stored,
+        codec -> hash == PLAIN ? 1 : hash == types.hashOf(codec.type()) ? 0 : codec.version());
+  }
+
+  private boolean fitsOldType(byte[] stored, ToIntFunction<Codec<Object>> versions) {
     // An old type need not have the annotations that shaped what clients were shown.
     ArrayNode forms = Json.mapper().createArrayNode().add(AnswerJson.tree(Stored.json(stored)));
     if (Stored.isVersioned(stored)) {
       forms.add(AnswerJson.tree(Stored.storedJson(stored)));
     }
     for (Codec<Object> codec : migrated.values()) {
-      // A plain hash counts no migration, and the present one counts them all.
-      int versions = hash == PLAIN ? 1 : hash == types.hashOf(codec.type()) ? 0 : codec.version();
-      for (int version = 0; version < Math.min(versions, codec.version()); version++) {
+      int count = Math.min(versions.applyAsInt(codec), codec.version());
+      for (int version = 0; version < count; version++) {
         JavaType old = codec.earlier(version).type();
         if (old.isRecordType() && Resemblance.holds(forms, old)) { // A tree would read anything.
           return true;
@@ -152,6 +168,25 @@ public final class KeptResults {
             && found.stream().anyMatch(type -> hasOtherHash(Json.type(type), hash))
         ? found
         : List.of();
+  }
+
+  /** Whether a migration may concern a result of that type, and not show in its hash. */
+  public boolean isOpen(JavaType type) {
+    return !migrated.isEmpty() && open.contains(type);
+  }
+
+  /** The same for a saga's result with those names, unless its build had this one's migrations. */
+  public boolean isOpen(List<String> names) {
+    return !migrated.isEmpty()
+        && names.stream()
+            .flatMap(name -> classes.computeIfAbsent(name, this::load).stream())
+            .anyMatch(type -> type != Object.class && isOpen(Json.type(type)))
+        && !names.contains(MIGRATIONS + migrationsHash);
+  }
+
+  /** Whether any part of a result, stored or shown, could be any migration's old record. */
+  public boolean fitsAnyOldType(byte[] result) {
+    return fitsOldType(result, Codec::version);
   }
 
   private Optional<Class<?>> load(String name) {
