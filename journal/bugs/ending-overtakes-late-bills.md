@@ -10,6 +10,6 @@
 
 **Cost.** A scan of the object's schedules for each such firing.
 
-**What is left.** An object with over 32 schedules is not scanned. A schedule whose handler fails or is paused holds no other up, so a cancel can still overtake it.
+**What was left.** A cancel could still overtake a paused handler, or one of over 32 schedules. [A later fix](lagging-interval-delays-other-schedules.md) covers both. It still overtakes a handler that throws.
 
 **Test.** `LateSchedulesTest`.

@@ -8,6 +8,6 @@
 
 **Fix.** Setting a schedule replaces it whole, as on 0.4.0. Taking over from the firing's due time would have mended only this case: a client that paid a late bill by hand, and set the cron for the next, was billed twice too.
 
-**Cost.** Replacing a cron [drops its late occurrences](cron-set-again-changes-late-bill.md) again. A handler that sets its own cron each time fires once for a whole outage.
+**Cost.** Replacing a cron dropped its late occurrences again, until [they were made to fire first](cron-set-again-changes-late-bill.md).
 
 **Tests.** `LateSchedulesTest.aLateFiringThatReplacesItsCronIsNotRepeated` and `aLateBillThatAClientPaysAndReplacesIsNotMadeAgain`.

@@ -12,6 +12,6 @@ We thought that catching up needed nothing new, which was wrong for [slow handle
 
 **Cost.** A long stop, or a restore of an old backup, is followed by one turn for each occurrence. Occurrences that were merged before the upgrade can't be made up, and a leader on 0.4.0 still merges.
 
-**A sibling.** Setting a cron again works its first occurrence out from the present, and so drops one that is late. [Two fixes failed](cron-set-again-changes-late-bill.md), and it is open.
+**A sibling.** Setting a cron again works its first occurrence out from the present, and so drops one that is late. [Two fixes failed](cron-set-again-changes-late-bill.md) before one held.
 
 **Tests.** `SchedulesTest`, `MendedClockTest` and `TimeInOutagesTest` count every occurrence, as do the checks `outage-merges-occurrences` and `missed-occurrences-fire-separately`. All but the third used to accept or demand merging. The simulation's `Alarm` now notes a skipped occurrence.

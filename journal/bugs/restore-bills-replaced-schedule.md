@@ -8,6 +8,6 @@
 
 **Cost.** An operator must resolve those calls even if nobody set the interval anew.
 
-**What is left.** A cron or a single time that was changed or cancelled after the backup still fires as the backup has it, and its named calls are sent. Listing those too would list every scheduled call.
+**What is left.** A cron or a single time that was changed or cancelled after the backup still fires as the backup has it, and its named calls are sent. They are [listed afterwards](restored-calls-go-unlisted.md).
 
 **Test.** `RestoreTest.norIsOneOfAnIntervalThatTheLostClusterMayHaveSetAnew`.

@@ -22,8 +22,8 @@ public interface Turn<S> extends View {
   void schedule(String name, Instant at, Event<S> event);
 
   /**
-   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name, and so
-   * drops its late occurrences.
+   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name. A
+   * cron's late occurrences still fire, unless it is cancelled first. An interval starts afresh.
    */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 

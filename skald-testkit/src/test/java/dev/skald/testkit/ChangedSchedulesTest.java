@@ -19,7 +19,6 @@ import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Snapshot;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -31,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
-/** Moving or cancelling a schedule should neither add a bill nor drop one that was due. */
+/** Moving or cancelling a schedule should neither add a bill unseen nor drop one that was due. */
 class ChangedSchedulesTest {
   record Till(Set<String> keys) {
     record Charge(String callName) implements Action<Till, String> {
@@ -94,12 +94,13 @@ class ChangedSchedulesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBillThatWasMovedSinceTheBackupIsChargedOnce(boolean cron) throws IOException {
+  void aBillThatWasMovedSinceTheBackupIsListedWithItsKey(boolean cron) throws IOException {
     send("billAt", new Lease.BillAt(5, cron));
     Snapshot backup = new Snapshot.Taker(cluster).take();
     send("billAt", new Lease.BillAt(3, cron));
     passMinutes(10);
     assertThat(keys).hasSize(1);
+    keys.clear();
 
     long lostAt = cluster.time().trueMillis();
     cluster = start(backup, 2);
@@ -107,10 +108,19 @@ class ChangedSchedulesTest {
     assertThat(ask(new Request.ReleaseCalls(0)).status()).isEqualTo(200);
     passMinutes(5);
 
-    OpenBug.expect(
-        "A restored schedule fires as it was in the backup, and its named call is sent",
-        () -> assertThat(keys).hasSize(1),
-        () -> assertThat(keys).hasSize(2));
+    assertThat(stalled()).isEmpty();
+    assertThat(ask(new Request.EndRecovery(0, 0, false)).status()).isEqualTo(200);
+
+    assertThat(stalled()).hasSize(1);
+    JsonNode entry = stalled().get(0);
+    assertThat(entry.path("key").asString()).isEqualTo("l");
+    assertThat(keys).containsExactly(entry.at("/body/calls/0/key").asString());
+    assertThat(entry.at("/body/calls/0/stands").asBoolean()).isTrue();
+
+    send("billAt", new Lease.BillAt(1, false));
+    passMinutes(2);
+    assertThat(keys).hasSize(2);
+    assertThat(stalled()).hasSize(1);
   }
 
   @Test
@@ -139,6 +149,10 @@ class ChangedSchedulesTest {
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(5000); // It agrees on its format.
     return started;
+  }
+
+  private JsonNode stalled() {
+    return Json.tree(ask(new Request.ListStalled(0, "", 100)).body()).path("stalled");
   }
 
   private void passMinutes(int minutes) {

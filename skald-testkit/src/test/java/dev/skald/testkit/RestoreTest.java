@@ -1207,10 +1207,10 @@ class RestoreTest {
 
   private int applyCalls(String reason) {
     List<JsonNode> held =
-        ask(new Request.ListStalled(0, "", 10))
+        ask(new Request.ListStalled(0, "", 1000))
             .path("stalled")
             .valueStream()
-            .filter(row -> !row.path("refused").asString("").equals("reconcile"))
+            .filter(row -> !row.path("refused").asString("").matches("reconcile(-call-.+)?"))
             .toList();
     byte[] applied = Json.write(Map.of("applied", true, "result", "ok"));
     for (JsonNode call : held) {

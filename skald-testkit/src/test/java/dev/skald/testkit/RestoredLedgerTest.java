@@ -130,9 +130,10 @@ class RestoredLedgerTest {
     }
     for (JsonNode row : listed) {
       String reason = row.path("reason").asString();
-      if (row.path("refused").asString("").equals("reconcile")) {
-        Address saga = new Address(row.path("type").asString(), row.path("key").asString());
-        send(new Request.Dismiss(saga, "reconcile")); // The ledger is audited as it is.
+      String entry = row.path("refused").asString("");
+      if (entry.matches("reconcile(-call-.+)?")) {
+        Address owner = new Address(row.path("type").asString(), row.path("key").asString());
+        send(new Request.Dismiss(owner, entry)); // The ledger is audited as it is.
       }
       if ((reason.contains("another key") || reason.contains("forget its key"))
           && random.nextInt(oneIn) == 0) {

@@ -5,10 +5,15 @@ import dev.skald.core.backup.Restores;
 import dev.skald.core.call.AskedWaits.Queued;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.context.Context;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.metrics.Counters;
+import dev.skald.core.request.JsonObject;
 import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.json.Json;
+import java.util.List;
 
 /**
  * Decides what follows an attempt: the call is settled, queued again, or parked for an operator. It
@@ -205,7 +210,36 @@ final class Outcomes {
   void applied(
       ServiceQueue calls, Call call, boolean listed, byte[] result, Calls.Listener listener) {
     forget(call, listed);
+    listIfInDoubt(calls.name, call, true);
     listener.applied(calls.name, call, result);
+  }
+
+  /**
+   * A lost cluster may have given a handler's call a new key, or made it under another name for a
+   * schedule that had been moved, or have cancelled that schedule. Nothing here can show which.
+   */
+  private void listIfInDoubt(String service, Call call, boolean stands) {
+    if (call.purpose() != Call.Purpose.ACTION
+        || !context.restores.doubts(call.epoch())
+        || call.id().status() == CallKey.Status.NAME_TAKEN) {
+      return;
+    }
+    String key = call.id().text();
+    JsonObject made =
+        new JsonObject()
+            .text("service", service)
+            .text("action", call.action())
+            .text("key", key)
+            .json("stands", Json.write(stands));
+    Reconciliation.ofCall(key)
+        .list(
+            context.stalledWork,
+            call.owner(),
+            call.action()
+                + " may have taken another course before the restore, as when a schedule was moved"
+                + " or cancelled: look at its service for calls that do the same under any key, put"
+                + " right what differs, and dismiss this",
+            new JsonObject().array("calls", List.of(made)).toBytes());
   }
 
   /** A refusal that no callback or saga would hear of is listed, for as long as journals last. */
@@ -218,6 +252,7 @@ final class Outcomes {
       list(calls, CallQueue.PARKED, context.expiry(), refused, why, listener);
     } else {
       forget(call, listed);
+      listIfInDoubt(calls.name, call, false);
       listener.refused(calls.name, call, reason);
     }
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Reconciliation(String id) {
   private static final String PREFIX = "reconcile";
+  private static final String CALL_PREFIX = PREFIX + "-call-";
 
   /** A saga in doubt has ended. Nothing waits for this, so it shows once the recovery is over. */
   public static final Reconciliation ENDED_SAGA = new Reconciliation(PREFIX);
@@ -22,6 +23,11 @@ public record Reconciliation(String id) {
 
   /** A shard has lost a saga whose steps others have applied. A repeat of it waits for this. */
   public static final Reconciliation LOST_SAGA = new Reconciliation(PREFIX + "-loss-saga");
+
+  /** A handler's call in doubt has ended. As with a saga, this shows once the recovery is over. */
+  public static Reconciliation ofCall(String key) {
+    return new Reconciliation(CALL_PREFIX + key);
+  }
 
   /** That step of a saga in doubt was applied before its last try. The saga waits for this. */
   public static Reconciliation ofTries(int step) {
@@ -42,7 +48,9 @@ public record Reconciliation(String id) {
 
   /** Whether to leave an item out of lists and counts, where it would bury the work that waits. */
   public static boolean isPutOff(StalledWork.Item item, boolean recovering) {
-    return recovering && is(item) && item.name().equals(ENDED_SAGA.id);
+    return recovering
+        && is(item)
+        && (item.name().equals(ENDED_SAGA.id) || item.name().startsWith(CALL_PREFIX));
   }
 
   /** {@code body} is JSON, and holds none of the application's values. */
