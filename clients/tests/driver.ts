@@ -86,6 +86,10 @@ async function perform(step: Step): Promise<unknown> {
       const value = kinds(step.size);
       return isDeepStrictEqual(await skald.call(notebook.echo, key, { value }), value);
     }
+    case "negativeZero": {
+      const { real, small } = await skald.call(notebook.echo, key, { value: { ...kinds(0), real: -0, small: -0 } });
+      return Object.is(real, -0) && Object.is(small, 0);
+    }
     case "odd": {
       const answers = await Promise.all([false, true].map((absent) => skald.call(notebook.odd, key, { absent })));
       return isDeepStrictEqual(answers, [ODDITIES, null]);

@@ -27,6 +27,11 @@ def test_undeclared_nulls_and_numbers_that_are_not_finite_are_read(client, key):
     assert client.do("odd", key) is True
 
 
+@pytest.mark.parametrize("client", ["typescript"], indirect=True)  # Only there can a whole number be -0.
+def test_a_negative_zero_suits_an_int_and_keeps_its_sign_in_a_double(client, key):
+    assert client.do("negativeZero", key) is True
+
+
 def test_a_call_takes_effect_once(client, key):
     assert [client.append(LARGE, key=key, idempotencyKey="k") for _ in range(2)] == [str(LARGE)] * 2
     assert client.append(2, key=key, idempotencyKey="k") == {"status": 409, "unknown": False, "key": "k"}

@@ -7,7 +7,7 @@
 **Fix.** The burden of proof is reversed. A time stays Connect's number, as in 0.4.0, unless the description says that the field takes only text. Such a field refuses every number, so a gap can't spoil a record that 0.4.0 delivered.
 That alone would have left an `Instant` under `@JsonNaming` refused, so the description also lists, as `x-fields`, the fields of a record whose annotations don't change how values are read.
 
-**Cost.** An `Instant` in a sealed interface's record, or in one with a format or creator of its own, gets a number and refuses it, as in 0.4.0. Kafka's `TimestampConverter` makes it text.
+**Cost.** An `Instant` in a sealed interface's record, or in one with a format of its own, still got a number. [A later fix](sink-gives-time-in-wrong-unit.md) describes those.
 
 **Test.** `DeclaredFieldsTest`.
 

@@ -54,6 +54,7 @@ function exact(field: string, value: unknown): unknown {
   }
   if (typeof value !== "number") return value;
   if (!Number.isFinite(value)) throw new RangeError(`The field ${JSON.stringify(field)} must be a finite number`);
+  if (Object.is(value, -0)) return `${MARK}-0`; // With no fraction, so that an int takes it too.
   // Such a number may have been rounded already. With an exponent, a node takes it as a double but not as a long.
   return Math.abs(value) > Number.MAX_SAFE_INTEGER ? MARK + value.toExponential() : value;
 }

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
@@ -22,7 +26,9 @@ import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** A value is the same on both sides of the client, or is refused. */
 class WholeValuesTest {
@@ -77,6 +83,73 @@ class WholeValuesTest {
       assertThatThrownBy(() -> skald.send(new Alarm.Set(LocalTime.of(7, 0)), "a"))
           .isInstanceOf(SkaldException.class);
     }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Terms(String owner, long debt) {}
+
+  @Test
+  void whatItsHolderHidesIsNotTakenForOmitted() {
+    record Card(@JsonIgnoreProperties("debt") Terms terms) {}
+    record Loans(@JsonIncludeProperties("owner") List<Terms> terms) {}
+    record Flat(@JsonUnwrapped(prefix = "t_") @JsonIgnoreProperties("debt") Terms terms) {}
+    record Nameless(@JsonIgnoreProperties("owner") Terms hidden, Terms whole) {}
+    record Shown(@JsonIgnoreProperties(value = "debt", allowGetters = true) Terms terms) {}
+    Terms owing = new Terms("ann", 500);
+    Terms blank = new Terms("", 0);
+
+    for (Object holder : List.of(new Card(owing), new Loans(List.of(owing)), new Flat(owing))) {
+      assertThatThrownBy(() -> answered(holder), "%s", holder).hasMessageContaining("debt");
+    }
+    assertThat(answered(new Nameless(new Terms("ann", 0), blank)))
+        .isEqualTo(new Nameless(new Terms(null, 0), blank));
+    assertThat(answered(new Shown(blank))).isEqualTo(new Shown(blank));
+  }
+
+  @Test
+  void aFreeFormValueIsSentAsItsJson() {
+    record Track(Map<String, Object> details, JsonNode tree) {}
+    Codec<Track> codec = Codec.of(Track.class);
+    Seat seat = new Seat(1, "A");
+    JsonNode tree = Json.mapper().createObjectNode().putPOJO("seat", seat);
+
+    for (Object any :
+        List.of(seat, new String[] {"a"}, new int[] {1}, Map.of(1, 2), Optional.of(seat), 0.1f)) {
+      Track track = new Track(Map.of("any", any), tree);
+      assertThat(codec.toNode(track)).isEqualTo(Json.writeRequest(track));
+    }
+    Object rounded = new Alarm.Set(LocalTime.of(7, 0, 30));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> codec.toNode(new Track(Map.of("any", rounded), tree)));
+  }
+
+  @Test
+  void anUnwrappedRecordIsSentAndNeedsEveryField() {
+    record Trip(
+        @JsonUnwrapped Name name,
+        @JsonUnwrapped(prefix = "out_") Seat out,
+        @JsonUnwrapped(prefix = "in_") Seat in) {}
+    Codec<Trip> codec = Codec.of(Trip.class);
+    Trip trip = new Trip(new Name("ann"), new Seat(1, "A"), new Seat(2, "B"));
+    byte[] partial =
+        new String(codec.toNode(trip), UTF_8).replace("\"in_row\":2,", "").getBytes(UTF_8);
+
+    assertThat(codec.fromClient(codec.toNode(trip))).isEqualTo(trip);
+    assertThatThrownBy(() -> codec.fromClient(partial))
+        .hasMessageContainingAll("in_row", "required");
+  }
+
+  @Test
+  void aZeroKeepsItsSignWithoutAFraction() {
+    record Zeros(double wide, Float narrow, OptionalDouble maybe, double[] many, long whole) {}
+    String json = "{\"wide\":-0,\"narrow\":-0,\"maybe\":-0,\"many\":[-0,0],\"whole\":-0}";
+
+    Zeros read = Codec.of(Zeros.class).fromClient(json.getBytes(UTF_8));
+
+    assertThat(Json.writeAnswer(read))
+        .asString(UTF_8)
+        .isEqualTo(
+            "{\"wide\":-0.0,\"narrow\":-0.0,\"maybe\":-0.0,\"many\":[-0.0,0.0],\"whole\":0}");
   }
 
   @Test

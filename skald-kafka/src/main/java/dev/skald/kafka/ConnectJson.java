@@ -1,6 +1,7 @@
 package dev.skald.kafka;
 
 import dev.skald.model.json.Json;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -11,7 +12,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
@@ -26,12 +27,29 @@ import tools.jackson.core.JacksonException;
  * it has times as numbers, and most maps as lists of pairs.
  */
 final class ConnectJson {
-  private final Predicate<List<String>> isNumber;
-  private final List<String> path = new ArrayList<>();
+  enum TimeForm {
+    TEXT,
+    SECONDS,
+    /** Connect's own: milliseconds, or days for a date. */
+    NUMBER
+  }
 
-  /** A time stays Connect's number at the paths that {@code isNumber} accepts. */
-  ConnectJson(Predicate<List<String>> isNumber) {
-    this.isNumber = isNumber;
+  /** A field of a struct, an entry of a map or, with no name, an item of a list. */
+  record Step(Object holder, String name) {
+    @Nullable Object sibling(String other) {
+      return switch (holder) {
+        case Struct struct when struct.schema().field(other) != null -> struct.get(other);
+        case Map<?, ?> map -> map.get(other);
+        default -> null;
+      };
+    }
+  }
+
+  private final Function<List<Step>, TimeForm> formAt;
+  private final List<Step> path = new ArrayList<>();
+
+  ConnectJson(Function<List<Step>, TimeForm> formAt) {
+    this.formAt = formAt;
   }
 
   byte[] write(@Nullable Schema schema, Object value) {
@@ -42,8 +60,8 @@ final class ConnectJson {
     }
   }
 
-  private @Nullable Object inside(String name, @Nullable Schema schema, @Nullable Object value) {
-    path.add(name);
+  private @Nullable Object inside(Step step, @Nullable Schema schema, @Nullable Object value) {
+    path.add(step);
     Object plain = plain(schema, value);
     path.removeLast();
     return plain;
@@ -64,7 +82,10 @@ final class ConnectJson {
       case java.util.Date date -> time(schema == null ? null : schema.name(), date);
       case List<?> items ->
           items.stream()
-              .map(item -> inside("", schema == null ? null : schema.valueSchema(), item))
+              .map(
+                  item ->
+                      inside(
+                          new Step(items, ""), schema == null ? null : schema.valueSchema(), item))
               .toList();
       case Map<?, ?> map -> entries(schema, map);
       case Struct struct -> fields(struct);
@@ -74,7 +95,10 @@ final class ConnectJson {
 
   @SuppressWarnings("JavaUtilDate") // The subclasses in java.sql refuse toInstant.
   private Object time(@Nullable String logicalType, java.util.Date date) {
-    if (isNumber.test(path)) {
+    TimeForm form = formAt.apply(path);
+    if (form == TimeForm.SECONDS) {
+      return BigDecimal.valueOf(date.getTime(), 3);
+    } else if (form == TimeForm.NUMBER) {
       return Date.LOGICAL_NAME.equals(logicalType)
           ? Date.fromLogical(Date.SCHEMA, date)
           : date.getTime();
@@ -93,7 +117,7 @@ final class ConnectJson {
       // An optional field's null is a value. A required one's stands for its default.
       Object value =
           field.schema().isOptional() ? struct.getWithoutDefault(field.name()) : struct.get(field);
-      fields.put(field.name(), inside(field.name(), field.schema(), value));
+      fields.put(field.name(), inside(new Step(struct, field.name()), field.schema(), value));
     }
     return fields;
   }
@@ -104,7 +128,10 @@ final class ConnectJson {
         (key, value) ->
             entries.put(
                 name(schema == null ? null : schema.keySchema(), key),
-                inside(String.valueOf(key), schema == null ? null : schema.valueSchema(), value)));
+                inside(
+                    new Step(map, String.valueOf(key)),
+                    schema == null ? null : schema.valueSchema(),
+                    value)));
     if (entries.size() < map.size()) {
       throw new DataException("Two keys of a map are spelt alike in JSON");
     }
@@ -119,7 +146,7 @@ final class ConnectJson {
         && struct.get(struct.schema().fields().getFirst()) instanceof String only) {
       return only;
     }
-    Object plain = new ConnectJson(path -> false).plain(schema, key);
+    Object plain = new ConnectJson(path -> TimeForm.TEXT).plain(schema, key);
     return plain instanceof String text ? text : Json.mapper().writeValueAsString(plain);
   }
 }

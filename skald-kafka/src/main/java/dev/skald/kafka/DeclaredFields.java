@@ -2,8 +2,11 @@ package dev.skald.kafka;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.kafka.ConnectJson.Step;
+import dev.skald.kafka.ConnectJson.TimeForm;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,35 +23,58 @@ final class DeclaredFields {
   }
 
   /**
-   * Whether a time there stays Connect's number. It does unless the field is known to take only
-   * text, so a gap in the description never changes a value that the application would have taken.
+   * A time stays Connect's number unless its field is known to take only text or seconds, so a gap
+   * in the description never changes a value that the application would have taken.
    *
    * @param handler empty for a saga's input
-   * @param path fields' names and maps' keys, with any name for a list's item
    */
-  boolean isNumber(String handler, List<String> path) {
+  TimeForm formAt(String handler, List<Step> path) {
     JsonNode routes = description().path("paths");
     JsonNode operation =
         handler.isEmpty()
             ? routes.path("/v1/sagas/" + type + "/{id}").path("put")
             : routes.path("/v1/objects/" + type + "/{key}/" + handler).path("post");
-    return !isText(operation.at("/requestBody/content/application~1json/schema"), path);
+    List<TimeForm> forms =
+        forms(operation.at("/requestBody/content/application~1json/schema"), path)
+            .distinct()
+            .toList();
+    return forms.size() == 1 ? forms.getFirst() : TimeForm.NUMBER;
   }
 
-  private boolean isText(JsonNode schema, List<String> path) {
+  /** There are several if no tag chooses among a type's variants, and none for an unknown field. */
+  private Stream<TimeForm> forms(JsonNode schema, List<Step> path) {
     if (schema.has("$ref")) {
-      return isText(description().at(schema.path("$ref").asString().substring(1)), path);
+      return forms(description().at(schema.path("$ref").asString().substring(1)), path);
+    } else if (schema.has("x-form")) {
+      return forms(schema.path("x-form"), path);
     } else if (schema.has("anyOf")) {
-      return schema.path("anyOf").valueStream().anyMatch(choice -> isText(choice, path));
+      return forms(schema.path("anyOf").path(0), path); // The other is null.
     } else if (path.isEmpty()) {
-      return schema.path("type").asString("").equals("string");
+      return Stream.of(formOf(schema));
     }
+    Step step = path.getFirst();
+    JsonNode variants = schema.path("x-variants");
+    if (variants.isObject()) {
+      String tag = String.valueOf(step.sibling(schema.path("x-tag").asString("")));
+      return variants.has(tag)
+          ? forms(variants.path(tag), path)
+          : variants.valueStream().flatMap(variant -> forms(variant, path));
+    }
+    List<Step> rest = path.subList(1, path.size());
     JsonNode fields = schema.path(schema.has("properties") ? "properties" : "x-fields");
-    JsonNode inner =
-        fields.isObject()
-            ? fields.path(path.getFirst())
-            : schema.path(schema.has("items") ? "items" : "additionalProperties");
-    return isText(inner, path.subList(1, path.size()));
+    if (fields.isObject()) {
+      return fields.has(step.name()) ? forms(fields.path(step.name()), rest) : Stream.empty();
+    }
+    return forms(schema.path(schema.has("items") ? "items" : "additionalProperties"), rest);
+  }
+
+  private static TimeForm formOf(JsonNode schema) {
+    if (schema.path("type").asString("").equals("string")) {
+      return TimeForm.TEXT;
+    }
+    return schema.path("format").asString("").equals("unixtime")
+        ? TimeForm.SECONDS
+        : TimeForm.NUMBER;
   }
 
   private JsonNode description() {

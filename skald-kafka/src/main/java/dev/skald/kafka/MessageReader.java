@@ -7,7 +7,7 @@ import dev.skald.model.json.Json;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.BiFunction;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -29,11 +29,13 @@ final class MessageReader {
           .build();
 
   private final List<String> handlers;
-  private final BiPredicate<String, List<String>> isNumber;
+  private final BiFunction<String, List<ConnectJson.Step>, ConnectJson.TimeForm> formAt;
 
-  /** {@code isNumber} is as {@link DeclaredFields#isNumber}. */
-  MessageReader(List<String> handlers, BiPredicate<String, List<String>> isNumber) {
-    this.isNumber = isNumber;
+  /** {@code formAt} is as {@link DeclaredFields#formAt}. */
+  MessageReader(
+      List<String> handlers,
+      BiFunction<String, List<ConnectJson.Step>, ConnectJson.TimeForm> formAt) {
+    this.formAt = formAt;
     this.handlers = handlers;
   }
 
@@ -88,7 +90,7 @@ final class MessageReader {
           case byte[] bytes -> bytes;
           case String text -> text.getBytes(UTF_8);
           default ->
-              new ConnectJson(path -> isNumber.test(handler, path))
+              new ConnectJson(path -> formAt.apply(handler, path))
                   .write(record.valueSchema(), record.value());
         };
     if (json.length > Json.MAX_BYTES) {

@@ -52,7 +52,7 @@ final class Pipeline implements AutoCloseable {
     String type = config.getString(config.startsSagas() ? SinkConfig.SAGA : ClusterConfig.OBJECT);
     reader =
         new MessageReader(
-            config.getList(SinkConfig.HANDLER), new DeclaredFields(transport, type)::isNumber);
+            config.getList(SinkConfig.HANDLER), new DeclaredFields(transport, type)::formAt);
     ClusterFormat format = new ClusterFormat(transport);
     history = new HistoryWatch(transport, format, config.name);
     Target target =

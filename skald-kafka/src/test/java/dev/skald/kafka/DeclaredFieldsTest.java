@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
@@ -19,13 +23,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Timestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -45,7 +54,65 @@ class DeclaredFieldsTest {
     }
   }
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  sealed interface Mark {
+    long millis();
+  }
+
+  record Exact(Instant at) implements Mark {
+    @Override
+    public long millis() {
+      return at.toEpochMilli();
+    }
+  }
+
+  @JsonTypeName("raw")
+  record Counted(long at) implements Mark {
+    @Override
+    public long millis() {
+      return at;
+    }
+  }
+
+  record Nested(Mark inner) implements Mark {
+    @Override
+    public long millis() {
+      return inner.millis();
+    }
+  }
+
+  record Span(Instant end) {}
+
   record Diary(List<Long> times) {
+    @Exposed
+    record Count(
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant seconds,
+        @JsonFormat(
+                shape = JsonFormat.Shape.NUMBER,
+                without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+            Instant millis,
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) Date old,
+        @JsonFormat(pattern = "dd.MM.yyyy HH:mmX") List<OffsetDateTime> many)
+        implements Event<Diary> {
+      @Override
+      public Diary apply(Diary diary, Turn<Diary> turn) {
+        return new Diary(
+            Stream.of(seconds, millis, old.toInstant(), many.getFirst().toInstant())
+                .map(Instant::toEpochMilli)
+                .toList());
+      }
+    }
+
+    @Exposed
+    record Tick(List<Mark> marks, Instant at, Date old, @JsonUnwrapped(prefix = "span_") Span span)
+        implements Event<Diary> {
+      @Override
+      public Diary apply(Diary diary, Turn<Diary> turn) {
+        Stream<Long> own = Stream.of(at, old.toInstant(), span.end()).map(Instant::toEpochMilli);
+        return new Diary(Stream.concat(own, marks.stream().map(Mark::millis)).toList());
+      }
+    }
+
     @Exposed
     @JsonNaming(SnakeCaseStrategy.class)
     @JsonIgnoreProperties(ignoreUnknown = true)
@@ -94,6 +161,31 @@ class DeclaredFieldsTest {
             Map.of("at", time),
             "constructed",
             Map.of("at", time));
+    assertThat(timesAfter(dir, "note", value)).hasSize(7).containsOnly(millis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_800_000_000_123L, -500})
+  void aNumberHasTheUnitThatItsFormatReads(long millis, @TempDir Path dir) throws IOException {
+    Object time = Timestamp.toLogical(Timestamp.SCHEMA, millis);
+    Object value = Map.of("seconds", time, "millis", time, "old", time, "many", List.of(time));
+
+    assertThat(timesAfter(dir, "count", value)).hasSize(4).containsOnly(millis);
+  }
+
+  @Test
+  void aTimeSuitsTheRecordThatItsTagNames(@TempDir Path dir) throws IOException {
+    long millis = 1_800_000_000_123L;
+    Object time = Timestamp.toLogical(Timestamp.SCHEMA, millis);
+    Object exact = Map.of("kind", "Exact", "at", time);
+    Object marks =
+        List.of(exact, Map.of("kind", "raw", "at", time), Map.of("kind", "Nested", "inner", exact));
+    Object value = Map.of("marks", marks, "at", time, "old", time, "span_end", time);
+
+    assertThat(timesAfter(dir, "tick", value)).hasSize(6).containsOnly(millis);
+  }
+
+  private static List<Long> timesAfter(Path dir, String handler, Object value) throws IOException {
     App app = App.named("diaries").object("diary", new Diary(List.of()));
     try (Skald node = Skald.embedded(app, dir, Ports.freeRow());
         Transport transport =
@@ -102,15 +194,15 @@ class DeclaredFieldsTest {
                     List.of(node.uri()),
                     Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
       DeclaredFields fields = new DeclaredFields(transport, "diary");
-      byte[] body = new ConnectJson(path -> fields.isNumber("note", path)).write(null, value);
+      byte[] body = new ConnectJson(path -> fields.formAt(handler, path)).write(null, value);
       transport
           .send(
-              HttpCall.object("POST", "diary", "d", "note").withBody(body).withIdempotencyKey("k"))
+              HttpCall.object("POST", "diary", "d", handler).withBody(body).withIdempotencyKey("k"))
           .join();
 
       JsonNode times =
           transport.send(HttpCall.object("GET", "diary", "d")).join().at("/state/times");
-      assertThat(times.valueStream().map(JsonNode::asLong)).hasSize(7).containsOnly(millis);
+      return times.valueStream().map(JsonNode::asLong).toList();
     }
   }
 }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageReaderTest {
   private final MessageReader reader =
-      new MessageReader(List.of("append"), (handler, path) -> false);
+      new MessageReader(List.of("append"), (handler, path) -> ConnectJson.TimeForm.TEXT);
 
   private static SinkRecord record(Object key, Schema schema, Object value) {
     return new SinkRecord("topic", 0, null, key, schema, value, 0);
@@ -136,7 +136,8 @@ class MessageReaderTest {
 
   @Test
   void aHeaderChoosesOnlyAmongTheListedHandlers() {
-    MessageReader ofTwo = new MessageReader(List.of("append", "jam"), (handler, path) -> false);
+    MessageReader ofTwo =
+        new MessageReader(List.of("append", "jam"), (handler, path) -> ConnectJson.TimeForm.TEXT);
     SinkRecord record = record("k", null, "{}");
     assertThatThrownBy(() -> ofTwo.read(record)).hasMessageContaining("missing");
     record.headers().addString("skald.handler", "jam");

@@ -20,8 +20,10 @@ import dev.skald.model.catalog.LargeResults;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -107,6 +109,23 @@ class HiddenFieldsTest {
 
     assertThat(answered(new Loan(500L))).isEqualTo(new Loan(500L));
     assertThatThrownBy(() -> answered(new Sparse(500))).hasMessageContaining("debt");
+  }
+
+  @Test
+  void aKeysMaskIsNotTakenForItsString() {
+    record Iban(String text) {
+      @Override
+      public String toString() {
+        return "**" + text.substring(2);
+      }
+    }
+    record Payees(Map<Iban, Long> paid) {}
+    Payees payees = new Payees(Map.of(new Iban("NO93"), 5L));
+
+    OpenBug.expect(
+        "The Java client takes a key's mask for its string",
+        () -> assertThatThrownBy(() -> answered(payees)).isInstanceOf(IllegalStateException.class),
+        () -> assertThat(answered(payees)).isEqualTo(new Payees(Map.of(new Iban("**93"), 5L))));
   }
 
   private static Object answered(Object value) {

@@ -1,14 +1,10 @@
 package dev.skald.core.openapi;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
-import com.fasterxml.jackson.annotation.JsonAlias;
-import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
+import dev.skald.model.json.SentForms;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.RecordComponent;
@@ -24,15 +20,15 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -43,17 +39,6 @@ final class Schemas {
   private static final Set<Class<?>> FLOATING =
       Set.of(double.class, Double.class, float.class, Float.class);
   private static final Map<Class<?>, ObjectNode> SCALARS = new HashMap<>();
-
-  /** The annotations that leave each field's value to be read as its type is. */
-  private static final Set<Class<?>> KEEP_VALUES =
-      Set.of(
-          JsonAlias.class,
-          JsonIgnore.class,
-          JsonIgnoreProperties.class,
-          JsonInclude.class,
-          JsonNaming.class,
-          JsonProperty.class,
-          JsonPropertyOrder.class);
 
   static {
     scalar("boolean", "", boolean.class, Boolean.class);
@@ -82,8 +67,7 @@ final class Schemas {
   private final ObjectNode components;
   private final Map<JavaType, String> names = new HashMap<>();
 
-  /** The records whose fields are being listed, since one may contain itself. */
-  private final Set<Class<?>> listing = new HashSet<>();
+  private final Map<JavaType, String> formNames = new HashMap<>();
 
   private final boolean ofAnswers;
 
@@ -139,35 +123,71 @@ final class Schemas {
     }
     ObjectNode any =
         object().put("description", "A " + raw.getSimpleName() + ", in its own JSON form");
-    if (!ofAnswers && raw.isRecord() && keepsValues(raw) && listing.add(raw)) {
-      listFields(type, any.putObject("x-fields"));
-      listing.remove(raw);
-    }
-    return any;
+    ObjectNode form = ofAnswers ? null : formOf(type);
+    return form == null ? any : any.set("x-form", form);
   }
 
-  /** Gives each field's schema under all its names, and doesn't say which must or may be sent. */
-  private void listFields(JavaType record, ObjectNode fields) {
-    for (RecordField field : RecordField.of(record)) {
-      ObjectNode value = of(field.type());
-      fields.set(field.name(), value);
-      field.aliasesIn(record.getRawClass()).forEach(alias -> fields.putIfAbsent(alias, value));
+  /** What is known of such a form's parts. It doesn't say which must or may be sent. */
+  private @Nullable ObjectNode formOf(JavaType type) {
+    if (type.hasRawClass(Date.class)) {
+      return of(Instant.class);
+    }
+    String name = formNames.get(type);
+    if (name == null) {
+      SentForms.Variants variants = SentForms.variantsOf(type);
+      if (variants == null && SentForms.fieldsOf(type) == null) {
+        return null;
+      }
+      name = freeName(type.getRawClass(), "-form");
+      formNames.put(type, name); // Before its parts, which may refer to it.
+      if (variants == null) {
+        listFields(type, components.putObject(name));
+      } else {
+        listVariants(variants, components.putObject(name));
+      }
+    }
+    return object().put("$ref", PREFIX + name);
+  }
+
+  private void listVariants(SentForms.Variants variants, ObjectNode form) {
+    if (variants.tagField() != null) {
+      form.put("x-tag", variants.tagField());
+    }
+    ObjectNode byTag = form.putObject(variants.wrapped() ? "x-fields" : "x-variants");
+    variants.byTag().forEach((tag, type) -> listFields(type, byTag.putObject(tag)));
+  }
+
+  private void listFields(JavaType type, ObjectNode form) {
+    Map<String, SentForms.Field> fields = SentForms.fieldsOf(type);
+    if (fields != null) {
+      ObjectNode byName = form.putObject("x-fields");
+      fields.forEach((name, field) -> byName.set(name, ofField(field)));
     }
   }
 
-  private static boolean keepsValues(Class<?> record) {
-    return jacksonAnnotations(
-            new Class<?>[] {record},
-            record.getInterfaces(),
-            record.getDeclaredMethods(),
-            record.getDeclaredConstructors())
-        .allMatch(annotation -> KEEP_VALUES.contains(annotation.annotationType()));
+  private ObjectNode ofField(SentForms.Field field) {
+    return switch (field.reading()) {
+      case AS_ITS_TYPE -> of(field.type());
+      case AS_SECONDS -> ofSeconds(field.type());
+      case OTHERWISE -> object();
+    };
+  }
+
+  private static ObjectNode ofSeconds(JavaType type) {
+    if (type.getContentType() == null) {
+      return typed("number").put("format", "unixtime");
+    }
+    ObjectNode item = ofSeconds(type.getContentType());
+    if (type.isMapLikeType()) {
+      return typed("object").set("additionalProperties", item);
+    }
+    return type.isReferenceType() ? orNull(item) : typed("array").set("items", item);
   }
 
   private ObjectNode reference(JavaType type) {
     String name = names.get(type);
     if (name == null) {
-      name = freeName(type.getRawClass());
+      name = freeName(type.getRawClass(), ofAnswers ? "-answer" : "");
       names.put(type, name); // Before its fields, which may refer to it.
       describe(type, components.putObject(name));
     }
@@ -193,14 +213,14 @@ final class Schemas {
   }
 
   /** Such as {@code Wallet.Deposit}, numbered if another type has that name. */
-  private String freeName(Class<?> type) {
+  private String freeName(Class<?> type, String suffix) {
     String qualified = type.getName();
     String plain =
         qualified
                 .substring(qualified.lastIndexOf('.') + 1)
                 .replace('$', '.')
                 .replaceAll("[^A-Za-z0-9._]", "_")
-            + (ofAnswers ? "-answer" : "");
+            + suffix;
     String name = plain;
     for (int n = 2; components.has(name); n++) {
       name = plain + "-" + n;

@@ -64,6 +64,12 @@ final class AbsentFields extends ValueDeserializerModifier {
     return builder;
   }
 
+  @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
+    return bean.getType().isRecordType() ? new HeldRecordReader(standard) : standard;
+  }
+
   private static boolean fill(
       JavaType record,
       RecordField field,
@@ -74,11 +80,14 @@ final class AbsentFields extends ValueDeserializerModifier {
       return false;
     }
     Class<?> raw = record.getRawClass();
-    if (property.isIgnorable()) {
+    if (property.isIgnorable() || HeldRecordReader.hides(field.name(), context)) {
       if (isRefusedIfHidden(field, context) && !isUnstored(raw, field)) {
         throw hidden(record, field, context);
       }
       return false;
+    }
+    if (!field.name().equals(property.getName())) {
+      return false; // It is unwrapped with a prefix, and absent if its record is null.
     }
     boolean same = context.getAttribute(COVERED) instanceof Set<?> covered && covered.contains(raw);
     Omitted omitted = Inclusion.omitted(raw, field.name());

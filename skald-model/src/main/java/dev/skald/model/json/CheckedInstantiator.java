@@ -3,6 +3,7 @@ package dev.skald.model.json;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import dev.skald.api.Unknown;
+import java.lang.reflect.Constructor;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueInstantiator;
 import tools.jackson.databind.deser.bean.PropertyValueBuffer;
+import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.util.ClassUtil;
 
 /** Shows each of a record's fields to a {@link Check} just before Jackson makes the record. */
@@ -35,12 +37,14 @@ final class CheckedInstantiator extends ValueInstantiator.Delegating {
 
   private final JavaType type;
   private final transient Check check;
+  private final transient Constructor<?> canonical;
   private final transient Map<String, RecordField> fields;
 
   private CheckedInstantiator(ValueInstantiator standard, JavaType type, Check check) {
     super(standard);
     this.type = type;
     this.check = check;
+    canonical = StrictRecordReader.canonicalConstructor(type.getRawClass());
     fields =
         RecordField.of(type).stream()
             .collect(Collectors.toMap(RecordField::name, field -> field, (first, next) -> first));
@@ -94,6 +98,12 @@ final class CheckedInstantiator extends ValueInstantiator.Delegating {
   /** Null for a parameter that does not come from a field of the JSON. */
   private @Nullable RecordField fieldOf(SettableBeanProperty property) {
     RecordField field = fields.get(property.getName());
+    if (field == null
+        && property.getMember() instanceof AnnotatedParameter parameter
+        && parameter.getMember().equals(canonical)) {
+      String component = type.getRawClass().getRecordComponents()[parameter.getIndex()].getName();
+      field = fields.get(RecordField.jsonNames(type.getRawClass()).get(component));
+    }
     boolean read =
         field != null
             && field.type().hasRawClass(property.getType().getRawClass())

@@ -7,16 +7,30 @@ import dev.skald.model.value.UnreadableException;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.value.ValueCodec;
 import dev.skald.model.value.ValueTypes;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.node.NullNode;
 
 /**
  * Both forms of one type: the {@link ClientJson} that clients see, and what its {@link ValueCodec}
  * stores. Make it once and share it between threads. {@code Void} reads and writes as null.
  */
 public final class Codec<T> {
+  private static final ClassValue<Codec<Object>> OF_RECORDS =
+      new ClassValue<>() {
+        @Override
+        @SuppressWarnings("unchecked") // It is given only records of that class.
+        protected Codec<Object> computeValue(Class<?> record) {
+          return of((Class<Object>) record);
+        }
+      };
+
   private final JavaType type;
   private final ClientJson<T> client;
   private final @Nullable ValueCodec stored;
@@ -26,6 +40,8 @@ public final class Codec<T> {
 
   /** Made when it is first needed, as only clients' requests are hashed. */
   private volatile @Nullable ValueHash hash;
+
+  private volatile @Nullable ValueHash sentHash;
 
   private Codec(JavaType type, @Nullable ValueCodec stored, String refusal) {
     this.type = type;
@@ -117,7 +133,40 @@ public final class Codec<T> {
     return stored != null
         && type.getRawClass().isInstance(value)
         && !value.equals(read)
-        && hash(value) != hash(read);
+        && sentHash().of(value) != sentHash().of(read);
+  }
+
+  private ValueHash sentHash() {
+    ValueHash made = sentHash;
+    if (made == null) {
+      made = new ValueHash(stored().model(), Codec::asSent);
+      sentHash = made;
+    }
+    return made;
+  }
+
+  /** A value with no declared type stands for its JSON, which must lose nothing of a record. */
+  private static Object asSent(@Nullable Object value) {
+    return switch (value) {
+      case null -> NullNode.getInstance();
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+              .collect(
+                  Collectors.toMap(
+                      entry -> nameOf(entry.getKey()),
+                      entry -> asSent(entry.getValue()),
+                      (first, next) -> next));
+      case Collection<?> items -> items.stream().map(Codec::asSent).toList();
+      case Object[] items -> asSent(Arrays.asList(items));
+      case Record record -> Json.tree(OF_RECORDS.get(record.getClass()).toNode(record));
+      default -> Json.tree(Json.writeRequest(value));
+    };
+  }
+
+  private static String nameOf(Object key) {
+    return key instanceof String text
+        ? text
+        : Json.tree(Json.writeRequest(Map.of(key, 0))).propertyNames().iterator().next();
   }
 
   /** Writes a value that only goes to a client. */

@@ -16,6 +16,7 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.StdDeserializer;
+import tools.jackson.databind.util.NameTransformer;
 
 /**
  * Reads a client's record through its canonical constructor. Every field must be known, and only an
@@ -25,15 +26,17 @@ final class StrictRecordReader extends StdDeserializer<Object> {
   private record Field(String name, boolean optional, ValueDeserializer<Object> reader) {}
 
   private final JavaType type;
+  private final ValueDeserializer<?> standard;
   private final Constructor<?> constructor;
   private Field[] fields = {};
 
   @SuppressWarnings("NullAway.Init") // Jackson calls resolve() before any read.
   private PropertyNameMatcher names;
 
-  StrictRecordReader(JavaType type) {
+  StrictRecordReader(JavaType type, ValueDeserializer<?> standard) {
     super(type);
     this.type = type;
+    this.standard = standard;
     constructor = canonicalConstructor(type.getRawClass());
     constructor.setAccessible(true);
   }
@@ -64,6 +67,16 @@ final class StrictRecordReader extends StdDeserializer<Object> {
             .tokenStreamFactory()
             .constructNameMatcher(
                 found.stream().map(field -> Named.fromString(field.name)).toList(), false);
+  }
+
+  /** Only Jackson's own reader can take the fields from among those of the record's holder. */
+  @Override
+  @SuppressWarnings("unchecked") // Both read the same record.
+  public synchronized ValueDeserializer<Object> unwrappingDeserializer(
+      DeserializationContext context, NameTransformer names) {
+    standard.resolve(context);
+    return (ValueDeserializer<Object>)
+        standard.createContextual(context, null).unwrappingDeserializer(context, names);
   }
 
   @Override

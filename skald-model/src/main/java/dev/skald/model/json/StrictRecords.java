@@ -27,7 +27,7 @@ final class StrictRecords extends ValueDeserializerModifier {
     return type.isRecord()
             && !Annotations.customize(type)
             && RecordField.of(bean.getType()).size() == type.getRecordComponents().length
-        ? new StrictRecordReader(bean.getType())
+        ? new StrictRecordReader(bean.getType(), standard)
         : standard;
   }
 
@@ -72,7 +72,7 @@ final class StrictRecords extends ValueDeserializerModifier {
     boolean absent = !given.hasParameter(property);
     if (!field.optional() && (absent || given.getParameter(context, property) == null)) {
       throw Problems.field(context.getParser(), absent ? "is required" : "must not be null")
-          .prependPath(record, field.name());
+          .prependPath(record, property.getName());
     }
     return false;
   }

@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
@@ -78,17 +79,16 @@ final class StrictScalars extends ValueDeserializerModifier {
           StringBuilder.class,
           Object.class,
           Number.class,
-          BigDecimal.class,
-          double.class,
-          Double.class,
-          float.class,
-          Float.class,
-          double[].class,
-          float[].class);
+          BigDecimal.class);
+
+  private static final List<Class<?>> FLOATING_TYPES =
+      List.of(double.class, Double.class, float.class, Float.class, double[].class, float[].class);
 
   /** What a value's token must be, before Jackson reads it. */
   private enum Form {
     ANY,
+    /** Jackson would take -0 for the whole number 0. */
+    FLOATING,
     /** Jackson would take a number for a character's code, and blank text for null. */
     TEXT,
     /** Jackson would take a number, even a quoted one, for seconds or for days. */
@@ -119,7 +119,7 @@ final class StrictScalars extends ValueDeserializerModifier {
           Map.of(type, new Checked(JsonNodeDeserializer.getDeserializer(type), Form.ANY)));
     }
     unoffered.addDeserializers(
-        Map.of(OptionalDouble.class, new Checked(new OptionalDoubleDeserializer(), Form.ANY)));
+        Map.of(OptionalDouble.class, new Checked(new OptionalDoubleDeserializer(), Form.FLOATING)));
     return new SimpleModule("scalars")
         .setDeserializers(unoffered)
         .setDeserializerModifier(new StrictScalars());
@@ -175,6 +175,9 @@ final class StrictScalars extends ValueDeserializerModifier {
     if (type == byte.class || type == Byte.class) {
       return Form.BYTE;
     }
+    if (FLOATING_TYPES.contains(type)) {
+      return Form.FLOATING;
+    }
     if (type == TimeZone.class) {
       return Form.ZONE;
     }
@@ -188,6 +191,10 @@ final class StrictScalars extends ValueDeserializerModifier {
     return time && Annotations.isJdk(type) && type != Year.class && type != Month.class
         ? Form.TIME
         : Form.ANY;
+  }
+
+  static boolean isTimeType(Class<?> type) {
+    return formOf(type) == Form.TIME;
   }
 
   private static boolean isZone(String name) {
@@ -268,6 +275,24 @@ final class StrictScalars extends ValueDeserializerModifier {
         || Character.isSupplementaryCodePoint(text.codePointBefore(at + 1));
   }
 
+  private static final class SignedZeros extends JsonParserDelegate {
+    SignedZeros(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public double getDoubleValue() {
+      double value = super.getDoubleValue();
+      return value == 0 && getString().startsWith("-") ? -0.0 : value;
+    }
+
+    @Override
+    public float getFloatValue() {
+      float value = super.getFloatValue();
+      return value == 0 ? (float) getDoubleValue() : value;
+    }
+  }
+
   private static final class Checked extends DelegatingDeserializer {
     private final Form form;
 
@@ -298,11 +323,12 @@ final class StrictScalars extends ValueDeserializerModifier {
       if (handledType() == String.class && parser.hasToken(JsonToken.VALUE_STRING)) {
         return checked(parser.getString(), parser); // The commonest case by far.
       }
-      if (form != Form.ANY) {
+      if (form != Form.ANY && form != Form.FLOATING) {
         checkToken(parser, context);
       }
       try {
-        return checked(_delegatee.deserialize(parser, context), parser);
+        JsonParser tokens = form == Form.FLOATING ? new SignedZeros(parser) : parser;
+        return checked(_delegatee.deserialize(tokens, context), parser);
       } catch (NumberFormatException hugeExponent) {
         throw Problems.field(parser, "is out of range");
       }

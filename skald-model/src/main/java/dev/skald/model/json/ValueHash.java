@@ -33,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -55,10 +56,17 @@ public final class ValueHash {
   }
 
   private final Map<StoredType, Form> forms = new HashMap<>();
+  private final UnaryOperator<Object> asRaw;
   private final Form root;
   private final int shape;
 
   ValueHash(StoredType type) {
+    this(type, value -> value);
+  }
+
+  /** {@code asRaw} gives what to hash for a value whose type is not declared. */
+  ValueHash(StoredType type, UnaryOperator<Object> asRaw) {
+    this.asRaw = asRaw;
     root = formOf(type);
     Output out = describe(type, new HashMap<>(), new Output(256));
     shape = (int) (ofBytes(out.array(), out.size()) >> 1);
@@ -128,7 +136,7 @@ public final class ValueHash {
         ? known
         : switch (type) {
           case Scalar scalar -> ValueHash::single;
-          case Raw raw -> ValueHash::raw;
+          case Raw raw -> (value, out) -> raw(asRaw.apply(value), out);
           case Constants constants ->
               (value, out) -> text(constants.names().get(((Enum<?>) value).ordinal()), out);
           case Maybe maybe -> {
