@@ -1,6 +1,6 @@
 # A collection that was replaced by force barred every later one
 
-**Found** by an independent tester, by reading. No release had this bug.
+**Found** as a lead from earlier testing. No release had this bug.
 
 **Cause.** A build that adds a collection is refused while it lacks one in the history, since that may be a rename. `--force` left the old one there, so each later addition needed force too.
 

@@ -4,6 +4,8 @@
 
 **Cause.** A `Void` has no stored form, so the history had nothing to compare.
 
-**Fix.** A manifest says of each wait whether it takes no body, and a build may not drop that. 0.4.0's manifests don't say, so the upgrade from 0.4.0 itself is not checked for this.
+**Fix.** A manifest says of each wait whether it takes no body, and a build may not drop that. 0.4.0's manifests don't say, so the upgrade from 0.4.0 itself is not checked for this. A saga whose plan then reads such a signal waits, and is listed, until a build takes it without a body again.
 
-**Test.** `UpgradeCheckTest.aSignalThatHadNoBodyDoesNotGainOne`.
+**Still open.** That upgrade may also give a step a result (`old-step-gains-result`), or a saga an input. Those can rightly be null, and 0.4.0 did not store which handler an applied step had, so reading them shows nothing.
+
+**Test.** `UpgradeCheckTest.aSignalThatHadNoBodyDoesNotGainOne` and the one after it.

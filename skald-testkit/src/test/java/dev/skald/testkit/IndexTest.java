@@ -13,6 +13,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.testkit.cluster.Hang;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Map;
@@ -310,23 +311,28 @@ class IndexTest {
 
   @Test
   void aSagaThatItsPlanHasGotQuarantinedHoldsUpNoIndex() {
-    Saga<Payment, Void> greedy =
+    Saga<Payment, Void> stuck =
         Saga.of(
-            "greedy",
+            "stuck",
             Payment.class,
-            plan ->
-                plan.step(
-                    "pay",
-                    (it, done) -> {
-                      throw new OutOfMemoryError();
-                    }));
-    Index<Void> byOrder = Index.of(greedy, "byOrder").by("input.order");
-    Sim sim = Sim.of(PLAIN.saga(greedy).index(byOrder));
+            plan -> {
+              plan.awaitSignalOrContinue("go", Boolean.class, Duration.ofSeconds(1));
+              return plan.step(
+                  "pay",
+                  (it, done) -> {
+                    Hang.thisTurn();
+                    return new Order.Pay().to("a");
+                  });
+            });
+    Index<Void> byOrder = Index.of(stuck, "byOrder").by("input.order");
+    Sim sim = Sim.of(PLAIN.saga(stuck).index(byOrder));
 
-    sim.start(greedy, "s", new Payment("a"));
+    sim.start(stuck, "s", new Payment("a"));
+    sim.advance(Duration.ofSeconds(5));
+    assertThat(sim.stalled()).anyMatch(line -> line.contains("did not return"));
 
     assertThat(sim.find(byOrder, "a")).containsExactly("s");
-    sim.upgrade(INDEXED.saga(greedy).index(byOrder));
+    sim.upgrade(INDEXED.saga(stuck).index(byOrder));
     assertThat(sim.find(byOrder, "a")).containsExactly("s");
   }
 

@@ -205,6 +205,18 @@ class UpgradeCheckTest {
       twice(new Old.Reserve().to("a"), Duration.ofSeconds(5));
 
   record Shopper(int visits) {
+    record Decline() implements Step<Shopper> {
+      @Override
+      public Shopper apply(Shopper shopper, Turn<Shopper> turn) throws Refusal {
+        throw new Refusal("too dear");
+      }
+
+      @Override
+      public Shopper undo(Shopper shopper, Turn<Shopper> turn) {
+        return shopper;
+      }
+    }
+
     @Exposed
     record Visit() implements Event<Shopper> {
       @Override
@@ -233,6 +245,53 @@ class UpgradeCheckTest {
 
     assertThat(IntStream.range(0, started).mapToObj(i -> sim.saga(RESERVING, "s" + i).status()))
         .containsOnly(Status.COMPLETED);
+  }
+
+  record Depot(int notices) {
+    record Hold() implements Step<Depot> {
+      @Override
+      public Depot apply(Depot depot, Turn<Depot> turn) {
+        return depot;
+      }
+
+      @Override
+      public Depot undo(Depot depot, Turn<Depot> turn) {
+        turn.send(new Notice(), "office");
+        return depot;
+      }
+    }
+
+    record Notice() implements Event<Depot> {
+      @Override
+      public Depot apply(Depot depot, Turn<Depot> turn) {
+        return new Depot(depot.notices + 1);
+      }
+    }
+  }
+
+  @Test
+  void soIsOneWhoseUndoSendsAnEventThatLeavesWithIt() throws Exception {
+    Function<Work<Void>, App> undoing =
+        work ->
+            OLD.object("shopper", new Shopper(0))
+                .saga(
+                    Saga.of(
+                        "buy",
+                        String.class,
+                        plan -> {
+                          plan.step("first", (in, done) -> work);
+                          plan.awaitSignalOrContinue("go", Boolean.class, Duration.ofSeconds(5));
+                          return plan.step("second", (in, done) -> new Shopper.Decline().to("b"));
+                        }));
+    Sim sim = Sim.of(undoing.apply(new Depot.Hold().to("a")).object("depot", new Depot(0)));
+    sim.send(new Shopper.Visit(), "a");
+    sim.advance(Duration.ofSeconds(10));
+    assertThat(sim.state(Depot.class, "office").notices).isPositive();
+
+    sim.upgrade(undoing.apply(new Old.Reserve().to("a")));
+    sim.advance(Duration.ofMinutes(1));
+
+    assertThat(sim.stalled()).isEmpty();
   }
 
   @Test
@@ -290,6 +349,32 @@ class UpgradeCheckTest {
 
     assertThatThrownBy(() -> sim.upgrade(OLD.saga(approval(1, Amount.class))))
         .hasMessageContaining("the body of the signal go");
+  }
+
+  @Test
+  void ifNoCheckHasSeenThatItsSagaWaitsRatherThanGoOnWithNull() {
+    Function<Class<?>, Saga<String, String>> taking =
+        body ->
+            Saga.of(
+                "approval",
+                String.class,
+                plan -> {
+                  var signal = plan.awaitSignal("go", body, Duration.ofDays(1));
+                  plan.awaitSignal("end", Void.class, Duration.ofDays(1));
+                  return signal.map(any -> body.getSimpleName());
+                });
+    Saga<String, String> bare = taking.apply(Void.class);
+    Sim sim = Sim.of(OLD.saga(bare));
+    SagaRun<String> run = sim.start(bare, "s", "");
+    run.signal("go", null);
+
+    sim.forceDeploy(OLD.saga(taking.apply(Amount.class))).finish();
+    run.signal("end", null);
+    sim.advance(Duration.ofSeconds(2));
+
+    assertThat(sim.stalled()).singleElement().asString().contains("go came with no body");
+    sim.upgrade(OLD.saga(bare));
+    assertThat(run.result(String.class)).isEqualTo("Void");
   }
 
   record Answering() {

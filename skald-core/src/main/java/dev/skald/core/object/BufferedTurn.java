@@ -73,6 +73,7 @@ final class BufferedTurn implements Turn<Object> {
   private long effectBytes;
   private boolean deletes;
   private boolean storesResult;
+  private boolean holdsUpDeploy;
   private @Nullable TurnEntries entries;
 
   /** That of the message which it handles, or else of new work. */
@@ -148,6 +149,11 @@ final class BufferedTurn implements Turn<Object> {
   /** Marks the turn as a saga's step, whose result must be fit to read back. */
   void storeResult() {
     storesResult = true;
+  }
+
+  /** Marks it as that step's undo. A deploy that waits for the undo must not make it wait. */
+  void undoes(Handler step) {
+    holdsUpDeploy = context.agreement().isLeaving(Parts.undo(step.owner(), step.name()));
   }
 
   boolean storesResult() {
@@ -469,7 +475,7 @@ final class BufferedTurn implements Turn<Object> {
 
   /** Work for a part that the build now being deployed lacks would never be done. */
   private void requireStaying(String part) {
-    if (context.agreement().isLeaving(part)) {
+    if (!holdsUpDeploy && context.agreement().isLeaving(part)) {
       throw guard.fail(new UnavailableCodeException(part));
     }
   }

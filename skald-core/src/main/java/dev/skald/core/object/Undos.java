@@ -170,6 +170,7 @@ final class Undos {
         (state, turn) -> {
           Object message = handler.codec().fromStore(taken.body());
           turn.inEpoch(undo.epoch());
+          turn.undoes(handler);
           return handler.kind() == Handler.Kind.STEP
               ? ((Step<Object>) message).undo(state, turn)
               : ((StepWithResult<Object, Object>) message)

@@ -10,6 +10,7 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.Term;
@@ -239,6 +240,7 @@ final class IndexedSagas implements Owners {
     String status = saga.status.label;
     return context.user.read(
         saga.address,
+        new CodeName(saga.address.type(), "input"),
         () -> {
           Object input = parsed != null ? parsed : plan.input().fromStore(stored);
           Set<Term> terms = new LinkedHashSet<>();

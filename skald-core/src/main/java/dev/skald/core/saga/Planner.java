@@ -214,10 +214,7 @@ final class Planner {
         || context.user.runFirmly(
             saga.address,
             UserCode.inputOf("match", signal),
-            () ->
-                condition
-                    .get()
-                    .test(inputOf(saga, model), model.signalCodec(step).fromStore(signal)));
+            () -> condition.get().test(inputOf(saga, model), model.readSignal(step, signal)));
   }
 
   /** Work that the next build could neither do nor undo waits for that build to plan it afresh. */
@@ -646,7 +643,7 @@ final class Planner {
           return null; // Its time ran out.
         }
         byte[] signal = context.user.useShard(() -> store.signal(saga, branch.step));
-        return model.signalCodec(branch.step).fromStore(signal);
+        return model.readSignal(branch.step, signal);
       }
       if (branch.tryNumber() > 0
           && !model.laterTry(branch.step, branch.tryNumber()).givesResult()) {

@@ -429,7 +429,12 @@ public final class UserCode {
    * has itself hung for that owner, on this node.
    */
   public <T extends @Nullable Object> T read(Address owner, Supplier<T> code) throws Failure {
-    CodeName name = new CodeName(owner.type(), "");
+    return read(owner, new CodeName(owner.type(), ""), code);
+  }
+
+  /** The same, under a name that tells it from the type's other code, such as a plan. */
+  public <T extends @Nullable Object> T read(Address owner, CodeName name, Supplier<T> code)
+      throws Failure {
     if (slowCode.hasHungFor(name, owner)) {
       check(owner, name);
     }

@@ -8,6 +8,7 @@ import dev.skald.model.deploy.Parts;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
+import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -221,6 +222,18 @@ public final class SagaModel {
 
   public Codec<Object> signalCodec(int step) {
     return signals.get(step);
+  }
+
+  /** Reads a stored signal. Only a wait that takes no body can have stored a null. */
+  public Object readSignal(int step, byte[] stored) {
+    Object body = signalCodec(step).fromStore(stored);
+    if (body == null && step(step).signalType() != Void.class) {
+      throw new UnreadableException(
+          "the signal "
+              + step(step).name()
+              + " came with no body. Give it one only in another version of the plan");
+    }
+    return body;
   }
 
   /** Throws IllegalArgumentException unless a step waits for a signal of that name and type. */

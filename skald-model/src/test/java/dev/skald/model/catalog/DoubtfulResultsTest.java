@@ -12,6 +12,7 @@ import dev.skald.api.App;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
+import dev.skald.testsupport.OpenBug;
 import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,21 @@ class DoubtfulResultsTest {
             new Rounded(LocalTime.of(9, 30, 59)))) {
       assertThatThrownBy(() -> migrated(old)).hasMessageContaining("mask");
     }
+  }
+
+  @Test
+  void norOneWhoseAccessorMasksIt() {
+    record Masked(String number) {
+      @Override
+      public String number() {
+        return "*".repeat(number.length());
+      }
+    }
+
+    OpenBug.expect(
+        "Reflection can't tell an accessor of the application's from the compiler's",
+        () -> assertThatThrownBy(() -> migrated(new Masked("4111"))).hasMessageContaining("mask"),
+        () -> assertThat(migrated(new Masked("4111"))).isEqualTo(Json.writeAnswer(new Receipt(1))));
   }
 
   @Test
