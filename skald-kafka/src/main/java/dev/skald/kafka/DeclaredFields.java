@@ -5,7 +5,8 @@ import dev.skald.client.Transport;
 import dev.skald.kafka.ConnectJson.Step;
 import dev.skald.kafka.ConnectJson.TimeForm;
 import java.util.List;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,14 @@ import tools.jackson.databind.JsonNode;
 
 /** The types of a sink's messages' fields, from the OpenAPI description, read at first need. */
 final class DeclaredFields {
+  /** Skald has been asked for the description, and has yet to give it. */
+  static final class NotYet extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Transport transport;
   private final String type;
-  private @Nullable JsonNode description;
+  private @Nullable CompletableFuture<JsonNode> description;
 
   DeclaredFields(Transport transport, String type) {
     this.transport = transport;
@@ -79,12 +85,18 @@ final class DeclaredFields {
 
   private JsonNode description() {
     if (description == null) {
-      try {
-        description = transport.send(HttpCall.of("GET", "v1", "openapi.json")).join();
-      } catch (CompletionException e) {
-        throw new ConnectException("Skald did not say how it takes a record's times", e.getCause());
-      }
+      description = transport.send(HttpCall.of("GET", "v1", "openapi.json"));
     }
-    return description;
+    if (!description.isDone()) {
+      throw new NotYet();
+    } else if (!description.isCompletedExceptionally()) {
+      return description.resultNow();
+    }
+    Throwable failure = description.exceptionNow();
+    if (!Outcome.of(new ExecutionException(failure)).passing()) {
+      throw new ConnectException("Skald did not say how it takes a record's times", failure);
+    }
+    description = null;
+    throw new NotYet();
   }
 }

@@ -6,7 +6,9 @@ import dev.skald.client.Transport;
 import dev.skald.model.json.Json;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,9 @@ final class Pipeline implements AutoCloseable {
 
   /** Partitions with an unreadable record and nowhere to put it. Nothing after it is sent. */
   private final Set<TopicPartition> halted = new HashSet<>();
+
+  /** A record that waits for its fields' types, and all that came after it. */
+  private final Deque<SinkRecord> unread = new ArrayDeque<>();
 
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -80,8 +85,29 @@ final class Pipeline implements AutoCloseable {
   }
 
   void add(SinkRecord record) {
-    TopicPartition partition =
-        new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    unread.add(record);
+    readAll();
+  }
+
+  /** Returns false if some must wait. */
+  private boolean readAll() {
+    try {
+      while (!unread.isEmpty()) {
+        read(unread.getFirst());
+        unread.removeFirst();
+      }
+      return true;
+    } catch (DeclaredFields.NotYet waiting) {
+      return false;
+    }
+  }
+
+  private static TopicPartition partitionOf(SinkRecord record) {
+    return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+  }
+
+  private void read(SinkRecord record) {
+    TopicPartition partition = partitionOf(record);
     if (halted.contains(partition)) {
       return;
     }
@@ -123,6 +149,7 @@ final class Pipeline implements AutoCloseable {
     return await(
         patience,
         () -> {
+          boolean allRead = readAll();
           long bytes = advance();
           history.failIfChanged();
           if (crash != null) {
@@ -130,7 +157,7 @@ final class Pipeline implements AutoCloseable {
           }
           backlogs.values().forEach(Backlog::failIfStuck);
           if (!writes.anyFailed()) {
-            return bytes < bufferBytes;
+            return allRead && bytes < bufferBytes;
           } else if (bytes > 0) {
             return false; // If the dead letter is one of these, its backlog can name it.
           }
@@ -146,16 +173,23 @@ final class Pipeline implements AutoCloseable {
     if (!await(patience, writes::allEnded) || writes.anyFailed()) {
       return Map.of();
     }
-    await(patience, () -> advance() == 0);
+    await(patience, () -> readAll() && advance() == 0);
     Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);
     backlogs.forEach(
         (partition, backlog) ->
             safe.computeIfPresent(partition, (unused, end) -> backlog.resumeAt(end)));
+    for (SinkRecord record : unread) {
+      safe.computeIfPresent(
+          partitionOf(record),
+          (unused, end) ->
+              new OffsetAndMetadata(Math.min(end.offset(), record.originalKafkaOffset())));
+    }
     return safe;
   }
 
   void revoke(TopicPartition partition) {
     halted.remove(partition);
+    unread.removeIf(record -> partitionOf(record).equals(partition));
     Backlog backlog = backlogs.remove(partition);
     if (backlog != null) {
       backlog.revoke();

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Timestamp;
 import org.junit.jupiter.api.Test;
@@ -194,7 +195,14 @@ class DeclaredFieldsTest {
                     List.of(node.uri()),
                     Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
       DeclaredFields fields = new DeclaredFields(transport, "diary");
-      byte[] body = new ConnectJson(path -> fields.formAt(handler, path)).write(null, value);
+      byte[] body = null;
+      while (body == null) {
+        try {
+          body = new ConnectJson(path -> fields.formAt(handler, path)).write(null, value);
+        } catch (DeclaredFields.NotYet waiting) {
+          LockSupport.parkNanos(10_000_000);
+        }
+      }
       transport
           .send(
               HttpCall.object("POST", "diary", "d", handler).withBody(body).withIdempotencyKey("k"))

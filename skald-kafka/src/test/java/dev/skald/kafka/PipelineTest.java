@@ -329,6 +329,28 @@ class PipelineTest extends EmbeddedNode {
     assertThat(tape("timed").length()).isEqualTo(1);
   }
 
+  @Test
+  void aTimeWaitsWithLaterRecordsUntilSkaldDescribesItsField() throws Exception {
+    Object value = Map.of("n", Timestamp.toLogical(Timestamp.SCHEMA, 0));
+    CompletableFuture<Void> back = new CompletableFuture<>();
+    try (Relay relay = new Relay(settings())) {
+      relay.answers = json -> back.thenApply(up -> json).join();
+      Pipeline pipeline = pipeline("skald.urls=" + relay.url());
+      try {
+        pipeline.add(
+            new SinkRecord(
+                "topic", 0, null, "cut", null, value, 0, now, TimestampType.CREATE_TIME));
+        pipeline.add(record(1, now, "cut", Tape.append(1)));
+        assertThat(pipeline.awaitRoom(Duration.ZERO)).isFalse();
+        assertThat(safeOffset(pipeline, 2, Duration.ZERO)).isZero();
+      } finally {
+        back.complete(null);
+      }
+      assertThat(safeOffset(pipeline, 2, LONG)).isEqualTo(2);
+    }
+    assertThat(tape("cut")).isEqualTo(new Tape(2, 0));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"{", "{\"m\":1}"})
   void withNoDeadLetterTopicABadRecordFailsTheTask(String bad) throws Exception {

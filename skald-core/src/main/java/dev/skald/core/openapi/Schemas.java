@@ -229,11 +229,12 @@ final class Schemas {
   }
 
   /** Whether Jackson's annotations, on it or on an interface of it, do more than rename fields. */
-  private static boolean hasOwnFormat(Class<?> type) {
+  private boolean hasOwnFormat(Class<?> type) {
     Object[] components =
         Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray();
     AnnotatedElement[] otherConstructors =
         Arrays.stream(type.getDeclaredConstructors())
+            .filter(constructor -> !ofAnswers) // None changes how the record is written.
             .filter(constructor -> !Arrays.equals(constructor.getParameterTypes(), components))
             .toArray(AnnotatedElement[]::new);
     return jacksonAnnotations(

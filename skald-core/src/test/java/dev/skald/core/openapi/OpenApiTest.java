@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Delivery;
@@ -30,6 +31,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 class OpenApiTest {
   enum Colour {
@@ -222,5 +225,19 @@ class OpenApiTest {
     assertThat(put.path("description").asString())
         .contains("curl -X POST \"$SKALD_URL/v1/objects/shelf/a/put\"", "Idempotency-Key")
         .contains("-d '{\"thing\":{\"it'\\''s\":true,");
+  }
+
+  @Test
+  void aSecondCreatorChangesOnlyHowARecordIsSent() {
+    record Point(double x) {
+      @JsonCreator
+      Point(String text) {
+        this(Double.parseDouble(text));
+      }
+    }
+    ObjectNode components = JsonNodeFactory.instance.objectNode();
+
+    assertThat(Schemas.answered(components).of(Point.class).at("/anyOf/0").has("$ref")).isTrue();
+    assertThat(Schemas.declared(components).of(Point.class).has("$ref")).isFalse();
   }
 }

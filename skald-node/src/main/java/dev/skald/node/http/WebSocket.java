@@ -13,6 +13,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -284,7 +285,14 @@ public final class WebSocket implements Connection.Handler {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      context.close();
+      if (cause instanceof TooLongFrameException && !closed) {
+        closed = true;
+        close(
+            WebSocketCloseStatus.MESSAGE_TOO_BIG,
+            "A message was too large, and none of it was run");
+      } else {
+        context.close();
+      }
     }
   }
 }

@@ -168,6 +168,16 @@ class SagaStreamTest extends ApiFixture {
         "0000000201000000000001740001ff0000"
       })
   void aMalformedMessageEndsTheStreamAndNoneOfItRuns(String hex) {
+    byte[] message = HexFormat.of().parseHex("000000010100000000000174000161000131" + hex);
+    assertClosedWith(1007, message);
+  }
+
+  @Test
+  void aMessageWhoseFragmentsAreTooLargeTogetherIsToldSo() {
+    assertClosedWith(1009, new byte[60 << 10], new byte[5 << 10]);
+  }
+
+  private void assertClosedWith(int code, byte[]... fragments) {
     CompletableFuture<Integer> closed = new CompletableFuture<>();
     WebSocket.Listener listener =
         new WebSocket.Listener() {
@@ -183,10 +193,13 @@ class SagaStreamTest extends ApiFixture {
               .header("Authorization", "Bearer " + CLIENT)
               .buildAsync(URI.create("ws://127.0.0.1:" + port + "/v1/stream"), listener)
               .join();
-      socket.sendBinary(
-          ByteBuffer.wrap(HexFormat.of().parseHex("000000010100000000000174000161000131" + hex)),
-          true);
-      assertThat(closed.join()).isEqualTo(1007);
+      for (int i = 0; i < fragments.length; i++) {
+        socket
+            .sendBinary(ByteBuffer.wrap(fragments[i]), i == fragments.length - 1)
+            .exceptionally(closedMeanwhile -> socket)
+            .join();
+      }
+      assertThat(closed.join()).isEqualTo(code);
       socket.abort();
     }
     assertThat(seen).isEmpty();
