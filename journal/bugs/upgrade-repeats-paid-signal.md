@@ -7,6 +7,9 @@ so the repeat looked like a second payment.
 
 **Fix.** If a saga's signal has no verdict in the ledger, a webhook's signal that differs from it is also compared in the form that format 4 would have sent.
 
+**What failed.** At first we rebuilt that form with today's writer of requests, which has since learnt to send write-only fields: `write-only-signal-pays-twice`. Format 4's form now has a writer of its own.
+During the upgrade, a new node fails an event that has such a field, since it could neither drop the field nor match an old node's copy.
+
 **Rejected.** Listing every such signal for an operator. A true second payment gets its fallback on 0.4.0.
 
 **Test.** `WebhookRepeatsTest.aSignalThatFormat4Rounded*`.

@@ -6,7 +6,7 @@ import java.time.Duration;
 public class Deposits {
   public record Deposit(String owner, long maturesAt) {}
 
-  public record Claim(String by) {}
+  public record Claim(String by, int number) {}
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("deposits").saga(Saga.of("deposit", Deposit.class, plan ->

@@ -348,6 +348,9 @@ class CallOutcomesTest {
     answers("/last", 400);
     bank.run = attempt -> post(attempt, "/charge").thenCompose(id -> attempt.then(new Bank.Last()));
     sell(true);
+    assertThat(resolve(Map.of("applied", false, "repeat", true)).body())
+        .asString(UTF_8)
+        .contains("only its last action");
     ask(new Request.Cancel(SALE, "", true));
 
     assertThat(resolve(Map.of("applied", false)).body()).asString(UTF_8).contains("--undone");

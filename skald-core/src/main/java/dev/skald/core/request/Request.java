@@ -371,6 +371,10 @@ public sealed interface Request {
       this(address, name, body, caller, true);
     }
 
+    public boolean isFromWebhook() {
+      return caller.startsWith(Offer.CALLER);
+    }
+
     public Signal with(@Nullable Offer made, @Nullable Fallback ifUnused) {
       return new Signal(address, name, body, caller, mayBeEarly, planVersion, made, ifUnused);
     }

@@ -116,7 +116,7 @@ final class Interventions {
     }
     byte[] json =
         context.user.read(
-            saga, () -> Json.writeRequest(plan.signalCodec(step).fromStore(request.body())));
+            saga, () -> Json.writeEventOfFormat4(plan.signalCodec(step).fromStore(request.body())));
     return RequestBody.fromClient(context, saga, "", json);
   }
 
@@ -142,6 +142,12 @@ final class Interventions {
         request.body(),
         "the event %s may repeat what an earlier one gave the saga, so it had no effect. Settle it if it is another payment"
             .formatted(Objects.requireNonNull(request.offer()).eventId()));
+  }
+
+  /** Format 4 put a wait that is beside a wide stage in that stage's last page. */
+  private static boolean hasReached(SagaRow saga, int step, int stage) {
+    return stage < saga.stages - (saga.hasPagesLeft() ? 1 : 0)
+        || saga.branches.stream().anyMatch(branch -> branch.step == step);
   }
 
   private static boolean awaits(SagaRow saga, int step) {
@@ -356,7 +362,7 @@ final class Interventions {
     }
     if (plan == null
         || saga.ended()
-        || (plan.step(step).stage() < saga.stages && !awaits(saga, step))) {
+        || (hasReached(saga, step, plan.step(step).stage()) && !awaits(saga, step))) {
       machine.inDoubt.cameTooLate(saga, "a signal");
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }

@@ -6,7 +6,6 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.request.Fallback;
-import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.saga.SagaRow.Signal;
@@ -72,7 +71,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     if (request.fallback() != null && context.rows.format() < FORMAT) {
       throw Failure.duringDeploy("this shard has not yet heard that all nodes are upgraded");
     } else if (request.planVersion() == 0
-        && request.caller().startsWith(Offer.CALLER)
+        && request.isFromWebhook()
         && context.rows.format() >= FORMAT) {
       // It would come with no fallback, and leave no verdict.
       throw new Failure(ResultCode.BUSY, "that node has not yet heard that all nodes are upgraded");

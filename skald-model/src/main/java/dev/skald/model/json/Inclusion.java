@@ -57,19 +57,26 @@ final class Inclusion extends JacksonAnnotationIntrospector {
         }
       };
 
-  /** A request must have its empty values, and the fields that answers hide. */
+  /** A request must have its empty values. */
   private final boolean inAnswers;
 
-  private Inclusion(boolean inAnswers) {
+  private final boolean hidesWriteOnly;
+
+  private Inclusion(boolean inAnswers, boolean hidesWriteOnly) {
     this.inAnswers = inAnswers;
+    this.hidesWriteOnly = hidesWriteOnly;
   }
 
   static Inclusion inAnswers() {
-    return new Inclusion(true);
+    return new Inclusion(true, true);
   }
 
   static Inclusion inRequests() {
-    return new Inclusion(false);
+    return new Inclusion(false, false);
+  }
+
+  static Inclusion inEventsOfFormat4() {
+    return new Inclusion(false, true);
   }
 
   /** What an answer leaves out of the record's field that has that name in JSON. */
@@ -144,7 +151,7 @@ final class Inclusion extends JacksonAnnotationIntrospector {
   public JsonProperty.@Nullable Access findPropertyAccess(
       MapperConfig<?> config, Annotated annotated) {
     JsonProperty.Access access = super.findPropertyAccess(config, annotated);
-    return !inAnswers && access == JsonProperty.Access.WRITE_ONLY
+    return !hidesWriteOnly && access == JsonProperty.Access.WRITE_ONLY
         ? JsonProperty.Access.AUTO
         : access;
   }

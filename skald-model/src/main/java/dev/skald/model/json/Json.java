@@ -101,6 +101,11 @@ public final class Json {
     return validText(json != null ? json : writeWith(general, itemsIfContainer(value, order)));
   }
 
+  /** As {@link #writeRequest}, less the write-only fields: a webhook's delivery in format 4. */
+  public static byte[] writeEventOfFormat4(@Nullable Object value) {
+    return writeWith(JsonMappers.Format4.EVENTS.writer(), itemsIfContainer(value, items -> items));
+  }
+
   /** With every field that a node requires. Half a character stays, for the node to refuse. */
   public static byte[] writeRequest(@Nullable Object value) {
     return writeWith(REQUESTS, itemsIfContainer(value, items -> items));

@@ -70,6 +70,14 @@ final class JsonMappers {
           .addModule(CompositeKeys.module())
           .build();
 
+  /** Made only if a cluster needs it. */
+  static final class Format4 {
+    static final JsonMapper EVENTS =
+        TO_NODES.rebuild().annotationIntrospector(Inclusion.inEventsOfFormat4()).build();
+
+    private Format4() {}
+  }
+
   static final JsonMapper TO_SERVICES = ServiceJson.configure(writing()).build();
 
   /** For JSON that is passed on: a fraction keeps its digits. */

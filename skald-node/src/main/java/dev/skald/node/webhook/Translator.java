@@ -22,6 +22,7 @@ import dev.skald.model.json.OutsideJson;
 import dev.skald.node.http.Answer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -186,7 +187,12 @@ final class Translator<E> {
 
   private static Body bodyOf(Codec<Object> codec, Object value, boolean stored) {
     if (!stored) {
-      return new Body(Json.writeRequest(value), codec.hash(value));
+      byte[] json = Json.writeEventOfFormat4(value);
+      if (!Arrays.equals(json, Json.writeRequest(value))) {
+        throw new IllegalArgumentException(
+            "A write-only field can't be sent until all nodes are upgraded");
+      }
+      return new Body(json, codec.hash(value));
     }
     Object sent = asFromClient(codec, value);
     return new Body(codec.toStore(sent), codec.hash(sent));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Delivery;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,7 +70,9 @@ class WebhookRepeatsTest extends ApiFixture {
     }
   }
 
-  record Receipt(@JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") Instant at) {}
+  record Receipt(
+      @JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") Instant at,
+      @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) @Nullable String card) {}
 
   private static final Saga<Long, Receipt> BILL =
       Saga.of(
@@ -423,14 +427,14 @@ class WebhookRepeatsTest extends ApiFixture {
     AtomicBoolean rolling = new AtomicBoolean(true);
     cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
     cluster.time().runFor(5000);
-    Receipt receipt = new Receipt(Instant.parse("2030-01-01T10:00:30Z"));
+    Receipt receipt = new Receipt(Instant.parse("2030-01-01T10:00:30Z"), "4242");
     send(Request.start("bill", "b", Json.write(1), 0));
-    assertThat(send(asJson(receipt)).code().succeeded()).isTrue();
+    assertThat(send(roundedReceipt()).code().succeeded()).isTrue();
     rolling.set(false);
     begin("psp");
 
     Delivery other = Delivery.call(new Till.Add(7), "t1", "e2", created);
-    Receipt later = new Receipt(receipt.at.plusSeconds(60));
+    Receipt later = new Receipt(receipt.at.plusSeconds(60), "4242");
     assertThat(post("psp", Delivery.signal(BILL, "b", "paid", later).orElse(other))).isEqualTo(200);
     assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt).orElse(add("t1", 5))))
         .isEqualTo(200);
@@ -446,6 +450,8 @@ class WebhookRepeatsTest extends ApiFixture {
 
     assertThat(post("psp", paid(100).orElse(add("t1", 100)))).isEqualTo(429);
     assertThat(step()).isEqualTo("paid");
+    Delivery hidden = Delivery.signal(BILL, "b", "paid", new Receipt(created, "4242"));
+    assertThat(post("psp", hidden)).as("format 4 would drop its card").isEqualTo(500);
   }
 
   @Test
@@ -473,8 +479,8 @@ class WebhookRepeatsTest extends ApiFixture {
     return new Request.Call(new Address("till", till), handler, body, key, "", "", "webhook:psp");
   }
 
-  private static Request asJson(Receipt receipt) {
-    byte[] body = Json.writeRequest(receipt);
+  private static Request roundedReceipt() {
+    byte[] body = "{\"at\":\"2030-01-01 10:00\"}".getBytes(UTF_8);
     return new Request.Signal(new Address("bill", "b"), "paid", body, "webhook:psp", false);
   }
 
