@@ -39,7 +39,7 @@ H is the heap, less 24 MiB for each loop and 512 KiB for each replica, but at le
 | `RequestQueue` | 4 to 32 MiB | H/24, beyond 32 KiB for each queue |
 | `SlowTurns`: waiting calls | 1,024 for a handler, of any size | H/32 |
 | `SideTurn`: effects | four turns for a handler | H/16, by what the handler last made |
-| `Window`, `BodyBudget`: calls in flight | 32 MiB for a window; 8 to 32 MiB for a service | H/12, beyond 64 KiB and one call for each shard and service, and each service's part of H/24 |
+| `Window`, `BodyBudget`: calls in flight | 32 MiB for a window; 8 to 32 MiB for a service | H/12, or H/6 with each shard's first call to each service, beyond each service's part of H/24. Calls whose size was not known may take it to H/4 |
 | `WideStages` | what one run of a plan may allocate | H/32 and one stage |
 | `StepResults` | what the plan looks at | H/4 for each turn |
 | HTTP requests and answers, `Gateway`, `HeldAnswers` | for each loop | H/10 for bodies; 8 to 64 MiB of batches' answers for each loop |

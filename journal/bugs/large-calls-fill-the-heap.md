@@ -1,16 +1,13 @@
-# Calls with large bodies filled the heap
+# Large calls to many slow services filled the heap
 
-An independent tester (a model) found it on real processes. 300 small actions that each sent the same 4 MB attachment to a slow service had dozens of
-sound objects quarantined, or halted a node.
+It was a known issue. A node of 768 MiB with 48 shards halted when it had calls of 2 MB for eight services.
 
-**Cause.** A window counted only the action's record, and not the copy of the body that each attempt holds. The error then struck inside some handler,
-which was blamed.
+**Cause.** Each shard could begin one call to each service, of any size, whatever the node's budget held.
 
-**Fix.** `BodyBudget` counts the bodies of a shard's attempts at one service, and no call is marked while it is full. An `HttpAction`'s body is known
-before its mark. Any other action is first charged what the last ones took. If a burst still overdraws the budget, the rest of it ends unsent, and
-that attempt does not count towards its limit. [Whoever meets a full heap](out-of-memory-again.md) is no longer quarantined.
+**Fix.** That allowance ends once the budget is spent twice. A service that holds less than its own part may still go on, so slow ones stop no other.
+The shards that wait for one service take turns, or the one whose call had just ended would always take the room.
+An action with its own code shows its size only as it runs, so such first attempts are put back once the budget is spent three times.
 
-**Cost.** While large calls fill the budget, the same service's small ones wait too. Answers are not counted, nor are bodies that an action makes only
-after its first wait, until it has made them.
+**Cost.** A small node with many shards has fewer large calls in flight.
 
-**Test.** `LargeCallsTest`.
+**Test.** `BodyBudgetTest`, and the check `large-calls-fill-the-heap`.

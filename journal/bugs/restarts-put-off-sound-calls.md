@@ -9,6 +9,6 @@ A turn is brief, so dying twice in the same one is evidence. Being blocked is no
 
 **Rejected.** Clearing the notes at a clean stop would have passed the check, but three kills would still have put off a sound refund. A kill is an ordinary fault, and a native crash in blocking code is rare.
 
-**Cost.** Blocking code that ends the process does so at every attempt until its action is paused, as in 0.4.0. `FatalWorkTest` has that as an open bug.
+**Cost.** Blocking code that ends the process, other than [by `System.exit`](blocking-code-calls-exit.md), does so at every attempt until its action is paused, as in 0.4.0. `FatalWorkTest` has that as an open bug.
 
 **Test.** `FatalWorkTest.aSoundCallIsNotPutOffForHavingBeenBlockedAtEachKill`.

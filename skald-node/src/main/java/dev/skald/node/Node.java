@@ -372,6 +372,7 @@ final class Node {
 
   private void retire() {
     stopping = true;
+    host.noteExits();
     if (!alone(config)) {
       long noticeEnd = System.nanoTime() + NOTICE.toNanos();
       host.retire();

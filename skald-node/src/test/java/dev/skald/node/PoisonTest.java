@@ -4,9 +4,12 @@ import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
+import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.model.json.Json;
 import dev.skald.node.loop.LoopThread;
@@ -19,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -42,7 +46,8 @@ public class PoisonTest {
     FILLS_THE_HEAP,
     FILLS_THE_HEAP_GRADUALLY,
     FILLS_A_THIRD_AT_ONCE,
-    EXITS
+    EXITS,
+    EXITS_IN_BLOCKING_CODE
   }
 
   public record Taster(int tastes) {
@@ -74,6 +79,7 @@ public class PoisonTest {
           case IS_ALWAYS_SLOW -> returnLate();
           case ASKS_FOR_TOO_MUCH -> held.add(new long[1 << 30]);
           case EXITS -> exit();
+          case EXITS_IN_BLOCKING_CODE -> turn.call(new Lab.Analyse());
           case FILLS_THE_HEAP -> fill(held, Long.MAX_VALUE);
           case FILLS_THE_HEAP_GRADUALLY -> fill(held, 0);
           case FILLS_A_THIRD_AT_ONCE -> fill(held, Runtime.getRuntime().maxMemory() / 3);
@@ -120,8 +126,27 @@ public class PoisonTest {
     }
   }
 
+  public record Lab() {
+    public record Analyse() implements Action<Lab, String> {
+      @Override
+      public CompletionStage<String> run(Lab lab, Attempt attempt) {
+        return attempt.blocking(
+            () -> {
+              System.out.println("analysing");
+              Taster.Taste.exit();
+              return "";
+            });
+      }
+    }
+  }
+
   public static void main(String[] args) {
-    Skald.run(args, config -> App.named("poison").object("taster", new Taster(0)));
+    Skald.run(
+        args,
+        config ->
+            App.named("poison")
+                .object("taster", new Taster(0))
+                .service(Service.of("lab", Lab.class, new Lab())));
   }
 
   @TempDir Path dir;
@@ -245,6 +270,24 @@ public class PoisonTest {
 
     assertThat(quarantined()).contains("EXITS");
     assertThat(runs(Poison.EXITS)).isOne();
+  }
+
+  @Test
+  void blockingCodeThatCallsExitIsPutOff() throws Exception {
+    start(1, "30s");
+    var unused = catchThrowable(() -> post(Poison.EXITS_IN_BLOCKING_CODE, "once"));
+    processes.getFirst().waitFor();
+    processes.add(
+        ProcessTest.launch(PoisonTest.class, nodes.getFirst().config(), log(1), "-Xmx256m"));
+    processes.getLast().waitFor();
+
+    launchNodes();
+
+    eventually(
+        () ->
+            assertThat(ask("GET", "/v1/admin/stalled", "").toString())
+                .contains("process has ended"));
+    assertThat(printed("analysing")).isEqualTo(2);
   }
 
   /** The load makes other threads need memory too. */

@@ -262,6 +262,11 @@ public final class Host {
     return all;
   }
 
+  /** Call it as the node begins to stop. See {@link FatalWork#noteExits}. */
+  public void noteExits() {
+    env.slowCode().fatalWork.noteExits();
+  }
+
   /** Starts handing every shard's leadership to other nodes, before a stop. */
   public void retire() {
     onEachLoop(Worker::retire);

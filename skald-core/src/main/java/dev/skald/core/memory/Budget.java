@@ -21,7 +21,7 @@ public final class Budget {
   /** Holdings are rounded down to this at most, so that small ones cost the loops no contention. */
   private static final int LARGEST_GRAIN = 16 << 10;
 
-  /** An account that has waited this long goes before all others. */
+  /** An account that has waited this long goes before all others of its line. */
   private static final long STARVED_MILLIS = 200;
 
   /** It loses its place if it does not ask for this long, and keeps its turn for as long. */
@@ -33,9 +33,11 @@ public final class Budget {
   private final long grain;
   private final Map<String, Group> groups = new ConcurrentHashMap<>();
 
-  // Both are written under this object's lock.
+  /** It is written under this object's lock. */
   private volatile long used;
-  private volatile @Nullable Account starved;
+
+  /** That of the accounts which are in no group. */
+  private final Line commonLine = new Line();
 
   Budget(long limit) {
     this.limit = limit;
@@ -60,7 +62,13 @@ public final class Budget {
     return used;
   }
 
-  private static final class Group {
+  /** Accounts that take turns. */
+  private static class Line {
+    /** It is written under the budget's lock. */
+    volatile @Nullable Account starved;
+  }
+
+  private static final class Group extends Line {
     /** It is written under the budget's lock. */
     volatile long held;
   }
@@ -69,6 +77,7 @@ public final class Budget {
   public final class Account {
     private final LongSupplier millis;
     private final @Nullable Group group;
+    private final Line line;
     private long held;
     private boolean closed;
     private long waitingSince = NEVER;
@@ -78,6 +87,7 @@ public final class Budget {
     private Account(LongSupplier millis, @Nullable Group group) {
       this.millis = millis;
       this.group = group;
+      line = group == null ? commonLine : group;
     }
 
     /** Says how much it now holds in all. */
@@ -111,9 +121,9 @@ public final class Budget {
       return group != null && group.held < limit / 2 / groups.size();
     }
 
-    /** Whether items have proved so much larger than expected that the budget is spent twice. */
-    public boolean overdrawn() {
-      return used / 2 > limit && !assured();
+    /** Whether the budget is spent that many times over, and its group has had its part. */
+    public boolean overdrawn(int times) {
+      return used / times > limit && !assured();
     }
 
     /**
@@ -121,23 +131,28 @@ public final class Budget {
      * its turn even if others would take all that is freed.
      */
     public boolean pollForRoom() {
-      if (starved == null && hasRoom()) {
+      return pollForRoom(false);
+    }
+
+    /** The same, but a holder that is {@code excused} needs only its turn, and no room. */
+    public boolean pollForRoom(boolean excused) {
+      if (line.starved == null && (excused || hasRoom())) {
         waitingSince = NEVER;
         return true;
       }
       synchronized (Budget.this) {
-        return contend(millis.getAsLong());
+        return contend(excused, millis.getAsLong());
       }
     }
 
-    private boolean contend(long now) {
-      Account first = starved;
+    private boolean contend(boolean excused, long now) {
+      Account first = line.starved;
       if (first != null && now - first.askedAt > TURN_MILLIS) {
-        starved = first = null;
+        line.starved = first = null;
       }
-      if (hasRoom() && (first == null || equals(first) || now < turnEndsAt)) {
+      if ((excused || hasRoom()) && (first == null || equals(first) || now < turnEndsAt)) {
         if (equals(first)) {
-          starved = null;
+          line.starved = null;
           turnEndsAt = now + TURN_MILLIS;
         }
         waitingSince = NEVER;
@@ -149,7 +164,7 @@ public final class Budget {
       } else if (now - waitingSince >= STARVED_MILLIS
           && held == 0 // What it holds may be stuck, and then its turn might never come.
           && (first == null || waitingSince < first.waitingSince)) {
-        starved = this;
+        line.starved = this;
       }
       return false;
     }

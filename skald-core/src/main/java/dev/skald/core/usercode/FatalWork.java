@@ -7,8 +7,10 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Bytes;
 import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -30,6 +32,8 @@ public final class FatalWork {
   /** It begins with slots for the fingerprints of running work. A free one holds 0. */
   private static final int SLOTS = Storage.RUNNING_WORK_LONGS - 2 * SUSPECTS;
 
+  private static final int NO_SLOT = -1;
+
   /** Keeps the slots that two shards try first off one cache line. */
   private static final int SPREAD = 16;
 
@@ -40,6 +44,9 @@ public final class FatalWork {
   private final AtomicIntegerArray taken = new AtomicIntegerArray(SLOTS);
   private final AtomicInteger users = new AtomicInteger();
   private final Map<Long, Long> deaths = new ConcurrentHashMap<>();
+
+  /** The work of each thread that is in an action's blocking code. */
+  private final Map<Thread, Long> blocked = new ConcurrentHashMap<>();
 
   /** Reads what the last process left in {@code page}. */
   public FatalWork(LongBuffer page) {
@@ -91,25 +98,34 @@ public final class FatalWork {
   /** Runs the work's code. It goes unnoted if threads that never returned have all the slots. */
   <T extends @Nullable Object> T noting(long work, int firstSlot, UserCode.Code<T> code)
       throws Refusal, Failure {
+    int slot = takeSlot(firstSlot);
+    if (slot == NO_SLOT) {
+      return code.run();
+    }
+    try {
+      page.put(slot, work);
+      VarHandle.releaseFence(); // Nothing in this process reads it, so it could be left out.
+      return code.run();
+    } finally {
+      page.put(slot, 0);
+      taken.setRelease(slot, 0);
+    }
+  }
+
+  private int takeSlot(int firstSlot) {
     for (int tried = 0; tried < SLOTS; tried++) {
       int slot = (firstSlot + tried) % SLOTS;
       if (taken.compareAndSet(slot, 0, 1)) {
-        try {
-          page.put(slot, work);
-          VarHandle.releaseFence(); // Nothing in this process reads it, so it could be left out.
-          return code.run();
-        } finally {
-          page.put(slot, 0);
-          taken.setRelease(slot, 0);
-        }
+        return slot;
       }
     }
-    return code.run();
+    return NO_SLOT;
   }
 
   /**
    * An attempt's continuations, which count as one piece of work, since the return of one clears no
-   * other. Its blocking code is not noted: sound calls are blocked whenever a busy node stops.
+   * other. Its blocking code is noted only if it is seen to end the process: sound calls are
+   * blocked whenever a busy node stops.
    */
   public final class Sequel {
     private final long work;
@@ -124,12 +140,42 @@ public final class FatalWork {
       return noting(work, firstSlot, continuations);
     }
 
+    public <T> Callable<T> blocking(Callable<T> code) {
+      return () -> {
+        blocked.put(Thread.currentThread(), work);
+        try {
+          return code.call();
+        } finally {
+          blocked.remove(Thread.currentThread());
+        }
+      };
+    }
+
     /** The attempt has run to its end. */
     public void acquit() {
       if (suspects(work)) {
         FatalWork.this.acquit(work);
       }
     }
+  }
+
+  /** The node is stopping. Notes any blocking code that has called {@code System.exit}. */
+  public void noteExits() {
+    blocked.forEach(
+        (thread, work) -> {
+          int slot = isExiting(thread) ? takeSlot(0) : NO_SLOT;
+          if (slot != NO_SLOT) {
+            page.put(slot, work);
+          }
+        });
+  }
+
+  private static boolean isExiting(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(Runtime.class.getName())
+                    && frame.getMethodName().equals("exit"));
   }
 
   /** Whether the process has ended in that work since a run of it last committed here. */

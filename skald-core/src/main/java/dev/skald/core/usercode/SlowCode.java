@@ -55,7 +55,7 @@ public final class SlowCode {
   private volatile boolean anyHung;
 
   /** The code that never returned because the process ended. */
-  final FatalWork fatalWork;
+  public final FatalWork fatalWork;
 
   /** For a leader that runs outside any cluster. */
   public SlowCode() {

@@ -38,8 +38,8 @@ class BudgetTest {
     Budget.Account sound = budget.open(() -> now, "sound");
     hung.hold(2000);
     sound.hold(224);
-    assertThat(hung.overdrawn()).isTrue();
-    assertThat(sound.overdrawn()).isFalse();
+    assertThat(hung.overdrawn(2)).isTrue();
+    assertThat(sound.overdrawn(2)).isFalse();
     assertThat(sound.hasRoom()).isTrue();
     sound.hold(225);
     assertThat(sound.hasRoom()).isFalse();

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStoreTest extends StoreContract {
@@ -56,6 +58,28 @@ class RocksStoreTest extends StoreContract {
     if (storage != null) {
       storage.close();
     }
+  }
+
+  /** A new leader makes dozens of such scans, on its loop. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aScanReadsNoLargeRowOfEachCheckpointFromOutsideItsRange() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      Rows rows = new Rows().put(key(0, 0), value(i, 100)).put(key(15, i), value(i, 1_000_000));
+      save(store, rows, 0);
+    }
+    long before = bytesReadByThisThread();
+
+    for (int table = 4; table < 15; table++) {
+      store.scan(new byte[] {(byte) table}, new byte[] {(byte) (table + 1)}, (key, value) -> true);
+    }
+
+    assertThat(bytesReadByThisThread() - before).isLessThan(3_000_000);
+  }
+
+  private static long bytesReadByThisThread() throws IOException {
+    String rchar = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
+    return Long.parseLong(rchar.substring("rchar: ".length()));
   }
 
   @Test

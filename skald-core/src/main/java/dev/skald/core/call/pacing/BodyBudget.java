@@ -9,10 +9,11 @@ import dev.skald.core.port.Settings;
  * it.
  */
 public final class BodyBudget {
-  /**
-   * This much is allowed whatever the node's other calls hold, so that no service stops another.
-   */
+  /** A shard that holds less may begin a call of any size, though the node's budget is spent... */
   private static final int ASSURED_BYTES = 64 << 10;
+
+  /** ...unless it is spent this many times over. */
+  private static final int OVERDRAFT = 2;
 
   private final long limit;
   private final Budget.Account memory;
@@ -31,13 +32,17 @@ public final class BodyBudget {
 
   /** Whether another attempt should be marked. */
   public synchronized boolean hasRoom() {
-    return held + expected < limit
-        && (held + expected + records < ASSURED_BYTES || memory.hasRoom());
+    boolean excused = held + expected + records < ASSURED_BYTES && !memory.overdrawn(OVERDRAFT);
+    return held + expected < limit && memory.pollForRoom(excused);
   }
 
   /** Whether attempts have proved so much larger than expected that no more may begin. */
   public synchronized boolean overdrawn() {
-    return held >= limit || (held >= ASSURED_BYTES && memory.overdrawn());
+    if (held >= ASSURED_BYTES) {
+      return held >= limit || memory.overdrawn(OVERDRAFT);
+    }
+    // An attempt must not be stopped by what it was itself charged when it was marked.
+    return usual < ASSURED_BYTES && memory.overdrawn(OVERDRAFT + 1);
   }
 
   public synchronized Share open() {

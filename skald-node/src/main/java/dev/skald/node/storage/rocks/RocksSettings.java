@@ -115,7 +115,11 @@ public final class RocksSettings implements AutoCloseable {
             .setCompressionOptions(own(new CompressionOptions()).setLevel(-LZ4_ACCELERATION))
             .setLevelCompactionDynamicLevelBytes(false)
             .setDisableAutoCompactions(true);
-    rowFiles = own(new Options(database, rows)).setTableFormatConfig(rowTable(cache, bloom));
+    // With each block's first key in the index, a scan reads no block that begins beyond it.
+    rowFiles =
+        own(new Options(database, rows))
+            .setTableFormatConfig(
+                rowTable(cache, bloom).setIndexType(IndexType.kBinarySearchWithFirstKey));
     journalFiles = own(new Options(database, journal));
     fileWriting = own(new EnvOptions(database));
     // The files of checkpoints, whose options are made by now, are never held back.
@@ -174,6 +178,7 @@ public final class RocksSettings implements AutoCloseable {
     return table(cache)
         .setFilterPolicy(bloom)
         .setBlockSize(8 << 10)
+        .setBlockSizeDeviation(99) // A large row begins a block of its own.
         .setBlockRestartInterval(8)
         .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
         .setPinL0FilterAndIndexBlocksInCache(true);
