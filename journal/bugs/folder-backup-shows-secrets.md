@@ -15,6 +15,6 @@
 
 An independent tester saw that `--keep` would still prune behind a backup that had no usable key. It no longer does.
 
-**Left.** A cluster of format 4 is still backed up in plain text, since 0.4.0 must be able to restore it. Lists that are already written are not changed.
+**Left.** [Earlier formats](old-format-backup-shows-secrets.md) needed a fix of their own. Lists that are already written are not changed.
 
 **Test.** `SettingsKeyTest`, `BackupTest`, and the check.

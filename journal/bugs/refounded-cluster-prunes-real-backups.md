@@ -11,7 +11,9 @@
 
 Comparing cuts alone, as was suggested, soon fails: every attempt raises the count, and so does a backup to another place. It is checked before the cut for that reason.
 
-**What remains.** Beside lists that are all older than format 5, a new founding passes once it has made as many cuts elsewhere.
+Beside lists that were all older than format 5, a new founding still passed once it had made as many cuts elsewhere. So from format 5 a shard also keeps the number of its last earlier cut, and no older list may be beyond that (`OldLineageTest`, `CutsTest`).
+
+**What remains.** A new founding that makes that many cuts while it is itself on format 4, as on 0.4.0. Only the old backup's first shard could tell, and each such backup would have to download it.
 
 **Cost.** Three more requests for each backup. If `assume-lost` loses a cut's own commit, backups need a new place.
 

@@ -13,6 +13,7 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
 import dev.skald.node.monitor.Summary;
 import dev.skald.node.monitor.VitalsSampler;
+import dev.skald.node.peer.PeerQueries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,8 +32,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class ClusterView {
   /** Questions between nodes. */
-  static final String VIEW = "view";
-
   static final String SUMMARY = "summary";
 
   /** The nodes on a page. Tests lower it, so that a few processes make a large cluster. */
@@ -127,7 +126,7 @@ final class ClusterView {
 
   private ObjectNode ask(Set<Integer> asked, Predicate<ShardSpec> listed) {
     Map<Integer, CompletableFuture<Optional<byte[]>>> answers = new TreeMap<>();
-    asked.forEach(number -> answers.put(number, node.peerQueries.ask(number, VIEW)));
+    asked.forEach(number -> answers.put(number, node.peerQueries.ask(number, PeerQueries.VIEW)));
     ObjectNode view = Json.mapper().createObjectNode();
     view.put("cluster", node.config.cluster()).put("app", node.app.name());
     view.putPOJO("objects", node.app.objects().stream().map(ObjectType::name).toList());

@@ -114,11 +114,13 @@ final class Founding {
       LOG.error("Could not save the ticket that founds this node", e);
       throw new UncheckedIOException(e);
     }
-    // A node that has heard of a term, or of more nodes, belongs to a cluster that has run.
+    // A node that has heard of a term, of more nodes or of a loss belongs to a cluster that has
+    // run.
     boolean untouched =
         shards.stream().allMatch(shard -> shard.term() == 0 && shard.applied() == 0)
             && node.host.clusterMap().nodes().size() == config.founders()
-            && config.knownNodes() == config.founders();
+            && config.knownNodes() == config.founders()
+            && config.knownHistory() == 0;
     return untouched ? file.state() : new State("", file.state().ticket());
   }
 

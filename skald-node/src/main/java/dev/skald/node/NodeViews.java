@@ -19,6 +19,7 @@ import dev.skald.node.backup.Backups;
 import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
+import dev.skald.node.peer.PeerQueries;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +65,7 @@ final class NodeViews implements Views {
       return lostNodes.answer(question);
     }
     return switch (question) {
-      case ClusterView.VIEW -> node().thenApply(Answer::body);
+      case PeerQueries.VIEW -> node().thenApply(Answer::body);
       case ClusterView.SUMMARY -> cluster.summarise();
       default -> completedFuture(Bytes.EMPTY);
     };

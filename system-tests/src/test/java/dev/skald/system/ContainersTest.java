@@ -111,6 +111,16 @@ class ContainersTest {
     assertThat(health(1).status()).isEqualTo(503);
   }
 
+  @Test
+  void norOneWhoseFilesShowThatItHasGivenANodeUp() throws Exception {
+    install();
+    Path file = temp.resolve("etc/skald/n2/node.toml");
+    Files.writeString(file, "knownHistory = 2\n" + Files.readString(file));
+    startEmptyPods();
+
+    assertThat(found(20).err()).contains("founded already, as n2 shows");
+  }
+
   private Cli foundInPod(String... more) throws Exception {
     Path token =
         Files.writeString(

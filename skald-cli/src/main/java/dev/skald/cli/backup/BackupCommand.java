@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -177,7 +178,18 @@ public final class BackupCommand extends FolderCommand {
       throws IOException, InterruptedException {
     Trial.awaitEnd(ClusterFile.read(dir));
     String founding = Lineage.requireContinued(folder, directory);
-    TimedCut cut = TimedCut.take(client);
+    try (TimedCut cut = TimedCut.take(client)) {
+      return save(cut, founding, directory, client, folder);
+    }
+  }
+
+  private Copied save(
+      TimedCut cut,
+      @Nullable String founding,
+      DirectoryClient directory,
+      CutClient client,
+      BackupFolder folder)
+      throws IOException, InterruptedException {
     ClusterFile cluster = Trial.readSettled(dir);
     // The format never goes down, so no row of the cut is of a later one.
     BuildsView builds = directory.builds();
@@ -195,13 +207,13 @@ public final class BackupCommand extends FolderCommand {
           "the backup holds no code, since what the nodes run was not found in %s. To restore it, give the code with --classpath"
               .formatted(dir.resolve("lib")));
     }
-    BackupStore.Origin origin = Origins.save(cluster, code, folder);
-    if (format >= SettingsKey.FORMAT) {
-      origin = settingsKey.seal(origin, this::say, this::warn);
-      lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
-    } else if (!origin.app().isEmpty()) {
+    BackupStore.Origin origin =
+        settingsKey.seal(Origins.save(cluster, code, folder), this::say, this::warn);
+    lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
+    if (format < BackupStore.Sealed.FORMAT && origin.sealed() != null) {
       say(
-          "The application's settings are saved in plain text, as the cluster's release reads them.");
+          "Earlier releases can't decrypt the settings %s. Their restore needs each as --app."
+              .formatted(origin.sealed().names()));
     }
     return new Copied(
         cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));

@@ -83,7 +83,7 @@ public final class RestoreCommand extends FolderCommand {
   @Option(
       names = "--same-names",
       description =
-          "Say that every build since the backup, and that of --classpath, gives steps and calls the same names. Otherwise new code has its calls in doubt listed.")
+          "Say that every build since the backup, and that of --classpath, gives steps and calls the same names. Otherwise --classpath has the calls in doubt listed.")
   private boolean sameNames;
 
   @Option(
@@ -236,7 +236,7 @@ public final class RestoreCommand extends FolderCommand {
             + dir);
     if (changes.contains(Restores.Change.NAMES)) {
       say(
-          "Its code is not the backup's, and may name calls otherwise. So it lists each call in doubt whose key is not in the backup. If no name has changed, you can restore again with --same-names.");
+          "Code that is not the backup's may have named calls otherwise. So the cluster lists each call in doubt whose key is not in the backup. If no name has changed, you can restore again with --same-names.");
     }
     if (changes.contains(Restores.Change.HOSTS)) {
       say(
@@ -307,12 +307,13 @@ public final class RestoreCommand extends FolderCommand {
     if (!sameHosts && options.changesAppOf(origin)) {
       changes.add(Restores.Change.HOSTS);
     }
-    options.inherit(
-        origin, options.namesCode() ? "" : Origins.unpack(origin, store, code), example);
+    boolean deployed = options.namesCode();
+    options.inherit(origin, deployed ? "" : Origins.unpack(origin, store, code), example);
     options.keepGrowing(origin, backup.shards().size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
-    if (!sameNames && !Origins.hasSameCode(origin, cluster)) {
+    // Even the backup's own code may have come back by a rollback, after other builds have run.
+    if (!sameNames && (deployed || !Origins.hasSameCode(origin, cluster))) {
       changes.add(Restores.Change.NAMES);
     }
     return cluster;

@@ -30,9 +30,6 @@ import picocli.CommandLine.Option;
  * No data depends on the key: without it, a restore must be given those settings again.
  */
 final class SettingsKey {
-  /** The first format whose lists can hold sealed settings. */
-  static final int FORMAT = 5;
-
   /** A scheme, a host and a port, which every connection shows to the network anyway. */
   private static final Pattern ADDRESS =
       Pattern.compile("https?://([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+\\])(:[0-9]+)?/?");

@@ -109,8 +109,9 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   }
 
   @Override
-  public String founding() throws IOException {
-    return send(HttpCall.of("GET", "v1", "admin", "founding")).path("id").asString();
+  public Backup.Founding founding() throws IOException {
+    return Json.mapper()
+        .treeToValue(send(HttpCall.of("GET", "v1", "admin", "founding")), Backup.Founding.class);
   }
 
   @Override

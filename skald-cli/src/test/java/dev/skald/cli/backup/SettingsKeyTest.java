@@ -3,6 +3,7 @@ package dev.skald.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.backup.BackupStore.Origin;
 import java.io.IOException;
@@ -32,10 +33,14 @@ class SettingsKeyTest {
   }
 
   private Origin backUp(SettingsKey key) throws IOException {
+    return backUp(key, 5);
+  }
+
+  private Origin backUp(SettingsKey key, int format) throws IOException {
     Origin origin = new Origin("c", 1, 1, Map.of(), APP, null, List.of(), Map.of());
     try (BackupFolder folder = BackupFolder.forWriting(temp.resolve("folder"))) {
       Origin sealed = key.seal(origin, said -> {}, warnings::add);
-      String name = folder.write(Instant.EPOCH, new Contents(5, sealed, List.of()));
+      String name = folder.write(Instant.EPOCH, new Contents(format, sealed, List.of()));
       assertThat(temp.resolve("folder/backups/" + name + ".json"))
           .content()
           .doesNotContain("made-up");
@@ -51,6 +56,16 @@ class SettingsKeyTest {
     assertThat(key("home").open(first, Set.of()).app()).isEqualTo(APP);
     assertThat(key("home").open(second, Set.of()).app()).isEqualTo(APP);
     assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  void aListOfAnEarlierFormatShowsItsReleaseNoSealedSettings() throws IOException {
+    Origin origin = backUp(key("home"), 4);
+
+    assertThat(key("home").open(origin, Set.of()).app()).isEqualTo(APP);
+    assertThat(origin.settings()).isEmpty();
+    byte[] list = Files.readAllBytes(temp.resolve("folder/backups/19700101T000000.000Z.json"));
+    assertThat(Json.tree(list).at("/contents/origin").has("sealed")).isFalse();
   }
 
   @Test

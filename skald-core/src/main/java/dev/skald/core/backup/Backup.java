@@ -32,12 +32,13 @@ public final class Backup {
   public record Reached(long number, int shard, int end, int node) {}
 
   /** The directory's answer that tells apart two foundings of one cluster. */
-  public record Founding(String id) {
+  public record Founding(String id, long lastUnnamedCut) {
     /** A hash of the secret in the first shard's rows, which gives no key away. */
     public static Founding of(Rows rows) {
       Row.Raw secret = requireNonNull(rows.get(Key.of(Table.SECRET.key()), Row.Raw::read));
       return new Founding(
-          HexFormat.of().formatHex(Sha256.newDigest().digest(secret.bytes()), 0, 8));
+          HexFormat.of().formatHex(Sha256.newDigest().digest(secret.bytes()), 0, 8),
+          Cuts.lastUnnamed(rows));
     }
   }
 

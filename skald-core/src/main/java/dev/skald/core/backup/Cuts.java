@@ -22,6 +22,9 @@ import java.util.function.LongConsumer;
 public final class Cuts {
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(0));
 
+  /** From this format on, a backup names its cluster's {@link Backup.Founding}. */
+  public static final int FOUNDING_FORMAT = 5;
+
   /** Beyond this, frames that wait for the batch to end are dropped, and are sent again. */
   private static final int MOST_HELD = 4096;
 
@@ -65,10 +68,25 @@ public final class Cuts {
   public long reach(long number) {
     if (number > begun) {
       begun = number;
-      rows.put(KEY, new Row.Raw(new Output(10).varint(number).toBytes()));
+      Output row = new Output(20).varint(number);
+      if (rows.format() >= FOUNDING_FORMAT) {
+        row.varint(lastUnnamed(rows));
+      }
+      rows.put(KEY, new Row.Raw(row.toBytes()));
       onBegin.run();
     }
     return begun;
+  }
+
+  /** The latest cut from before {@link #FOUNDING_FORMAT}, or 0. */
+  static long lastUnnamed(Rows rows) {
+    Row.Raw stored = rows.get(KEY, Row.Raw::read);
+    if (stored == null) {
+      return 0;
+    }
+    Input in = new Input(stored.bytes());
+    long latest = in.varlong();
+    return in.remaining() > 0 ? in.varlong() : latest;
   }
 
   /** Whether a frame with that stamp may be taken in now. */

@@ -6,6 +6,7 @@ import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,6 +35,9 @@ public final class BackupBucket extends BackupStore {
 
   /** Holds the marks. Only its writer removes one, since no other knows that no list will come. */
   private static final String PENDING = "pending/";
+
+  /** Overrules a mark, which an upload that timed out may bring back at any time. */
+  private static final String WHOLE = "whole/";
 
   /** Stands for a list that can't be decrypted. It is no backup, but may name any file. */
   private static final byte[] UNDECRYPTABLE = "{}".getBytes(UTF_8);
@@ -213,12 +217,17 @@ public final class BackupBucket extends BackupStore {
       delete(PENDING + name);
       throw overtaken;
     }
-    delete(PENDING + name); // However late this comes, it can't bring back a list that was pruned.
+    // However late these come, they can't bring back a list that was pruned.
+    objects.put(WHOLE + name, WHOLE + name, out -> {});
+    delete(PENDING + name);
     long cut = contents.cut();
     try {
       // A list that follows this one is of no later cut, so it must not displace it.
       if (unneeded.isPresent() && !unneeded.get().backups().contains(name)) {
         remove(unneeded.get(), file -> cutOf(file) >= 0 && cutOf(file) < cut);
+        for (String pruned : unneeded.get().backups()) {
+          delete(WHOLE + pruned);
+        }
       }
     } catch (IOException e) {
       warnOfPruning(e, warn);
@@ -232,7 +241,11 @@ public final class BackupBucket extends BackupStore {
 
   @Override
   protected List<String> pending() throws IOException {
-    return list(PENDING);
+    List<String> marked = new ArrayList<>(list(PENDING));
+    if (!marked.isEmpty()) {
+      marked.removeAll(list(WHOLE));
+    }
+    return marked;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.port.Growth;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
@@ -26,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -66,6 +68,10 @@ public abstract class BackupStore implements AutoCloseable {
       this(format, origin, shards, null);
     }
 
+    private Contents with(Origin other) {
+      return new Contents(format, other, shards, founding);
+    }
+
     long cut() {
       return shards.stream().mapToLong(shard -> shard.cut().number()).max().orElse(0);
     }
@@ -91,7 +97,7 @@ public abstract class BackupStore implements AutoCloseable {
    * @param mainClass may be null for the built-in example
    * @param classpath the application's entries, in order, or none if the backup lacks them
    * @param code the name in {@code files} of each file of those entries, by its relative path
-   * @param sealed the rest of {@code app}, in a folder's lists from format 5 on
+   * @param sealed the rest of {@code app}, in a folder's lists
    */
   public record Origin(
       String cluster,
@@ -118,10 +124,30 @@ public abstract class BackupStore implements AutoCloseable {
     public Origin withApp(Map<String, String> plain, @Nullable Sealed rest) {
       return new Origin(cluster, nodes, shards, settings, plain, mainClass, classpath, code, rest);
     }
+
+    /**
+     * What a release that knows of no sealed settings is shown. It would run the application
+     * without them, so it is given a value that it refuses, and quotes, until an option replaces
+     * it.
+     */
+    private Origin forEarlierRelease(Sealed missing) {
+      Map<String, String> barred = new TreeMap<>(settings);
+      barred.put(
+          "rebuildAfter",
+          "this backup's settings %s are encrypted: give each with --app, and add --set rebuildAfter=%s"
+              .formatted(
+                  missing.names(),
+                  settings.getOrDefault(
+                      "rebuildAfter", Growth.DEFAULT_REBUILD_AFTER.toSeconds() + "s")));
+      return new Origin(cluster, nodes, shards, barred, app, mainClass, classpath, code);
+    }
   }
 
   /** Settings of the application whose values are encrypted, together. */
-  public record Sealed(List<String> names, String values) {}
+  public record Sealed(List<String> names, String values) {
+    /** The first format whose release knows of them. */
+    public static final int FORMAT = 5;
+  }
 
   /** The backups that are too old to keep, and the files that none of the others needs. */
   protected record Unneeded(List<String> backups, List<String> files) {}
@@ -243,16 +269,39 @@ public abstract class BackupStore implements AutoCloseable {
             file + " has format " + format + ", which this release can't read");
       }
       Signed signed = Json.read(json, Signed.class);
-      if (signed.contents() == null || !checksum(signed.contents()).equals(signed.checksum())) {
-        throw new BadJsonException("it fails its checksum");
-      }
-      return signed.contents();
+      Contents contents = verified(signed.contents(), signed.checksum());
+      FullOrigin full = signed.full();
+      return full == null ? contents : verified(contents.with(full.origin()), full.checksum());
     } catch (BadJsonException damaged) {
       throw new IOException(file + " is damaged: " + damaged.getMessage(), damaged);
     }
   }
 
-  private record Signed(int format, String checksum, @Nullable Contents contents) {}
+  private record Signed(
+      int format,
+      String checksum,
+      @Nullable Contents contents,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FullOrigin full) {}
+
+  /** Replaces the origin in a list of an earlier format, whose own release passes over this. */
+  private record FullOrigin(Origin origin, String checksum) {}
+
+  private static Contents verified(@Nullable Contents contents, String checksum) {
+    if (contents == null || !checksum(contents).equals(checksum)) {
+      throw new BadJsonException("it fails its checksum");
+    }
+    return contents;
+  }
+
+  private static Signed signed(Contents contents) {
+    Origin origin = contents.origin();
+    if (origin.sealed() == null || contents.format() >= Sealed.FORMAT) {
+      return new Signed(contents.format(), checksum(contents), contents, null);
+    }
+    Contents shown = contents.with(origin.forEarlierRelease(origin.sealed()));
+    return new Signed(
+        shown.format(), checksum(shown), shown, new FullOrigin(origin, checksum(contents)));
+  }
 
   private static String checksum(Contents contents) {
     return Long.toHexString(Json.fingerprint(Json.write(contents)));
@@ -266,7 +315,7 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   protected void writeAs(String name, Contents contents) throws IOException {
-    Signed signed = new Signed(contents.format(), checksum(contents), contents);
+    Signed signed = signed(contents);
     writeList(
         pathOfList(name),
         Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsString(signed) + "\n");

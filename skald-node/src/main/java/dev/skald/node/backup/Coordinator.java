@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one backup to a bucket: takes a cut, has each node upload its files, and lists it. */
 final class Coordinator {
@@ -64,11 +65,16 @@ final class Coordinator {
 
   private Taken attempt() throws IOException {
     String founding = Lineage.requireContinued(bucket, peers);
-    TimedCut cut = TimedCut.take(peers);
+    try (TimedCut cut = TimedCut.take(peers)) {
+      return save(cut, founding);
+    }
+  }
+
+  private Taken save(TimedCut cut, @Nullable String founding) throws IOException {
     long number = cut.shards().getFirst().number();
     BuildsView builds = peers.builds();
     Optional<Contents> last = bucket.lastCut(); // Only after the cut: see BackupBucket.
-    Origin origin = origin(builds, number, last);
+    Origin origin = origin(isUpgrading(builds, cut), number, last);
     List<Upload.Result> uploads = upload(cut, last);
     List<Shard> shards =
         uploads.stream()
@@ -137,17 +143,34 @@ final class Coordinator {
     return new Shareable(last.map(Contents::cut).orElse(0L), files);
   }
 
+  /** Builds that differ only in their methods' bodies have one manifest, so files count too. */
+  private boolean isUpgrading(BuildsView builds, TimedCut cut) throws IOException {
+    if (builds.next() != null
+        || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1) {
+      return true;
+    }
+    Set<Integer> nodes = new HashSet<>();
+    builds.nodes().forEach(node -> nodes.add(node.id()));
+    cut.shards().forEach(shard -> nodes.add(shard.node()));
+    Map<Integer, String> code = peers.codeOf(nodes);
+    for (ShardCut shard : cut.shards()) {
+      if (!code.containsKey(shard.node())) {
+        throw new IOException(peers.nameOf(shard.node()) + " does not answer");
+      }
+    }
+    return Set.copyOf(code.values()).size() > 1;
+  }
+
   /** In an upgrade this node's code may not read all that is stored, so it is left out. */
-  private Origin origin(BuildsView builds, long cut, Optional<Contents> last) throws IOException {
-    boolean upgrading =
-        builds.next() != null
-            || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1;
+  private Origin origin(boolean upgrading, long cut, Optional<Contents> last) throws IOException {
     boolean replaced = ApplicationCode.hashOfOwnFiles() != ApplicationCode.hashOfThisProcess();
     if (replaced) {
       note.accept(
           "The backup holds no code, since the application's files on "
               + config.name()
               + " have changed since it started.");
+    } else if (upgrading) {
+      note.accept("The backup holds no code, since a deploy has not reached every node.");
     }
     Shareable shareable =
         last.map(old -> new Shareable(old.cut(), Set.copyOf(old.origin().code().values())))

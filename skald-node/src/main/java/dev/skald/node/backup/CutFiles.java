@@ -3,7 +3,6 @@ package dev.skald.node.backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.port.Store;
-import dev.skald.core.shard.RetainedCut;
 import dev.skald.model.wire.Output;
 import dev.skald.model.wire.Sha256;
 import java.io.IOException;
@@ -14,14 +13,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /** Reads the files of one node's cuts at a bounded rate, and has the node keep them meanwhile. */
 public final class CutFiles {
   /** A table's end holds the random identity that RocksDB gave it, and a table never changes. */
   public static final int TAIL_BYTES = 16 << 10;
-
-  private static final long RENEW_MILLIS = RetainedCut.SHORTEST_LEASE_MILLIS / 4;
 
   /** The node that keeps the cuts. */
   public interface Source {
@@ -62,32 +58,15 @@ public final class CutFiles {
   /** Copies the cuts in turn, and releases each once it has been copied. */
   public List<BackupStore.Shard> copyEach(Copier copier) throws IOException {
     List<BackupStore.Shard> shards = new ArrayList<>();
-    Thread renewer = Thread.startVirtualThread(this::renewLeases);
-    try {
+    CutLeases leases = new CutLeases(waiting, source::renew);
+    try (leases) {
       for (ShardCut cut; (cut = waiting.peek()) != null; ) {
         shards.add(new BackupStore.Shard(cut, copier.copy(cut)));
         waiting.remove();
         source.release(cut);
       }
-    } finally {
-      waiting.clear();
-      renewer.interrupt();
     }
     return shards;
-  }
-
-  /** It has a thread of its own, since checking or storing one file may outlast a lease. */
-  private void renewLeases() {
-    while (!waiting.isEmpty()) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RENEW_MILLIS));
-      for (ShardCut cut : waiting) {
-        try {
-          source.renew(cut);
-        } catch (IOException e) {
-          // If the cut is lost and is still needed, reading it will say so.
-        }
-      }
-    }
   }
 
   public static boolean isTable(Store.Part part) {

@@ -1,5 +1,7 @@
 package dev.skald.node.backup;
 
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.Cuts;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,20 +13,25 @@ import org.jspecify.annotations.Nullable;
  * cluster keeps its id when it is founded again, or its disks are put back, so that does not tell.
  */
 public final class Lineage {
-  /** From this format on, a cluster can name its founding. */
-  private static final int FOUNDING_FORMAT = 5;
-
   /** The cluster that is to be backed up. */
   public interface Cluster {
     int format() throws IOException;
 
-    /** Stands for a random secret that was drawn with the cluster's first write. */
-    String founding() throws IOException;
+    Backup.Founding founding() throws IOException;
 
     long latestCut() throws IOException;
   }
 
-  private record Saved(String name, long cut, @Nullable String founding) {}
+  private record Saved(String name, int format, long cut, @Nullable String founding) {
+    boolean mayBeOf(Backup.@Nullable Founding cluster) {
+      if (cluster == null) {
+        return founding == null;
+      }
+      return founding != null
+          ? founding.equals(cluster.id())
+          : format >= Cuts.FOUNDING_FORMAT || cut <= cluster.lastUnnamedCut();
+    }
+  }
 
   private Lineage() {}
 
@@ -35,16 +42,16 @@ public final class Lineage {
   public static @Nullable String requireContinued(BackupStore store, Cluster cluster)
       throws IOException {
     List<Saved> backups = backupsIn(store); // First, since the cluster's count only grows.
-    String founding = cluster.format() >= FOUNDING_FORMAT ? cluster.founding() : null;
+    Backup.Founding founding = cluster.format() >= Cuts.FOUNDING_FORMAT ? cluster.founding() : null;
     long cut = cluster.latestCut();
     for (Saved backup : backups) {
-      if (backup.cut > cut || (backup.founding != null && !backup.founding.equals(founding))) {
+      if (backup.cut > cut || !backup.mayBeOf(founding)) {
         throw new ConfigException(
             "This cluster's data does not go on from backup %s in %s, so it has been founded again or has lost writes. Restore that backup, or back this cluster up somewhere else"
                 .formatted(backup.name, store.describe("")));
       }
     }
-    return founding;
+    return founding == null ? null : founding.id();
   }
 
   /** A list that can't be read stops no backup, as long as another can. */
@@ -56,7 +63,8 @@ public final class Lineage {
         if (store.isFile(BackupStore.pathOfList(name))) {
           store
               .readIfIntact(name)
-              .ifPresent(list -> backups.add(new Saved(name, list.cut(), list.founding())));
+              .ifPresent(
+                  list -> backups.add(new Saved(name, list.format(), list.cut(), list.founding())));
         }
       } catch (IOException unreadable) {
         failure = unreadable;

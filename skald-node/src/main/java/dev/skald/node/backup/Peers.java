@@ -13,7 +13,10 @@ import dev.skald.node.peer.PeerQueries;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -53,9 +56,9 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
   }
 
   @Override
-  public String founding() throws IOException {
+  public Backup.Founding founding() throws IOException {
     Request request = new Request.Cluster("founding", "", Bytes.EMPTY);
-    return submit(List.of(request), Backup.Founding.class).getFirst().id();
+    return submit(List.of(request), Backup.Founding.class).getFirst();
   }
 
   @Override
@@ -97,6 +100,18 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
                     ? CompletableFuture.completedFuture(Json.read(answer.get(), Progress.class))
                     : CompletableFuture.failedFuture(
                         new IOException(nameOf(node) + " does not answer")));
+  }
+
+  /** For each of these nodes that answers, the hash of its application's files, or empty. */
+  Map<Integer, String> codeOf(Set<Integer> nodes) throws IOException {
+    Map<Integer, CompletableFuture<Optional<byte[]>>> views = new TreeMap<>();
+    nodes.forEach(node -> views.put(node, queries.ask(node, PeerQueries.VIEW, TIMEOUT_MILLIS)));
+    Map<Integer, String> code = new TreeMap<>();
+    for (var view : views.entrySet()) {
+      Attempts.await(view.getValue())
+          .ifPresent(json -> code.put(view.getKey(), Json.tree(json).path("code").asString("")));
+    }
+    return code;
   }
 
   String nameOf(int node) {

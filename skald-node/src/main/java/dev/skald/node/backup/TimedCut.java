@@ -8,19 +8,46 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
 /**
- * A cut of all shards.
- *
- * @param pauseMillis from asking the first shard to cut until the last had gone on, so no shard
- *     stood still for longer
+ * A cut of all shards. Their nodes keep each shard's files from its saving until this is closed.
  */
-public record TimedCut(List<ShardCut> shards, long pauseMillis) {
+public final class TimedCut implements AutoCloseable {
+  private final List<ShardCut> shards;
+  private final CutLeases leases;
+
+  /** From asking the first shard to cut until the last had gone on. None stood still for longer. */
+  private final long pauseMillis;
+
+  private TimedCut(List<ShardCut> shards, long pauseMillis, CutLeases leases) {
+    this.shards = shards;
+    this.pauseMillis = pauseMillis;
+    this.leases = leases;
+  }
+
   public static TimedCut take(Backup.Cluster cluster) throws IOException {
     Timer timer = new Timer(cluster);
-    List<ShardCut> shards = new Backup(timer).cut();
-    return new TimedCut(shards, Math.ceilDiv(timer.endedAt - timer.begunAt, 1_000_000));
+    CutLeases leases =
+        new CutLeases(timer.saved, cut -> cluster.describe(cut.node(), cut.shard(), cut.number()));
+    try {
+      List<ShardCut> shards = new Backup(timer).cut();
+      return new TimedCut(shards, Math.ceilDiv(timer.endedAt - timer.begunAt, 1_000_000), leases);
+    } catch (IOException | RuntimeException failure) {
+      leases.close();
+      throw failure;
+    }
+  }
+
+  public List<ShardCut> shards() {
+    return shards;
+  }
+
+  @Override
+  public void close() {
+    leases.close();
   }
 
   /** The shards, grouped by the node that keeps their files. */
@@ -44,6 +71,7 @@ public record TimedCut(List<ShardCut> shards, long pauseMillis) {
 
   private static final class Timer implements Backup.Cluster {
     private final Backup.Cluster cluster;
+    private final Queue<ShardCut> saved = new ConcurrentLinkedQueue<>();
     private long begunAt;
     private long endedAt;
 
@@ -65,7 +93,9 @@ public record TimedCut(List<ShardCut> shards, long pauseMillis) {
 
     @Override
     public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
-      return cluster.describe(node, shard, number);
+      Optional<ShardCut> cut = cluster.describe(node, shard, number);
+      cut.ifPresent(saved::add);
+      return cut;
     }
 
     @Override

@@ -20,6 +20,9 @@ public final class PeerQueries {
   public static final int LOOP = 0;
   public static final int TIMEOUT_MILLIS = 1000;
 
+  /** Asks for all that a node says of itself. */
+  public static final String VIEW = "view";
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerQueries.class);
   private static final int QUESTION = 0xFE;
   private static final int ANSWER = 0xFF;

@@ -3,6 +3,7 @@ package dev.skald.node.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.node.backup.BackupBucket.Shareable;
 import dev.skald.node.backup.BackupStore.Contents;
@@ -35,7 +36,7 @@ class BackupBucketTest {
   private static final Step NO_FAULT = () -> {};
 
   /** More than any backup here takes. */
-  private static final int STEPS = 32;
+  private static final int STEPS = 38;
 
   /** Runs before each request to the store or the cluster. */
   private interface Step {
@@ -84,6 +85,17 @@ class BackupBucketTest {
   }
 
   @Test
+  void aMarkWhoseUploadComesLateHidesNoBackup() throws IOException {
+    backUp("a", 1, 0, NO_FAULT);
+    String only = backUp("b", 1, 0, NO_FAULT);
+
+    objects.put("pending/" + only, new byte[1]);
+
+    assertThat(bucket.names()).containsExactly(only);
+    assertThat(bucket.list("whole/")).containsExactly(only);
+  }
+
+  @Test
   void theFilesOfAFailedAttemptAreNotUploadedAgain() throws IOException {
     backUp("a", 1, 0, NO_FAULT);
     String left = bucket.add("b".repeat(64), latestCut.incrementAndGet(), out -> out.write(1));
@@ -96,7 +108,7 @@ class BackupBucketTest {
    * finish.
    */
   @ParameterizedTest
-  @CsvSource({"10, 1", "10, 32", "30, 32"})
+  @CsvSource({"10, 1", "10, 38", "30, 38"})
   void twoBackupsAtOnceNeverLeaveAListWithoutItsFiles(int secondsClock, int moreSteps)
       throws IOException {
     for (int first = 0; first < STEPS; first++) {
@@ -164,7 +176,12 @@ class BackupBucketTest {
     assertThat(warnings).singleElement().asString().contains(file('a', 1));
   }
 
-  private record Asked(int format, String founding, long latestCut) implements Lineage.Cluster {}
+  private record Asked(int format, String id, long latestCut) implements Lineage.Cluster {
+    @Override
+    public Backup.Founding founding() {
+      return new Backup.Founding(id, 1);
+    }
+  }
 
   @Test
   void aClusterMustGoOnFromTheBackupsThatItWouldPrune() throws IOException {

@@ -3,8 +3,8 @@ package dev.skald.node.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.testsupport.OpenBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Backups whose lists are too old to name the founding of their cluster. */
 class OldLineageTest {
-  private record Refounded(int format, String founding, long latestCut)
+  private record Asked(int format, Backup.Founding founding, long latestCut)
       implements Lineage.Cluster {}
 
   @Test
@@ -27,18 +27,16 @@ class OldLineageTest {
     var shard = new BackupStore.Shard(new ShardCut(1, 0, 1, 0, 1000, List.of()), List.of());
     try (Lists store = new Lists()) {
       store.write(Instant.EPOCH, new BackupStore.Contents(4, origin, List.of(shard)));
-      assertThat(objection(store, 0)).hasMessageContaining("founded again");
-
-      Throwable objection = objection(store, 1);
-      OpenBug.expect(
-          "beside lists of format 4, a new founding passes once it has made as many cuts",
-          () -> assertThat(objection).hasMessageContaining("founded again"),
-          () -> assertThat(objection).isNull());
+      assertThat(objection(store, 0, 0)).hasMessageContaining("founded again");
+      assertThat(objection(store, 0, 1)).hasMessageContaining("founded again");
+      assertThat(objection(store, 0, 9)).hasMessageContaining("founded again");
+      assertThat(objection(store, 1, 9)).as("to the cluster that was upgraded").isNull();
     }
   }
 
-  private static @Nullable Throwable objection(BackupStore store, long cuts) {
-    return catchThrowable(() -> Lineage.requireContinued(store, new Refounded(5, "new", cuts)));
+  private static @Nullable Throwable objection(BackupStore store, long oldCuts, long cuts) {
+    Asked cluster = new Asked(5, new Backup.Founding("new", oldCuts), cuts);
+    return catchThrowable(() -> Lineage.requireContinued(store, cluster));
   }
 
   private static final class Lists extends BackupStore {
