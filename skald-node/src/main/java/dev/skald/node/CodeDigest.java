@@ -1,5 +1,12 @@
 package dev.skald.node;
 
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CRC32;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.FileVisitResult;
+import java.nio.file.SimpleFileVisitor;
+import dev.skald.node.backup.ApplicationCode;
+import dev.skald.model.catalog.ClassPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.App;
@@ -37,19 +44,28 @@ import org.slf4j.LoggerFactory;
  * Hashes all the code that a process can run, wherever it is installed and whenever it was packed.
  */
 final class CodeDigest {
-  private final MessageDigest digest = Sha256.newDigest();
+  enum Scope {
+    /** Every file counts, since a needless check of the indexes costs only time. */
+    INDEXES,
+    /**
+     * Only classes count, and jars' resources outside {@code META-INF}. The rest may be a node's settings and logs, or the time of packing, and would make calls wait for an operator.
+     */
+    NAMES
+  }
+
+  private final Set<String> classes = new HashSet<>();
   private final Set<Path> seen = new HashSet<>();
   private final Path data;
+  private final Scope scope;
+  private long sum;
 
-  private CodeDigest(Path data) {
+  private CodeDigest(Path data, Scope scope) {
+    this.scope = scope;
     this.data = data.toAbsolutePath().normalize();
   }
 
-  /** For this process, whose node keeps its data in {@code data}. Only indexes need it. */
-  static long of(App app, Path data) {
-    if (app.indexes().isEmpty()) {
-      return 0;
-    }
+  /** For this process, whose node keeps its data in {@code data}. */
+  static ClassPath of(App app, Path data) {
     List<Path> entries =
         Stream.of("java.class.path", "jdk.module.path")
             .map(name -> System.getProperty(name, ""))
@@ -62,12 +78,13 @@ final class CodeDigest {
                 app.objects().stream().map(type -> type.initial().getClass()),
                 app.sagas().stream().map(Saga::inputType))
             .toList();
-    return of(entries, types, data);
+    return new ClassPath(app.indexes().isEmpty() ? 0 : of(entries, types, data, Scope.INDEXES),
+ ApplicationCode.ofThisProcess().isEmpty() ? of(entries, types, data, Scope.NAMES) : 0);
   }
 
   /** A framework may have loaded {@code types} from outside the {@code entries}. */
-  static long of(List<Path> entries, List<Class<?>> types, Path data) {
-    CodeDigest code = new CodeDigest(data);
+  static long of(List<Path> entries, List<Class<?>> types, Path data, Scope scope) {
+    CodeDigest code = new CodeDigest(data, scope);
     try {
       for (Path entry : entries) {
         code.add(entry);
@@ -78,11 +95,11 @@ final class CodeDigest {
           code.add(source.getLocation().toURI());
         }
       }
-      return Bytes.getLong(code.digest.digest(), 0);
+      return code.sum;
     } catch (IOException | UncheckedIOException | URISyntaxException unreadable) {
       LoggerFactory.getLogger(CodeDigest.class)
           .warn(
-              "The class path can't be read, so indexes take this node for a new build.",
+              "The class path can't be read, so this node counts as a new build.",
               unreadable);
       return new SecureRandom().nextLong();
     }
@@ -106,45 +123,60 @@ final class CodeDigest {
     try (JarFile jar = new JarFile(entry.toFile(), false)) {
       addJar(jar, entry.toUri());
     } catch (ZipException sourceFile) {
-      addContent(entry);
+      addFile("", entry);
     }
   }
 
   /**
    * A folder that also holds the node's data has more than code in it, so only its classes count.
    */
-  private void addFolder(Path folder) throws IOException {
-    String suffix = data.startsWith(folder) ? ".class" : "";
-    try (Stream<Path> all = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file :
-          all.filter(each -> each.toString().endsWith(suffix))
-              .filter(Files::isRegularFile)
-              .sorted()
-              .toList()) {
-        digest.update((folder.relativize(file) + "\0").getBytes(UTF_8));
-        addContent(file);
-      }
+  private void addFolder(Path given) throws IOException {
+    String suffix = scope == Scope.NAMES || data.startsWith(given) ? ".class" : "";
+    Path folder = given.toRealPath();
+    Files.walkFileTree(
+        folder,
+        scope == Scope.NAMES ? Set.of() : Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+            if (file.toString().endsWith(suffix) && Files.isRegularFile(file)) {
+              addFile(folder.relativize(file).toString(), file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException goneOrBarred) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+  }
+
+  private void addFile(String name, Path file) throws IOException {
+    try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(file), new CRC32())) {
+      long size = in.transferTo(OutputStream.nullOutputStream());
+      count(name, size, in.getChecksum().getValue());
     }
   }
 
-  private void addContent(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+  /**
+   * The order of {@code lib/*} differs between machines. So order counts only where it decides
+   * which of two classes is loaded.
+   */
+  private void count(String name, long size, long checksum) {
+    boolean isClass = name.endsWith(".class") && !name.endsWith("module-info.class");
+    if (isClass ? classes.add(name) : scope == Scope.INDEXES || !name.startsWith("META-INF/")) {
+      byte[] file = new Output(128).string(name).i64(size).i64(checksum).toBytes();
+      sum += Bytes.hash(file, 0, file.length);
     }
   }
 
   /** A jar lists its files' checksums, so they need not be read. */
   private void addJar(JarFile jar, URI location) throws IOException, URISyntaxException {
     jar.stream()
-        .sorted(Comparator.comparing(JarEntry::getName))
-        .forEach(
-            file ->
-                digest.update(
-                    new Output(128)
-                        .string(file.getName())
-                        .i64(file.getSize())
-                        .i64(file.getCrc())
-                        .toBytes()));
+        .filter(file -> !file.isDirectory())
+        .forEach(file -> count(file.getName(), file.getSize(), file.getCrc()));
     Manifest manifest = jar.getManifest();
     String more =
         manifest == null ? null : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);

@@ -1,5 +1,6 @@
 package dev.skald.node;
 
+import dev.skald.api.App;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,8 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 class CodeDigestTest {
   @TempDir Path dir;
 
-  private long digestOf(Path entry) {
-    return CodeDigest.of(List.of(entry), List.of(), dir.resolve("data"));
+  private long digestOf(Path... entries) {
+    return CodeDigest.of(List.of(entries), List.of(), dir.resolve("data"), CodeDigest.Scope.INDEXES);
+  }
+
+  private long namesOf(Path... entries) {
+    return CodeDigest.of(List.of(entries), List.of(), dir.resolve("data"), CodeDigest.Scope.NAMES);
   }
 
   private Path jar(String name, String file, String content) throws IOException {
@@ -52,5 +57,35 @@ class CodeDigestTest {
 
     assertThat(digestOf(classes)).isNotEqualTo(ofClasses);
     assertThat(digestOf(dir)).isEqualTo(ofAll);
+  }
+
+  @Test
+  void orderCountsOnlyWhereItDecidesWhichClassIsLoaded() throws IOException {
+    Path shop = jar("shop.jar", "A.class", "1");
+    Path patch = jar("patch.jar", "A.class", "2");
+    Path one = jar("one.jar", "module-info.class", "1");
+    Path two = jar("two.jar", "module-info.class", "2");
+
+    assertThat(digestOf(shop, one, two)).isEqualTo(digestOf(two, one, shop));
+    assertThat(namesOf(shop, one, two)).isEqualTo(namesOf(two, one, shop));
+    assertThat(namesOf(shop, patch)).isNotEqualTo(namesOf(patch, shop));
+  }
+
+  @Test
+  void namesDependOnCodeButNotOnHowItIsPackedOrWhatLiesBesideIt() throws IOException {
+    long packed = namesOf(jar("shop.jar", "A.class", "1"));
+    Path folder = Files.createDirectory(dir.resolve("elsewhere"));
+    Files.writeString(folder.resolve("A.class"), "1");
+    Files.writeString(folder.resolve("node.toml"), "node = 'n2'");
+
+    assertThat(namesOf(folder, jar("stamp.jar", "META-INF/built", "today"))).isEqualTo(packed);
+    assertThat(namesOf(folder, jar("names.jar", "prefix.txt", "bill"))).isNotEqualTo(packed);
+    Files.writeString(folder.resolve("A.class"), "2");
+    assertThat(namesOf(folder)).isNotEqualTo(packed);
+  }
+
+  @Test
+  void aProcessWithItsOwnCommandLineIsKnownByItsClassPath() {
+    assertThat(CodeDigest.of(App.named("shop"), dir).forNames()).isNotZero();
   }
 }

@@ -48,7 +48,9 @@ public final class LastBuild {
   }
 
   private static byte[] encode(Catalog build, boolean goneThrough) {
-    Output out = new Output(NAME_BYTES + 1).i64(build.code()).i64(build.digest());
+    // A restore can't foresee the class path, so that goes with the manifest.
+    long rest = build.digest() ^ build.classPath().forNames();
+    Output out = new Output(NAME_BYTES + 1).i64(build.code()).i64(rest);
     return out.bool(goneThrough).toBytes();
   }
 }

@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.model.deploy.Parts;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
@@ -109,9 +110,12 @@ public final class Needs {
         break;
       }
     }
-    List<JsonObject> items = new ArrayList<>();
-    counts.forEach((part, n) -> items.add(new JsonObject().text("part", part).number("count", n)));
-    return Response.ok(Cursors.page("needs", items, next));
+    // An earlier release's command refuses a build whose manifest lacks any name among the needs.
+    List<JsonObject> parts = new ArrayList<>();
+    List<JsonObject> conditions = new ArrayList<>();
+    counts.forEach((part, n) -> (Parts.isCondition(part) ? conditions : parts).add(new JsonObject().text("part", part).number("count", n)));
+    JsonObject page = JsonObject.of(Cursors.page("needs", parts, next));
+    return Response.ok(page.array("conditions", conditions).toBytes());
   }
 
   private static Key keyIn(String cursor) throws Failure {

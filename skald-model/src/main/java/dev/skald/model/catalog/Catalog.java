@@ -57,17 +57,18 @@ public final class Catalog {
   private final long digest;
   private final long indexStamp;
   private final long code;
+  private final ClassPath classPath;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
   public Catalog(App app) {
-    this(app, 0, 0);
+    this(app, 0, new ClassPath(0, 0));
   }
 
   /**
-   * The same, for a node whose application's files have that {@link #code}. {@code classPath}
-   * stands for all the code in its process, however that was installed.
+   * The same, for a node whose application's files have that {@link #code}.
    */
-  public Catalog(App app, long code, long classPath) {
+  public Catalog(App app, long code, ClassPath classPath) {
+    this.classPath = classPath;
     this.code = code;
     codecs = new Codecs(app);
     answerTypes = new AnswerTypes(codecs::versionOf);
@@ -104,7 +105,7 @@ public final class Catalog {
     objects.values().forEach(this::hashAnswers);
     manifest = describe();
     digest = manifest.digest();
-    indexStamp = stampOf(classPath);
+    indexStamp = stampOf(classPath.forIndexes());
   }
 
   /** Configuration may shape the application, and the initial states that fill in added fields. */
@@ -260,6 +261,10 @@ public final class Catalog {
   /** A hash of the application's files, which shows changes that no manifest does, or else 0. */
   public long code() {
     return code;
+  }
+
+  public ClassPath classPath() {
+    return classPath;
   }
 
   /** That of the {@link #manifest}. */

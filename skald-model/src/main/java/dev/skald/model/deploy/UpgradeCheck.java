@@ -1,5 +1,6 @@
 package dev.skald.model.deploy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,7 +23,7 @@ public final class UpgradeCheck {
 
     void withdraw();
 
-    /** One page of {@code {"needs": [{"part", "count"}], "next"}}. */
+    /** One page of {@code {"needs": [{"part", "count"}], "conditions": [the same], "next"}}. */
     JsonNode needs(String cursor);
 
     long millis();
@@ -132,11 +133,13 @@ public final class UpgradeCheck {
     String cursor = "";
     do {
       JsonNode page = cluster.needs(cursor);
-      for (JsonNode need : page.path("needs")) {
+      for (String list : List.of("needs", "conditions")) {
+      for (JsonNode need : page.path(list)) {
         String part = need.path("part").asString();
         if (counts.test(part)) {
           stranded.merge(part, need.path("count").asLong(), Long::sum);
         }
+      }
       }
       cursor = page.hasNonNull("next") ? page.get("next").asString() : "";
     } while (!cursor.isEmpty());

@@ -116,7 +116,7 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
   }
 
   /** Empty if the {@code skald} command did not make this process's command line. */
-  static List<Path> ofThisProcess() {
+  public static List<Path> ofThisProcess() {
     String classpath = System.getProperty("java.class.path");
     Integer count = Integer.getInteger(ENTRIES_PROPERTY);
     return count == null ? installedIn(classpath) : entriesOf(classpath).limit(count).toList();

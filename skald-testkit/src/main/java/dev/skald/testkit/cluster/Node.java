@@ -1,5 +1,6 @@
 package dev.skald.testkit.cluster;
 
+import dev.skald.model.catalog.ClassPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -159,7 +160,7 @@ public final class Node {
     }
     host =
         new Host(
-            new Catalog(app, 0, cluster.numberOf(app)),
+            new Catalog(app, 0, new ClassPath(cluster.numberOf(app), 0)),
             cluster.newClusterMap(),
             index,
             cluster.knownNodes(),
