@@ -407,16 +407,19 @@ class UpgradeCheckTest {
     }
   }
 
-  @Test
-  void aStepGainsNoResultWhileADecidedSagaLacksIt() {
-    Saga<String, Void> ship =
-        Saga.of(
+  private static Saga<String, Void> ship() {
+    return         Saga.of(
             "ship",
             String.class,
             plan -> {
               plan.step("reserve", (in, done) -> new Old.Reserve().to("a"));
               return plan.pointOfNoReturn().finish("pass", (in, done) -> new Gate.Pass().to("a"));
             });
+  }
+
+  @Test
+  void aStepGainsNoResultWhileADecidedSagaLacksIt() {
+    Saga<String, Void> ship = ship();
     App rest = App.named("shop").object("gate", new Gate()).saga(ship);
     Sim sim = Sim.of(rest.object("desk", new Old()));
     sim.start(ship, "s", "");
@@ -449,6 +452,19 @@ class UpgradeCheckTest {
     sim.forceDeploy(OLD.object("book", new Second())).finish();
 
     assertThatCode(() -> sim.upgrade(OLD.object("book", new Third()))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void theNeedsThatEarlierReleasesReadNameOnlyParts() {
+    App app = OLD.object("gate", new Gate()).saga(ship());
+    Cluster cluster = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, EnumSet.noneOf(Fault.class), 1000));
+    caller.expectSuccess(Request.start("ship", "s", Json.write(""), 0));
+    cluster.time().runFor(5000);
+
+    assertThat(caller.expectSuccess(Request.ListNeeds.from("")).path("needs").findValuesAsString("part"))
+        .isNotEmpty()
+        .isSubsetOf(new Catalog(app).manifest().parts());
   }
 
   @Test
