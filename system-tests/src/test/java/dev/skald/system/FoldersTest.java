@@ -46,6 +46,19 @@ class FoldersTest {
   }
 
   @Test
+  void upStartsANodeWhoseHttpsWasSwitchedOnByHand() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("tls"), "--nodes=1")) {
+      Cli.succeed("down", "--dir", cluster.dir());
+      Path config = cluster.dir().resolve("n1/node.toml");
+      String text = Files.readString(config).replace("http = \"http:", "http = \"https:");
+      Files.writeString(config, text.replace("[http]", "[http]\ntls = true"));
+
+      assertThat(Cli.succeed("up", "--dir", cluster.dir()).out()).contains("https://");
+      Cli.succeed("status", "--dir", cluster.dir());
+    }
+  }
+
+  @Test
   void downStopsTheNodesOfAFolderThatHasBeenRenamedButNotThoseOfItsOriginal() throws Exception {
     Path copy = temp.resolve("copy");
     Path renamed = temp.resolve("renamed");

@@ -1,5 +1,6 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.config.Endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
@@ -60,6 +61,16 @@ public record ClusterFile(
     @Override
     public Path log(Path dir) {
       return dir.resolve(name).resolve("node.log");
+    }
+
+    /** With the scheme that its configuration has it serve, if its address is that port on loopback. Any other may be a proxy's. */
+    Node asConfigured() {
+      return loadConfig()
+          .map(NodeConfig::http)
+          .filter(served -> served.listen().port() == http.getPort() && new Endpoint(http.getHost(), http.getPort()).loopback())
+          .map(served -> (served.tls() == null ? "http:" : "https:") + http.getRawSchemeSpecificPart())
+          .map(address -> new Node(name, URI.create(address), config, dataDir, command))
+          .orElse(this);
     }
 
     /** Empty if the file is lost or wrong, which must not stop commands that mend the cluster. */

@@ -1,5 +1,10 @@
 package dev.skald.cli.local;
 
+import dev.skald.node.config.ConfigException;
+import dev.skald.client.ClientOptions;
+import java.security.cert.CertificateException;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import dev.skald.cli.local.ClusterFile.Program;
 import dev.skald.core.directory.Overview;
 import dev.skald.model.json.Json;
@@ -27,10 +32,16 @@ public final class Probe {
 
   private Probe() {}
 
+  /** Fails if its certificate is refused, which no wait would mend. */
   static boolean healthy(Program program) {
     try {
-      return status(program.http().resolve("/health"), null) == 200;
+      return status(program, "/health", null) == 200;
     } catch (IOException e) {
+      if (e.getCause() instanceof CertificateException refused) {
+        throw new ConfigException(
+            "%s runs, but its certificate is not valid for %s, its address in cluster.json: %s"
+                .formatted(program.name(), program.http(), refused.getMessage()), e);
+      }
       return false;
     }
   }
@@ -52,8 +63,8 @@ public final class Probe {
     try {
       status =
           program instanceof ClusterFile.Node
-              ? status(program.http().resolve("/v1/routes"), token)
-              : status(program.http().resolve("/admin/settings"), null);
+              ? status(program, "/v1/routes", token)
+              : status(program, "/admin/settings", null);
     } catch (ConnectException e) {
       return false;
     } catch (IOException e) {
@@ -78,7 +89,7 @@ public final class Probe {
         Optional<Path> data = node.loadConfig().map(NodeConfig::data).filter(Files::exists);
         if (data.isPresent()
             && isOnLoopback(node)
-            && takesToken(node, cluster.adminToken())
+            && passes(node, "/v1/routes", cluster.adminToken())
             && !NodeStorage.isInUse(data.get())) {
           throw copyRuns(node);
         }
@@ -89,14 +100,14 @@ public final class Probe {
   /** The names of the nodes that the directory has removed, or none if it can't be asked now. */
   static List<String> removedNodes(ClusterFile cluster) {
     return cluster.nodes().stream()
-        .filter(node -> isOnLoopback(node) && healthy(node))
+        .filter(node -> isOnLoopback(node) && passes(node, "/health", null))
         .findFirst()
         .map(node -> removedNodes(node, cluster.adminToken()))
         .orElse(List.of());
   }
 
   private static List<String> removedNodes(ClusterFile.Node asked, String token) {
-    try (InputStream body = open(asked.http().resolve("/v1/admin/nodes"), token).getInputStream()) {
+    try (InputStream body = open(asked, "/v1/admin/nodes", token).getInputStream()) {
       return Json.mapper().readValue(body, Overview.class).nodes().stream()
           .filter(node -> node.state().equals("removed"))
           .map(Overview.Node::name)
@@ -110,9 +121,9 @@ public final class Probe {
     return new Endpoint(node.http().getHost(), node.http().getPort()).loopback();
   }
 
-  private static boolean takesToken(ClusterFile.Node node, String token) {
+  private static boolean passes(ClusterFile.Node node, String path, @Nullable String token) {
     try {
-      return status(node.http().resolve("/v1/routes"), token) == 200;
+      return status(node, path, token) == 200;
     } catch (IOException e) {
       return false;
     }
@@ -134,8 +145,8 @@ public final class Probe {
             .formatted(node.name(), node.http().getPort()));
   }
 
-  private static int status(URI uri, @Nullable String token) throws IOException {
-    HttpURLConnection connection = open(uri, token);
+  private static int status(Program program, String path, @Nullable String token) throws IOException {
+    HttpURLConnection connection = open(program, path, token);
     try {
       return connection.getResponseCode();
     } finally {
@@ -143,8 +154,11 @@ public final class Probe {
     }
   }
 
-  private static HttpURLConnection open(URI uri, @Nullable String token) throws IOException {
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+  private static HttpURLConnection open(Program program, String path, @Nullable String token) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) program.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure && program instanceof ClusterFile.Node node) {
+      trustFor(node).ifPresent(trust -> secure.setSSLSocketFactory(trust.getSocketFactory()));
+    }
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setInstanceFollowRedirects(false);
@@ -152,5 +166,17 @@ public final class Probe {
       connection.setRequestProperty("Authorization", "Bearer " + token);
     }
     return connection;
+  }
+
+  /** Besides what the JVM trusts: the cluster's authority, or else the node's own certificate. */
+  private static Optional<SSLContext> trustFor(ClusterFile.Node node) {
+    try {
+      NodeConfig config = NodeConfig.load(Path.of(node.config()));
+      NodeConfig.Identity own = config.http().tls();
+      Path pem = own == null || own.equals(config.peer().identity()) ? config.peer().authority() : own.certificate();
+      return ClientOptions.overPlainHttp(List.of(node.http()), "unused").withExtraAuthority(pem).tls();
+    } catch (IllegalArgumentException unreadable) {
+      return Optional.empty(); // The node exits, and says why.
+    }
   }
 }

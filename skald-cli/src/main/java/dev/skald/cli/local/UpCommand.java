@@ -37,10 +37,8 @@ public final class UpCommand extends FolderCommand {
     } else {
       options.create(dir, example, new AotCache(this::say));
     }
+    followChanges();
     try (LocalCluster local = LocalCluster.lock(dir)) {
-      if (ClusterFile.hasMoved(dir)) {
-        local.file().write();
-      }
       List<ClusterFile.Program> programs = new ArrayList<>(local.file().programs());
       for (ClusterFile.Node lost : local.file().lost()) {
         programs.remove(lost);
@@ -56,6 +54,22 @@ public final class UpCommand extends FolderCommand {
         say("This one node keeps one copy of its data: use it for development only.");
       }
       say("Ready. The tokens are in " + ClusterFile.in(dir) + ".");
+    }
+  }
+
+  /** The folder may have moved, and a stopped node's HTTPS may have been switched on or off. */
+  private void followChanges() throws IOException {
+    try (LocalCluster local = LocalCluster.lock(dir)) {
+      ClusterFile file = local.file();
+      for (ClusterFile.Node node : local.file().nodes()) {
+        ClusterFile.Node configured = node.asConfigured();
+        if (!file.separateHosts() && !configured.equals(node) && !Probe.listens(node)) {
+          file = file.withNode(configured);
+        }
+      }
+      if (ClusterFile.hasMoved(dir) || !file.equals(local.file())) {
+        file.write();
+      }
     }
   }
 }

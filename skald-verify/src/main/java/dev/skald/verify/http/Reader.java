@@ -1,5 +1,6 @@
 package dev.skald.verify.http;
 
+import java.util.function.Consumer;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ public final class Reader implements AutoCloseable {
     return send(node, Call.get("/health/steady").timeout(1000)).status() == 200;
   }
 
-  /** One attempt at each path, many at a time, spread over the nodes at random. */
+  /** Reads many paths at a time, each through a node at random, or the next if that is silent. */
   public List<Answer> get(List<String> paths) {
     Answer[] answers = new Answer[paths.size()];
     AtomicInteger next = new AtomicInteger();
@@ -65,14 +66,23 @@ public final class Reader implements AutoCloseable {
       done.complete(true);
       return;
     }
-    line.pools
-        .get(ThreadLocalRandom.current().nextInt(line.pools.size()))
-        .send(
+    int nodes = line.pools.size();
+    sendToAny(line.pools, ThreadLocalRandom.current().nextInt(nodes), nodes,
             Call.get(paths.get(index)),
             answer -> {
               answers[index] = answer;
               getNext(line, paths, next, answers, done);
             });
+  }
+
+  private static void sendToAny(List<Pool> pools, int node, int left, Call call, Consumer<Answer> then) {
+    pools.get(node % pools.size()).send(call, answer -> {
+      if (left > 1 && (answer.equals(Answer.NOT_SENT) || answer.equals(Answer.LOST))) {
+        sendToAny(pools, node + 1, left - 1, call, then);
+      } else {
+        then.accept(answer);
+      }
+    });
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.skald.verify.http;
 
+import java.util.Collections;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,6 +26,24 @@ class ReaderTest {
         assertThat(reader.send(0, Call.get("/").timeout(3000))).isSameAs(Answer.LOST);
       }
       assertThat(reader.send(0, Call.get("/"))).isSameAs(Answer.NOT_SENT);
+    }
+  }
+
+  @Test
+  void aDeadNodeCostsNoRead() throws IOException {
+    HttpServer live = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    live.createContext("/", exchange -> {
+      exchange.sendResponseHeaders(200, -1);
+      exchange.close();
+    });
+    live.start();
+    ServerSocket dead = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    dead.close();
+    List<URI> nodes = List.of(at(dead).nodes().getFirst(), URI.create("http://127.0.0.1:" + live.getAddress().getPort()));
+    try (Reader reader = new Reader(new Target(nodes, "token"), 1)) {
+      assertThat(reader.get(Collections.nCopies(30, "/"))).extracting(Answer::status).containsOnly(200);
+    } finally {
+      live.stop(0);
     }
   }
 }
