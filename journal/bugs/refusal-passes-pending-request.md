@@ -4,8 +4,8 @@
 
 **Cause.** Whether an attempt had left anything in doubt was judged by statuses alone, and a 200 seemed to tell the outcome.
 
-**Fix.** A request is in doubt if its status is under 400, and its reader neither returns nor refuses.
+**Fix.** A request is in doubt if its reader neither returns nor refuses, unless it got 429. We first doubted only statuses under 400, and the tester tried a 409, "in progress".
 
-**Rejected.** Doubting every answer at which a reader throws. A decline beside a 429 would stall, though neither has any effect.
+**Rejected.** Doubting a 429 too. A decline beside one would stall, though neither has any effect.
 
 **Test.** `CallOutcomesTest.norWhileAnotherIsStillBeingProcessed`.

@@ -562,7 +562,7 @@ class CallOutcomesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"202,running", "429,compensated"})
+  @CsvSource({"202,running", "409,running", "429,compensated"})
   void norWhileAnotherIsStillBeingProcessed(int answer, String status) {
     answers("/room", answer);
     answers("/flight", 402);
@@ -622,6 +622,22 @@ class CallOutcomesTest {
                     due ->
                         due ? attempt.blocking(() -> spent.add("voucher")) : completedStage(true))
                 .thenCompose(unused -> charge.apply(attempt));
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,running", "false,completed"})
+  void aResultMaySkipBlockingWorkUnlessThatWasAFallback(boolean fallback, String status) {
+    answers("/charge", fallback ? 400 : 503, 200);
+    bank.run =
+        attempt ->
+            fallback
+                ? post(attempt, "/charge").exceptionallyCompose(refused -> failingWork(attempt))
+                : (attempt.number() == 1
+                        ? attempt.blocking(() -> "token")
+                        : completedStage("token"))
+                    .thenCompose(token -> post(attempt, "/charge"));
 
     assertThat(sell(true)).isEqualTo(status);
   }

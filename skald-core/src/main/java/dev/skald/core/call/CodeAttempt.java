@@ -6,6 +6,7 @@ import dev.skald.api.Action;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
+import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.Requests;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
@@ -42,8 +43,8 @@ final class CodeAttempt extends InFlightCall {
   /** The requests that were saved by the mark. Any other must wait for a commit of its own. */
   private final List<SavedRequest> savedAtMark = requests.saved();
 
-  /** Has what the committed call says of the action's blocking work. */
-  private volatile Trail blockingSaved;
+  /** What the committed call says of the action's blocking work. */
+  private volatile BlockingWork blockingSaved;
 
   /** For each request that waits for such a commit, oldest first, what would save it again. */
   private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
@@ -71,7 +72,7 @@ final class CodeAttempt extends InFlightCall {
     env = home.context().env;
     inNextTurn = home.inNextTurn();
     attempt = new AttemptHandle(this, requests, code.call());
-    blockingSaved = trail();
+    blockingSaved = trail().work();
   }
 
   @Override
@@ -164,8 +165,7 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private boolean isBlockingSaved() {
-    Trail saved = blockingSaved;
-    return saved.blocked() && saved.effects() >= requests.effects();
+    return blockingSaved.covers(requests.work());
   }
 
   private <T> void saveAndBlock(Callable<T> work, CompletableFuture<CompletionStage<T>> begun) {
@@ -176,12 +176,12 @@ final class CodeAttempt extends InFlightCall {
       begun.complete(beginBlocking(work));
       return;
     }
-    Trail blocking = trail().blocking(requests.effects());
+    Trail blocking = trail().blocking(requests.work());
     save(
         blocking,
         () -> saveAndBlock(work, begun),
         () -> {
-          blockingSaved = blocking;
+          blockingSaved = blocking.work();
           begun.complete(ended() ? CompletableFuture.failedStage(heldUp()) : beginBlocking(work));
         });
   }

@@ -3,6 +3,7 @@ package dev.skald.core.legacy;
 import dev.skald.core.call.AskedWait;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.History;
+import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Scope;
 import dev.skald.core.call.outgoing.Trail;
@@ -109,6 +110,10 @@ final class OldCalls implements Migration.Step {
 
   /** A call that is in doubt with no saved request may be so by its blocking work. */
   private static Trail trailOf(List<SavedRequest> requests, long firstAt) {
-    return new Trail(null, requests, List.of(), firstAt != 0 && requests.isEmpty(), 0);
+    return new Trail(
+        null,
+        requests,
+        List.of(),
+        firstAt != 0 && requests.isEmpty() ? BlockingWork.UNCOUNTED : BlockingWork.NONE);
   }
 }

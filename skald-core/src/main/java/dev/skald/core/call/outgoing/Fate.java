@@ -18,7 +18,7 @@ public final class Fate {
   private boolean harmless;
   private @Nullable Throwable failure;
 
-  /** Whether the service took it, but its reader could not tell the outcome, as of a 202. */
+  /** Whether it was answered, but its reader could not tell the outcome, as of a 202. */
   private boolean pending;
 
   /** Whether a reader has made a result of its answer, as of a 400 for "already refunded". */
@@ -59,7 +59,7 @@ public final class Fate {
       applied = true;
       return;
     }
-    pending |= answer != null && status < 400 && thrown != null && !(thrown instanceof Refusal);
+    pending |= answer != null && status != 429 && thrown != null && !(thrown instanceof Refusal);
     refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
     inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);

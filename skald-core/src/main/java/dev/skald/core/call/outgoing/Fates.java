@@ -23,6 +23,8 @@ final class Fates {
   /** How many of those pieces were not harmless. */
   private long earlierEffects;
 
+  private long effectsBeforeFailure = Long.MAX_VALUE;
+
   /** A request that was open when the action went on from elsewhere. */
   private @Nullable Fate passed;
 
@@ -31,6 +33,9 @@ final class Fates {
   }
 
   Fate ofNewWork(boolean inDoubt) {
+    if (first(fate -> fate.failure() != null && !fate.isHarmless()) != null) {
+      effectsBeforeFailure = Math.min(effectsBeforeFailure, effects());
+    }
     earlierWorkStands |= first(work, Fate::stands) != null;
     earlierEffects += work.stream().filter(fate -> fate.settled() && !fate.isHarmless()).count();
     work.removeIf(Fate::settled);
@@ -41,6 +46,11 @@ final class Fates {
   /** How many pieces of blocking work have been asked for, and not declared harmless. */
   long effects() {
     return earlierEffects + work.stream().filter(fate -> !fate.isHarmless()).count();
+  }
+
+  /** Whether one of those was asked for after something else had failed. */
+  boolean fellBack() {
+    return effects() > effectsBeforeFailure;
   }
 
   Collection<Fate> ofRequests() {

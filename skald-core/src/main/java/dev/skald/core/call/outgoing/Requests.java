@@ -34,12 +34,6 @@ public final class Requests {
   private static final int MOST_REQUESTS = 1000;
   private static final int MOST_HEAD_CHARS = 4096;
 
-  /** The first format that has {@link Trail#effects}. */
-  private static final int EFFECTS_FORMAT = 5;
-
-  /** Each piece of blocking work that is counted waits for a commit. */
-  private static final int MOST_EFFECTS = 8;
-
   private static final String SAVE_THE_DECISION =
       "Ask for the same requests in every attempt and build, in one order and under fixed keys."
           + " Otherwise look up in one action and pass on what it found with attempt.then(next), or"
@@ -56,10 +50,8 @@ public final class Requests {
   private final int format;
   private List<SavedRequest> saved;
 
-  /** Whether an attempt that the backup knows of had begun blocking work, as any retry repeats. */
-  private final boolean blockedBefore;
-
-  private final int effectsBefore;
+  /** That of the earlier attempts, or after a restore, of those that the backup knows of. */
+  private final BlockingWork workBefore;
 
   /** Whether this attempt has asked for something whose answer a lost cluster need not have had. */
   private volatile boolean lookedUp;
@@ -90,8 +82,7 @@ public final class Requests {
     this.actionKey = actionKey;
     this.keys = keys;
     saved = trail.requests();
-    blockedBefore = trail.blocked();
-    effectsBefore = trail.effects();
+    workBefore = trail.work();
     skipsBlockingWork = trail.blocked();
     this.earlierInDoubt = earlierInDoubt;
   }
@@ -152,7 +143,7 @@ public final class Requests {
    * Notes blocking work, which Skald can't save, but which must also be settled for a hand-over.
    */
   public synchronized Fate beginWork() {
-    if (restored && !blockedBefore) {
+    if (restored && !workBefore.begun()) {
       throw mistake("Its blocking code chooses its own keys, so " + Restores.KEY_UNKNOWN);
     }
     requireNoFallback();
@@ -162,13 +153,13 @@ public final class Requests {
     return fate;
   }
 
-  /** The {@link Trail#effects} that must be durable before the blocking work so far begins. */
-  public synchronized int effects() {
-    return format < EFFECTS_FORMAT ? 0 : (int) Math.min(fates.effects(), MOST_EFFECTS);
+  /** What must be durable before the blocking work so far begins. */
+  public synchronized BlockingWork work() {
+    return BlockingWork.of(fates.effects(), fates.fellBack(), format);
   }
 
   private int skippedEffects() {
-    return (int) Math.max(0, effectsBefore - fates.effects());
+    return (int) Math.max(0, workBefore.effects() - fates.effects());
   }
 
   /** The saved request that {@code fresh} repeats, or itself. */
@@ -286,6 +277,11 @@ public final class Requests {
           retryAfter(
               against,
               "The action returned a result, but a request or blocking work of it has not succeeded. Wait for each, and pass attempt.http a reader to accept an answer such as 404");
+    } else if (workBefore.fellBack() && !fates.fellBack() && fates.anyStands(null)) {
+      objection =
+          new Failure(
+              ResultCode.FAILED,
+              "The action's result is not accepted, since an earlier attempt fell back on blocking work that may stand too. Fall back with attempt.then(next)");
     } else if (!lookedUp) {
       checkAllAsked();
     }

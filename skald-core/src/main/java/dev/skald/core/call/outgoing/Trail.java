@@ -13,16 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param successor the action that now runs, or null for the call's first
  * @param requests what that action may have sent, in the order in which it first asked
  * @param runners the nodes that have run an attempt's code, and were not seen to finish
- * @param blocked whether that action may have begun blocking work, which can't be saved
- * @param effects the most pieces of that work that one attempt began and did not declare harmless
+ * @param work what is known of that action's blocking work
  */
 public record Trail(
     @Nullable Successor successor,
     List<SavedRequest> requests,
     List<Integer> runners,
-    boolean blocked,
-    int effects) {
-  public static final Trail NONE = new Trail(null, List.of(), List.of(), false, 0);
+    BlockingWork work) {
+  public static final Trail NONE = new Trail(null, List.of(), List.of(), BlockingWork.NONE);
 
   private static final int MOST_SHOWN_CHARS = 2000;
 
@@ -39,10 +37,11 @@ public record Trail(
           default -> Successor.read(in, Successor.Earlier.MAY_STAND);
         };
     byte[] body = successor == null ? actionBody : successor.body();
-    List<SavedRequest> requests = in.list(item -> SavedRequest.read(item, body, callKey));
-    List<Integer> runners = in.list(Input::varint);
-    int work = in.u8();
-    return new Trail(successor, requests, runners, work > 0, Math.max(0, work - 1));
+    return new Trail(
+        successor,
+        in.list(item -> SavedRequest.read(item, body, callKey)),
+        in.list(Input::varint),
+        BlockingWork.read(in));
   }
 
   public void writeTo(Output out, byte[] actionBody, String callKey) {
@@ -60,7 +59,7 @@ public record Trail(
     for (int node : runners) {
       out.varint(node);
     }
-    out.u8(blocked ? 1 + effects : 0);
+    work.writeTo(out);
   }
 
   public int weight() {
@@ -69,6 +68,11 @@ public record Trail(
       weight += requests.get(i).weight();
     }
     return weight;
+  }
+
+  /** Whether the action may have begun blocking work. */
+  public boolean blocked() {
+    return work.begun();
   }
 
   /** How often the call has been handed over. */
@@ -110,20 +114,20 @@ public record Trail(
   }
 
   public Trail sending(List<SavedRequest> saved) {
-    return new Trail(successor, saved, runners, blocked, effects);
+    return new Trail(successor, saved, runners, work);
   }
 
-  public Trail blocking(int begun) {
-    return new Trail(successor, requests, runners, true, Math.max(effects, begun));
+  public Trail blocking(BlockingWork more) {
+    return new Trail(successor, requests, runners, work.and(more));
   }
 
   /** None of its action's requests was applied. What earlier actions decided still stands. */
   public Trail unapplied() {
-    return successor == null ? NONE : new Trail(successor, List.of(), List.of(), false, 0);
+    return successor == null ? NONE : new Trail(successor, List.of(), List.of(), BlockingWork.NONE);
   }
 
   public Trail handedTo(Successor next) {
-    return new Trail(next, List.of(), runners, false, 0);
+    return new Trail(next, List.of(), runners, BlockingWork.NONE);
   }
 
   /**
@@ -135,13 +139,13 @@ public record Trail(
     }
     List<Integer> more = new ArrayList<>(runners);
     more.add(node);
-    return new Trail(successor, requests, more, blocked, effects);
+    return new Trail(successor, requests, more, work);
   }
 
   /** The latest attempt of that node has ended, with nothing left running. */
   public Trail finishedBy(int node) {
     List<Integer> fewer = new ArrayList<>(runners);
     fewer.remove(Integer.valueOf(node));
-    return new Trail(successor, requests, fewer, blocked, effects);
+    return new Trail(successor, requests, fewer, work);
   }
 }
