@@ -6,6 +6,8 @@
 
 **Fix.** Only the root undoes a tree for time. The copy remains as a forecast, by which late calls are passed over, and is put off when it is reached. Sending each change down the tree would need a new message, and would race with the child's timer. The cost: while the root's shard is down, a running child holds what it took, as a prepared one always did.
 
-**What remains.** After a restore, a parent in doubt waits for its children without limit, so those still time out by their copy. That now includes the waits beside them, but not a later rest.
+**After a restore,** a parent in doubt waited for all its children without limit, in case one had a listed call, so those timed out by their copy. It now waits only for a child that has reported being held up, as one with a listed call does. `RestoredChildTimeTest` shows it.
+
+**What remains.** A child in doubt that was once held up still times out by its copy. That includes the waits beside it, but not a later rest.
 
 **Test.** `PlanTimeTest.aChildRunsOnWhileItsRootsDeadlineStandsStill`.

@@ -19,7 +19,6 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Snapshot;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -89,12 +88,7 @@ class RestoredChildTimeTest {
   @Test
   void itRunsOnWhileAStepBesideItRests() throws IOException {
     assertThat(travel(false).path("status").asString()).isEqualTo("completed");
-
-    JsonNode trip = travel(true);
-    OpenBug.expect(
-        "after a restore, a child times out while its root's deadline stands still",
-        () -> assertThat(trip.path("status").asString()).isEqualTo("completed"),
-        () -> assertThat(trip.path("reason").asString()).contains("not decided"));
+    assertThat(travel(true).path("status").asString()).isEqualTo("completed");
   }
 
   private static JsonNode travel(boolean restored) throws IOException {

@@ -128,9 +128,12 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
   }
 
   /** A child that may take long makes way for its siblings, which it could be waiting for. */
-  void reportIfHeldUp(SagaRow saga) {
+  void reportIfHeldUp(SagaRow saga, boolean awaitsOperator) {
     ParentLink parent = saga.parent;
-    if (parent != null && !parent.saidHeldUp() && !saga.ended() && isHeldUp(saga)) {
+    if (parent != null
+        && !parent.saidHeldUp()
+        && !saga.ended()
+        && (awaitsOperator || isHeldUp(saga))) {
       saga.parent = parent.heldUp(true);
       report(saga, ChildReport.News.HELD_UP, Bytes.EMPTY);
     }
@@ -138,6 +141,12 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
 
   /** None such is plain, so a resident saga's link never changes. */
   private boolean isHeldUp(SagaRow saga) {
+    return hasHeldUpChild(saga)
+        || saga.branches.stream().anyMatch(Branch::pausesDeadline)
+        || !saga.stalled(true).isEmpty();
+  }
+
+  boolean hasHeldUpChild(SagaRow saga) {
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
         ChildRows children = childrenOf(saga, i);
@@ -146,7 +155,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
         }
       }
     }
-    return saga.branches.stream().anyMatch(Branch::pausesDeadline) || !saga.stalled(true).isEmpty();
+    return false;
   }
 
   void reportRefusal(SagaRow saga) {

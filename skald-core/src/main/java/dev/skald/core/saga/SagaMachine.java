@@ -354,7 +354,10 @@ final class SagaMachine {
   /** Ends the rests and waits that are due, which begins the deadline anew, before judging that. */
   private void expire(SagaRow saga) {
     tries.endDueRests(saga);
-    boolean listed = saga.waitsForListedCall() || !inDoubt.whyWaiting(saga).isEmpty();
+    boolean listed =
+        saga.waitsForListedCall()
+            || (context.restores.doubts(saga.epoch) && family.hasHeldUpChild(saga))
+            || !inDoubt.whyWaiting(saga).isEmpty();
     long earliest =
         context.restores.earliestDeadline(saga.epoch, saga.startedAt, listed, context.now());
     if (earliest != 0) {
@@ -384,10 +387,11 @@ final class SagaMachine {
 
   /**
    * A child's deadline is only a forecast of its root's, which may have moved, so the root alone
-   * undoes a tree for time. But a parent that a restore has left in doubt waits for its children.
+   * undoes a tree for time. But a parent that a restore has left in doubt waits for a child that
+   * was held up, whose call may be listed.
    */
   private void reachDeadline(SagaRow saga) {
-    if (saga.parent == null || context.restores.doubts(saga.epoch)) {
+    if (saga.parent == null || (saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch))) {
       decideToUndo(
           saga,
           currentStep(saga),
@@ -499,7 +503,7 @@ final class SagaMachine {
   }
 
   void save(SagaRow saga) {
-    family.reportIfHeldUp(saga);
+    family.reportIfHeldUp(saga, saga.retryAt != 0 && !inDoubt.whyWaiting(saga).isEmpty());
     store.save(saga);
   }
 

@@ -352,14 +352,13 @@ final class SagaRow implements Row {
     return -1;
   }
 
-  /** A child may be doing so. If none is, they time out by themselves. */
   boolean waitsForListedCall() {
     return branches.stream()
         .anyMatch(
             branch ->
                 branch.state == Branch.State.PENDING
-                    && (branch.kind == Branch.Kind.CHILDREN
-                        || (branch.kind == Branch.Kind.CALL && !branch.stall.isEmpty())));
+                    && branch.kind == Branch.Kind.CALL
+                    && !branch.stall.isEmpty());
   }
 
   /** It never changes, since the release of a step's key must not overtake the step. */
