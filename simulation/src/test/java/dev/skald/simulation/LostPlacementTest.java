@@ -16,6 +16,7 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,40 @@ class LostPlacementTest {
             assertThat(state.heard()).containsEntry(sender, 3);
             assertThat(state.wrong()).isEmpty();
           }
+          stage.await(() -> !stage.stalled().contains("has not ended"));
+        });
+  }
+
+  @Test
+  void aShardThatHasLostASplitFiresNoScheduleOfItsLiveUpperHalf() {
+    Stage.play(
+        new Layout(6, 1, 6, SETTINGS),
+        stage -> {
+          stage.world.awaitHealth();
+          ShardSpec whole = shard(stage, 3);
+          List<Integer> elsewhere = shard(stage, 0).nodes();
+          String receiver = stage.keyOn(0, "relay");
+          String sender = relayIn(stage, whole.upperHalf());
+          long due = stage.time.trueMillis() + 5000;
+          stage.call("relay", sender, new Relay.EmitAt(receiver, due));
+          Runnable moveUpperHalf =
+              () -> {
+                List<Integer> place = new ArrayList<>(whole.nodes());
+                for (int i = 0; i < place.size(); i++) {
+                  place.set(i, elsewhere.get(i));
+                  move(stage, 4, List.copyOf(place));
+                }
+                // At once, or the directory would move it back.
+                whole.nodes().forEach(node -> stage.cluster.node(node).crash());
+              };
+          Node lost = loseSplits(stage, whole, 1, moveUpperHalf);
+
+          stage.cluster.assumeLost(lost, stage.others(lost));
+          stage.time.runFor(10_000);
+
+          Relay state = stage.client.state("relay", receiver, Relay.class);
+          assertThat(state.heard()).containsEntry(sender, 1);
+          assertThat(state.wrong()).isEmpty();
           stage.await(() -> !stage.stalled().contains("has not ended"));
         });
   }
@@ -187,12 +222,17 @@ class LostPlacementTest {
   }
 
   private static void move(Stage stage, List<Integer> place) {
+    move(stage, 0, place);
+  }
+
+  private static void move(Stage stage, int number, List<Integer> place) {
     stage.await(
         () -> {
-          Order order = new Order(0, shard(stage, 0).epoch(), place);
+          ShardSpec shard = shard(stage, number);
+          Order order = new Order(shard.id(), shard.epoch(), place);
           stage.cluster.nodes().stream().filter(Node::up).forEach(n -> n.host().carryOut(order));
           stage.time.runFor(500);
-          return shard(stage, 0).nodes().containsAll(place);
+          return shard(stage, number).nodes().containsAll(place);
         });
   }
 

@@ -3,6 +3,7 @@ package dev.skald.simulation.lab;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Turn;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -31,6 +32,16 @@ public record Relay(Map<String, Integer> sent, Map<String, Integer> heard, List<
         turn.send(new Rally(left - 1), turn.key());
       }
       return new Emit(turn.key(), 1, Flaw.NONE, 0).apply(relay, turn);
+    }
+  }
+
+  /** Emits one event at {@code at}, in epoch milliseconds. */
+  @Exposed
+  public record EmitAt(String to, long at) implements Event<Relay> {
+    @Override
+    public Relay apply(Relay relay, Turn<Relay> turn) {
+      turn.schedule("emit", Instant.ofEpochMilli(at), new Emit(to, 1, Flaw.NONE, 0));
+      return relay;
     }
   }
 

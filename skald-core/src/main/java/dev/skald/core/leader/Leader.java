@@ -70,6 +70,7 @@ public final class Leader {
   private final BuildChange buildChange;
   private final LossSurveys surveys;
   private final LostWrites lostWrites;
+  private final LostChanges lost;
 
   private int lastTask = CALLS;
   private List<Runnable> awaitingCommit = List.of();
@@ -82,7 +83,8 @@ public final class Leader {
     journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), context.env::topology);
     inbox = new Inbox(context, outbox::receive);
-    inbox.closeWhile(new LostChanges(context)::includeSplit);
+    lost = new LostChanges(context);
+    inbox.closeWhile(lost::includeSplit);
     calls = new Calls(context);
     RefusedMessages refused = new RefusedMessages(context);
     Postings postings = new Postings(context, outbox);
@@ -120,7 +122,7 @@ public final class Leader {
             task(WorkClass.URGENT, calls::hasOutcomes, () -> calls.settle(dispatcher.callOwners)),
             requests(WorkClass.CONTROL, admission.control),
             task(WorkClass.RUNNING, dispatcher.retries::hasWork, dispatcher.retries::run),
-            task(WorkClass.RUNNING, sagas::anyDeadlineDue, sagas::runDeadlines),
+            task(WorkClass.RUNNING, onceSplit(sagas::anyDeadlineDue), sagas::runDeadlines),
             messages(WorkClass.RUNNING, Lane.STEPS),
             task(WorkClass.RUNNING, this::hasLiveEvents, this::deliverLiveEvents),
             task(WorkClass.NEW, objects::anySlowTurnReady, objects::runSlowTurns),
@@ -162,8 +164,15 @@ public final class Leader {
         () -> admission.drain(queue));
   }
 
+  /**
+   * Until a lost split is made again, stored work may be that of an upper half which has done it.
+   */
+  private BooleanSupplier onceSplit(BooleanSupplier hasWork) {
+    return () -> hasWork.getAsBoolean() && !lost.includeSplit();
+  }
+
   private Task bulkThatSends(BooleanSupplier hasWork, Runnable work) {
-    BulkSender sender = new BulkSender(outbox, hasWork, work);
+    BulkSender sender = new BulkSender(outbox, onceSplit(hasWork), work);
     bulkSenders.add(sender);
     return task(WorkClass.BULK, sender::ready, sender::run);
   }
@@ -290,7 +299,7 @@ public final class Leader {
 
   private void dispatchCalls() {
     try {
-      if (!stoppages.rests(CALLS)) {
+      if (!stoppages.rests(CALLS) && !lost.includeSplit()) {
         calls.dispatch(dispatcher.callOwners);
       }
     } catch (UnreadableRowException unreadable) {
