@@ -144,6 +144,21 @@ class GrowthTest {
   }
 
   @Test
+  void aNewLeaderOfTheDirectoryShowsNoLiveNodeAsDead() {
+    play(3, 3, 0,
+        (stage, operator) -> {
+          settled(operator);
+          for (Node node : stage.cluster.nodes().subList(0, 2)) {
+            assertThat(tell(stage, "lead-nothing", node)).isEqualTo(200);
+            for (int look = 0; look < 200; look++) {
+              stage.time.runFor(20);
+              assertThat(operator.look().orElseThrow().nodes()).allMatch(Overview.Node::alive);
+            }
+          }
+        });
+  }
+
+  @Test
   void aShortOutageMovesNothing() {
     play(
         5,

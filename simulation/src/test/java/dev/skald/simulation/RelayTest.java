@@ -1,5 +1,6 @@
 package dev.skald.simulation;
 
+import dev.skald.testsupport.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Overview;
@@ -235,6 +236,27 @@ class RelayTest {
           assertThat(kinds)
               .containsExactlyInAnyOrder(
                   Frames.Kind.REPLICATION, Frames.Kind.HEARTBEAT, Frames.Kind.HEARTBEAT_REPLY);
+        });
+  }
+
+  @Test
+  void aNodeThatRestartsWithACutLinkServesAndBecomesHealthy() {
+    Stage.play(
+        layout(3),
+        stage -> {
+          var restarted = stage.cluster.node(0);
+          stage.network.cut(List.of(0), List.of(2));
+          stage.time.runFor(3000);
+          restarted.crash();
+          stage.time.runFor(3000);
+          restarted.start();
+          stage.time.runFor(15_000);
+
+          assertTripCompletes(stage, 2);
+          OpenBug.expect(
+              "a node that restarts while one of its links is cut stays unhealthy",
+              () -> assertThat(restarted.saysHealthy()).isTrue(),
+              () -> assertThat(stage.cluster.status(restarted).toString()).contains("waiting to hear from [n3]"));
         });
   }
 

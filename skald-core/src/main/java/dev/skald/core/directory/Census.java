@@ -93,6 +93,11 @@ final class Census {
     return heardAt.containsKey(node) && unheardFor(node) < SILENCE_MILLIS;
   }
 
+  /** Whether {@code node} may only have yet to find this leader, since nobody has missed it. */
+  boolean awaited(int node) {
+    return !ready() && silence(node) < SILENCE_MILLIS;
+  }
+
   /** Whether nobody has heard {@code node} for so long that it is replaced. */
   boolean dead(int node) {
     return ready() && silence(node) >= rebuildAfter;

@@ -1,5 +1,7 @@
 package dev.skald.core.directory;
 
+import java.util.function.IntPredicate;
+import java.util.HashSet;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
@@ -69,13 +71,20 @@ public record Overview(
 
   private static final Set<State> EMPTYING = Set.of(State.DRAINING, State.LEAVING, State.ABSENT);
 
+  private static final Set<State> SILENT = Set.of(State.JOINING, State.ABSENT, State.REMOVED);
+
   static Overview of(
       ClusterState state,
       IntUnaryOperator leaderOf,
       List<Order> orders,
       Rebalancer rebalancer,
       Weights measured,
-      boolean planning) {
+      boolean planning,
+      IntPredicate awaited) {
+    Set<Integer> alive = new HashSet<>(state.live());
+    state.nodes().stream()
+        .filter(node -> !SILENT.contains(node.state()) && awaited.test(node.id()))
+        .forEach(node -> alive.add(node.id()));
     List<ShardSpec> shards = state.topology().shards();
     List<List<ShardSpec>> held = new ArrayList<>();
     state.nodes().forEach(node -> held.add(new ArrayList<>()));
@@ -105,7 +114,7 @@ public record Overview(
         movesLeft,
         rebalancer.splitsLeft(),
         state.nodes().stream()
-            .map(n -> describe(n, state, held.get(n.id()), leads, loads))
+            .map(n -> describe(n, state, alive, held.get(n.id()), leads, loads))
             .toList(),
         orders);
   }
@@ -113,10 +122,10 @@ public record Overview(
   private static Node describe(
       NodeSpec node,
       ClusterState state,
+      Set<Integer> alive,
       List<ShardSpec> held,
       Map<Integer, Integer> leads,
       double[] loads) {
-    boolean alive = state.live().contains(node.id());
     return new Node(
         node.id(),
         node.name(),
@@ -126,23 +135,23 @@ public record Overview(
         node.zone(),
         node.rack(),
         node.state().name().toLowerCase(Locale.ROOT),
-        alive,
+        alive.contains(node.id()),
         held.size(),
         leads.getOrDefault(node.id(), 0),
         node.leadsNothing(),
         state.passedOver().contains(node.id()),
         held.stream().mapToDouble(ShardSpec::share).sum(),
-        alive ? loads[node.id()] : 0,
-        EMPTYING.contains(node.state()) ? waitsFor(node, state, held) : "");
+        state.live().contains(node.id()) ? loads[node.id()] : 0,
+        EMPTYING.contains(node.state()) ? waitsFor(node, state, alive, held) : "");
   }
 
-  private static String waitsFor(NodeSpec node, ClusterState state, List<ShardSpec> held) {
+  private static String waitsFor(NodeSpec node, ClusterState state, Set<Integer> alive, List<ShardSpec> held) {
     for (ShardSpec shard : held) {
       if (!state.led().contains(shard.id())) {
         return "Shard %s has no leader.".formatted(shard.id());
       }
       for (int peer : shard.nodes()) {
-        if (peer != node.id() && !state.live().contains(peer)) {
+        if (peer != node.id() && !alive.contains(peer)) {
           return "%s, which also holds shard %s, is silent."
               .formatted(state.nodes().get(peer).name(), shard.id());
         }

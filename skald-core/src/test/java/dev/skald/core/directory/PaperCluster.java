@@ -172,7 +172,7 @@ final class PaperCluster {
         List.of(),
         rebalancer,
         loads.measured(),
-        true);
+        true, node -> false);
   }
 
   ClusterState state() {
