@@ -11,3 +11,5 @@ A sixth is the manual's old limit of twice a node's share. With no limit, the fi
 **Cost.** In such a cluster every shard has two copies in the large zone, where some had only one. So that zone's outage stops them all, but its loss leaves a copy of each.
 
 **Test.** `RebalancerTest.everyShardKeepsACopyOutsideTheLargestDomain`, for founded and grown clusters.
+
+**Tried again.** Without the limit, `SmallZoneTest` gets what it wants and `RebalancerTest` still passes. We kept the limit, since one node would then hold and write a copy of every shard in a cluster of any size. A safe rule must know whether the outside nodes can carry that.

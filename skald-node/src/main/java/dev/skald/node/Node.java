@@ -82,6 +82,7 @@ final class Node {
   final Metrics metrics;
   final List<Reactor> reactors;
   final Founding founding;
+  final Starts starts;
   final Host host;
   final PeerQueries peerQueries;
   final Backups backups;
@@ -177,6 +178,7 @@ final class Node {
             config.loops(),
             observer);
     host.expectHistory(config.knownHistory());
+    starts = new Starts(this, storage);
     NodeViews views = new NodeViews(this);
     peerQueries = new PeerQueries(transport, views::answer);
     Webhooks webhooks = new Webhooks(app, clusterMap::agreement, Webhooks.TIMEOUT);
@@ -339,6 +341,7 @@ final class Node {
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("skald-chores").daemon(false).factory());
     chores.scheduleWithFixedDelay(chore(guard.clients()::reload), 1, 1, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(chore(starts::tell), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(founding::check), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(guard.admins()::reload), 1, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(chore(backups::tick), 1, 1, TimeUnit.SECONDS);

@@ -58,6 +58,9 @@ final class NodeViews implements Views {
     if (Founding.owns(question)) {
       return node.founding.answer(question);
     }
+    if (Starts.owns(question)) {
+      return node.starts.answer(question);
+    }
     if (Backups.owns(question)) {
       return node.backups.answer(question);
     }

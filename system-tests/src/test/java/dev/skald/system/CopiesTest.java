@@ -49,6 +49,7 @@ class CopiesTest {
       assertThat(NodeConfig.load(live.resolve("n2/node.toml")).knownNodes()).isEqualTo(4);
       old.call("stock/pen/restock", "{'quantity':100}");
     }
+    assertRefusedWithALaterFolder(copy, live);
     Folders.delete(copy.resolve("n2"));
     Map<Path, FileTime> before = filesIn(copy);
 
@@ -80,6 +81,17 @@ class CopiesTest {
     Files.createSymbolicLink(copy.resolve("n2/data"), live.resolve("n2/data"));
     assertThat(Cli.run("restore", "--from-copy", copy, "--dir", temp.resolve("partial")).err())
         .contains("leads out of the copy");
+  }
+
+  private void assertRefusedWithALaterFolder(Path copy, Path live) throws Exception {
+    Path mixed = temp.resolve("mixed");
+    assertThat(new ProcessBuilder("cp", "-a", "" + copy, "" + mixed).start().waitFor()).isZero();
+    Folders.delete(mixed.resolve("n1/data"));
+    assertThat(new ProcessBuilder("cp", "-a", live + "/n1/data", mixed + "/n1").start().waitFor())
+        .isZero();
+
+    assertThat(Cli.run("restore", "--from-copy", mixed, "--dir", temp.resolve("partial")).err())
+        .contains("not from one stop", "n2: ", "n3: ");
   }
 
   @Test

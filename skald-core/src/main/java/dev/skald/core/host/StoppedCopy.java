@@ -73,6 +73,7 @@ public final class StoppedCopy {
 
   private final Topology founding;
   private final Waiter waiter;
+  private final Set<Integer> outdated = new HashSet<>();
   private final ChannelAudit audit = new ChannelAudit();
 
   /** What is wrong with each node's disk, for an operator. */
@@ -93,6 +94,13 @@ public final class StoppedCopy {
   /** Notes a node whose disk is not among those to be {@linkplain #read read}, and why. */
   public void lacks(int node, String reason) {
     faults.putIfAbsent(node, reason);
+  }
+
+  /** Notes a node that has run since its disk was copied. That disk counts towards no majority. */
+  public void startedAgain(int node) {
+    outdated.add(node);
+    lacks(
+        node, "the folders are not from one stop, since another has heard of a later start of it");
   }
 
   /** Gives the shards in hash order. Each needs a majority of its replicas. */
@@ -157,7 +165,9 @@ public final class StoppedCopy {
     for (Disk disk : disks) {
       Position last = lastOf(id, disk);
       boolean notBegun = splitting.contains(new Half(disk.node(), id));
-      if ((last.index() > 0 || notBegun) && !disk.log(id).rebuilding()) {
+      if ((last.index() > 0 || notBegun)
+          && !disk.log(id).rebuilding()
+          && !outdated.contains(disk.node())) {
         sound.add(disk.node());
       }
       if (last.compareTo(best) > 0) {

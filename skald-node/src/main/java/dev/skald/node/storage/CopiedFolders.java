@@ -8,6 +8,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Store;
 import dev.skald.node.storage.folder.DataFolder;
 import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.StartsFile;
 import dev.skald.node.storage.folder.StorageException;
 import dev.skald.node.storage.rocks.StorageLimits;
 import java.io.IOException;
@@ -19,8 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +45,8 @@ public final class CopiedFolders implements AutoCloseable {
   private final StorageLimits limits;
   private final StoppedCopy copy;
   private final List<Folder> folders = new ArrayList<>();
+
+  private final Map<Integer, StartsFile> starts = new TreeMap<>();
 
   /** Those whose every block has been checked. */
   private final Set<Store> stores = new HashSet<>();
@@ -84,6 +89,7 @@ public final class CopiedFolders implements AutoCloseable {
       folders.add(
           new Folder(
               node, NodeStorage.open(own, clusterId, node, true, limits, bad -> failure = bad)));
+      starts.put(node, StartsFile.in(dataDir));
     } catch (StorageException unusable) {
       copy.lacks(node, String.valueOf(unusable.getMessage()));
     }
@@ -114,6 +120,12 @@ public final class CopiedFolders implements AutoCloseable {
 
   /** The shards of the backup that the folders amount to. */
   public List<StoppedCopy.Part> read() throws IOException {
+    starts.forEach(
+        (node, own) -> {
+          if (starts.values().stream().anyMatch(other -> other.outdates(node, own))) {
+            copy.startedAgain(node);
+          }
+        });
     return copy.read(folders);
   }
 

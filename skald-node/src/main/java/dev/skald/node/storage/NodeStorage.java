@@ -93,6 +93,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     return folder.scratch();
   }
 
+  /** Replaces the file of the starts that the node has heard of. */
+  public void saveStarts(byte[] starts, Runnable done) {
+    files.save(folder.starts(), starts, done);
+  }
+
   private void watchFolder() {
     folder.requireNotReplaced();
     threads.later(WATCH_MILLIS, this::watchFolder);

@@ -133,6 +133,11 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("erasure");
   }
 
+  /** The {@link StartsFile}. */
+  public Path starts() {
+    return root.resolve(StartsFile.NAME);
+  }
+
   /** The {@link Reserve}. */
   public Path reserve() {
     return root.resolve("reserve");
@@ -164,7 +169,14 @@ public final class DataFolder implements AutoCloseable {
     }
     for (Path own :
         List.of(
-            map(), refilling(), history(), nextHistory(), erasure(), reserve(), runningWork())) {
+            map(),
+            refilling(),
+            history(),
+            nextHistory(),
+            erasure(),
+            starts(),
+            reserve(),
+            runningWork())) {
       if (Folders.exists(own)) {
         throw inTheWay(own);
       }
@@ -181,6 +193,7 @@ public final class DataFolder implements AutoCloseable {
             map(),
             refilling(),
             erasure(),
+            starts(),
             reserve(),
             runningWork(),
             root.resolve(IDENTITY))) {
