@@ -40,6 +40,8 @@ def client(kind, end, answers):
 
 def ended():
     boxes = [c.state(f"box/b{i}") for i in range(200)]
+    if not all(isinstance(box, dict) for box in boxes):
+        return False
     return sum(box["sent"] - box["received"] for box in boxes) == 0 and not c.listing("running")
 
 

@@ -32,6 +32,7 @@ final class Replicas {
   private final IntPredicate ownsSlot;
   private final Supplier<Topology> saved;
   private final SplitChild.Receiver childReceiver;
+  final LeaderStarts leaderStarts;
   private final ChildBootstrap childBootstrap;
   private final Map<Integer, ShardSupervisor> byId = new TreeMap<>();
   private final Set<Integer> dropping = new HashSet<>();
@@ -56,6 +57,7 @@ final class Replicas {
     this.storage = storage;
     this.ownsSlot = ownsSlot;
     this.saved = saved;
+    leaderStarts = new LeaderStarts(loop::nanos);
     childBootstrap = new ChildBootstrap(env, loop, storage, this);
     unclaimed = new TreeSet<>(storage.found());
   }
@@ -147,7 +149,8 @@ final class Replicas {
 
   private void open(ShardSpec spec) {
     unclaimed.remove(spec.id());
-    ShardSupervisor supervisor = new ShardSupervisor(env, spec, loop, storage, childReceiver);
+    ShardSupervisor supervisor =
+        new ShardSupervisor(env, spec, loop, storage, childReceiver, leaderStarts);
     byId.put(spec.id(), supervisor);
     all = List.copyOf(byId.values());
     repeatAssumedLost(supervisor);

@@ -68,6 +68,7 @@ final class Shard implements Replica.Owner {
   private final RetainedCut retainedCut;
   private final HungCode hungCode = new HungCode();
   private final Stoppages stoppages;
+  private final LeaderStarts leaderStarts;
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
@@ -75,6 +76,10 @@ final class Shard implements Replica.Owner {
   private CommittedState state;
   private CheckpointPolicy checkpoints;
   private @Nullable Proposer proposer;
+
+  /** Whether the proposer waits for {@link LeaderStarts} to begin its first speculation. */
+  private boolean awaitsStart;
+
   private @Nullable SplitChild splitChild;
   private int term;
   private boolean rejoined;
@@ -88,6 +93,7 @@ final class Shard implements Replica.Owner {
       Store store,
       Counters counters,
       SplitChild.Receiver childReceiver,
+      LeaderStarts leaderStarts,
       Consumer<DamagedException> onDamage) {
     this.onDamage = onDamage;
     this.env = env;
@@ -97,6 +103,7 @@ final class Shard implements Replica.Owner {
     this.store = store;
     this.counters = counters;
     this.childReceiver = childReceiver;
+    this.leaderStarts = leaderStarts;
     placement = new LeaderPlacement(env, loop);
     stoppages = new Stoppages(spec.id(), loop, env.observer());
     retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
@@ -360,7 +367,11 @@ final class Shard implements Replica.Owner {
           "Shard {} is migrating from an earlier release's format, and serves after that.",
           spec.id());
     }
-    reportingDamage(proposer::beginSpeculation);
+    tryToStart(proposer);
+  }
+
+  private void tryToStart(Proposer elected) {
+    awaitsStart = !leaderStarts.tryToRun(() -> reportingDamage(elected::beginSpeculation));
   }
 
   private Speculation newSpeculation(int leadingTerm) {
@@ -412,6 +423,7 @@ final class Shard implements Replica.Owner {
   /** Has its leader stop the work that met the row. Gives false if it has none. */
   boolean contain(UnreadableRowException cause) {
     if (proposer != null) {
+      awaitsStart = false; // It resumes by itself.
       proposer.stop(cause);
     }
     return proposer != null;
@@ -507,6 +519,9 @@ final class Shard implements Replica.Owner {
       proposer.tick(
           splitChild == null && willingness != Willingness.LEAVING,
           () -> chooseSuccessor(willingness));
+    }
+    if (proposer != null && awaitsStart) {
+      tryToStart(proposer);
     }
   }
 

@@ -173,6 +173,7 @@ public final class ShardRunner {
   /** Returns the health of each voting replica. */
   public List<ReplicaHealth> tick(Willingness willingness) {
     replicas.childBootstrap().tick();
+    replicas.leaderStarts.tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     int led = 0;
     List<ReplicaHealth> members = new ArrayList<>();

@@ -57,6 +57,7 @@ final class ShardSupervisor {
   private final Log log;
   private final Store store;
   private final SplitChild.Receiver childReceiver;
+  private final LeaderStarts leaderStarts;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
 
@@ -81,7 +82,9 @@ final class ShardSupervisor {
       ShardSpec spec,
       Loop loop,
       Storage storage,
-      SplitChild.Receiver childReceiver) {
+      SplitChild.Receiver childReceiver,
+      LeaderStarts leaderStarts) {
+    this.leaderStarts = leaderStarts;
     this.childReceiver = childReceiver;
     this.env = env;
     this.spec = spec;
@@ -144,7 +147,9 @@ final class ShardSupervisor {
     }
     outage = null;
     try {
-      Shard opened = new Shard(env, spec, loop, log, store, counters, childReceiver, this::failed);
+      Shard opened =
+          new Shard(
+              env, spec, loop, log, store, counters, childReceiver, leaderStarts, this::failed);
       shard = opened;
       if (first) {
         opened.replica().waiveGuard(0);
