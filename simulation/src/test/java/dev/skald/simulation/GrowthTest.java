@@ -145,7 +145,10 @@ class GrowthTest {
 
   @Test
   void aNewLeaderOfTheDirectoryShowsNoLiveNodeAsDead() {
-    play(3, 3, 0,
+    play(
+        3,
+        3,
+        0,
         (stage, operator) -> {
           settled(operator);
           for (Node node : stage.cluster.nodes().subList(0, 2)) {

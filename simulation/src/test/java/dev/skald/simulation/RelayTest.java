@@ -1,6 +1,5 @@
 package dev.skald.simulation;
 
-import dev.skald.testsupport.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.directory.Overview;
@@ -14,6 +13,7 @@ import dev.skald.simulation.load.Provider.Mood;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testsupport.OpenBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -256,7 +256,9 @@ class RelayTest {
           OpenBug.expect(
               "a node that restarts while one of its links is cut stays unhealthy",
               () -> assertThat(restarted.saysHealthy()).isTrue(),
-              () -> assertThat(stage.cluster.status(restarted).toString()).contains("waiting to hear from [n3]"));
+              () ->
+                  assertThat(stage.cluster.status(restarted).toString())
+                      .contains("waiting to hear from [n3]"));
         });
   }
 

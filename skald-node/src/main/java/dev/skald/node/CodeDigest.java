@@ -1,42 +1,34 @@
 package dev.skald.node;
 
-import java.util.zip.CheckedInputStream;
-import java.util.zip.CRC32;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.FileVisitResult;
-import java.nio.file.SimpleFileVisitor;
-import dev.skald.node.backup.ApplicationCode;
-import dev.skald.model.catalog.ClassPath;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.skald.api.App;
 import dev.skald.api.Saga;
+import dev.skald.model.catalog.ClassPath;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
-import dev.skald.model.wire.Sha256;
+import dev.skald.node.backup.ApplicationCode;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.CodeSource;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +40,8 @@ final class CodeDigest {
     /** Every file counts, since a needless check of the indexes costs only time. */
     INDEXES,
     /**
-     * Only classes count, and jars' resources outside {@code META-INF}. The rest may be a node's settings and logs, or the time of packing, and would make calls wait for an operator.
+     * Only classes count, and jars' resources outside {@code META-INF}. The rest may be a node's
+     * settings and logs, or the time of packing, and would make calls wait for an operator.
      */
     NAMES
   }
@@ -78,8 +71,9 @@ final class CodeDigest {
                 app.objects().stream().map(type -> type.initial().getClass()),
                 app.sagas().stream().map(Saga::inputType))
             .toList();
-    return new ClassPath(app.indexes().isEmpty() ? 0 : of(entries, types, data, Scope.INDEXES),
- ApplicationCode.ofThisProcess().isEmpty() ? of(entries, types, data, Scope.NAMES) : 0);
+    return new ClassPath(
+        app.indexes().isEmpty() ? 0 : of(entries, types, data, Scope.INDEXES),
+        ApplicationCode.ofThisProcess().isEmpty() ? of(entries, types, data, Scope.NAMES) : 0);
   }
 
   /** A framework may have loaded {@code types} from outside the {@code entries}. */
@@ -98,9 +92,7 @@ final class CodeDigest {
       return code.sum;
     } catch (IOException | UncheckedIOException | URISyntaxException unreadable) {
       LoggerFactory.getLogger(CodeDigest.class)
-          .warn(
-              "The class path can't be read, so this node counts as a new build.",
-              unreadable);
+          .warn("The class path can't be read, so this node counts as a new build.", unreadable);
       return new SecureRandom().nextLong();
     }
   }
@@ -139,7 +131,8 @@ final class CodeDigest {
         Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             if (file.toString().endsWith(suffix) && Files.isRegularFile(file)) {
               addFile(folder.relativize(file).toString(), file);
             }

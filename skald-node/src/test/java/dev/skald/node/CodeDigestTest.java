@@ -1,9 +1,9 @@
 package dev.skald.node;
 
-import dev.skald.api.App;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.App;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +19,8 @@ class CodeDigestTest {
   @TempDir Path dir;
 
   private long digestOf(Path... entries) {
-    return CodeDigest.of(List.of(entries), List.of(), dir.resolve("data"), CodeDigest.Scope.INDEXES);
+    return CodeDigest.of(
+        List.of(entries), List.of(), dir.resolve("data"), CodeDigest.Scope.INDEXES);
   }
 
   private long namesOf(Path... entries) {

@@ -80,11 +80,11 @@ class HiddenFieldsTest {
     assertThat(LargeResults.mayLackClientsForm(stored, List.of(), hash)).isTrue();
     assertThat(LargeResults.mayLackClientsForm(stored, List.of(), 0)).isFalse();
 
-    byte[] both = new LargeResults(catalog).withClientsForm(stored, hash).orElseThrow();
+    byte[] both = new LargeResults(catalog).withClientsForm(stored, hash);
 
     assertThat(Json.tree(Stored.json(both)).propertyNames()).containsExactly("picture");
     assertThat(LargeResults.mayLackClientsForm(both, List.of(), hash)).isFalse();
-    assertThat(new LargeResults(catalog).withClientsForm(stored, hash + 1)).isEmpty();
+    assertThat(new LargeResults(catalog).withClientsForm(stored, hash + 1)).isEqualTo(stored);
   }
 
   @Test

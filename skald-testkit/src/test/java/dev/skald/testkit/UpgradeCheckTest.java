@@ -408,13 +408,13 @@ class UpgradeCheckTest {
   }
 
   private static Saga<String, Void> ship() {
-    return         Saga.of(
-            "ship",
-            String.class,
-            plan -> {
-              plan.step("reserve", (in, done) -> new Old.Reserve().to("a"));
-              return plan.pointOfNoReturn().finish("pass", (in, done) -> new Gate.Pass().to("a"));
-            });
+    return Saga.of(
+        "ship",
+        String.class,
+        plan -> {
+          plan.step("reserve", (in, done) -> new Old.Reserve().to("a"));
+          return plan.pointOfNoReturn().finish("pass", (in, done) -> new Gate.Pass().to("a"));
+        });
   }
 
   @Test
@@ -462,7 +462,11 @@ class UpgradeCheckTest {
     caller.expectSuccess(Request.start("ship", "s", Json.write(""), 0));
     cluster.time().runFor(5000);
 
-    assertThat(caller.expectSuccess(Request.ListNeeds.from("")).path("needs").findValuesAsString("part"))
+    assertThat(
+            caller
+                .expectSuccess(Request.ListNeeds.from(""))
+                .path("needs")
+                .findValuesAsString("part"))
         .isNotEmpty()
         .isSubsetOf(new Catalog(app).manifest().parts());
   }

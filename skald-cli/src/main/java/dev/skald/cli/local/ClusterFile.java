@@ -1,6 +1,5 @@
 package dev.skald.cli.local;
 
-import dev.skald.node.config.Endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
@@ -10,6 +9,7 @@ import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.ClientJson;
 import dev.skald.model.json.Json;
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.Secrets;
@@ -63,12 +63,20 @@ public record ClusterFile(
       return dir.resolve(name).resolve("node.log");
     }
 
-    /** With the scheme that its configuration has it serve, if its address is that port on loopback. Any other may be a proxy's. */
+    /**
+     * With the scheme that its configuration has it serve, if its address is that port on loopback.
+     * Any other may be a proxy's.
+     */
     Node asConfigured() {
       return loadConfig()
           .map(NodeConfig::http)
-          .filter(served -> served.listen().port() == http.getPort() && new Endpoint(http.getHost(), http.getPort()).loopback())
-          .map(served -> (served.tls() == null ? "http:" : "https:") + http.getRawSchemeSpecificPart())
+          .filter(
+              served ->
+                  served.listen().port() == http.getPort()
+                      && new Endpoint(http.getHost(), http.getPort()).loopback())
+          .map(
+              served ->
+                  (served.tls() == null ? "http:" : "https:") + http.getRawSchemeSpecificPart())
           .map(address -> new Node(name, URI.create(address), config, dataDir, command))
           .orElse(this);
     }

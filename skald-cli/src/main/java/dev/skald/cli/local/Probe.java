@@ -1,13 +1,10 @@
 package dev.skald.cli.local;
 
-import dev.skald.node.config.ConfigException;
-import dev.skald.client.ClientOptions;
-import java.security.cert.CertificateException;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import dev.skald.cli.local.ClusterFile.Program;
+import dev.skald.client.ClientOptions;
 import dev.skald.core.directory.Overview;
 import dev.skald.model.json.Json;
+import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.NodeStorage;
@@ -21,8 +18,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -40,7 +40,8 @@ public final class Probe {
       if (e.getCause() instanceof CertificateException refused) {
         throw new ConfigException(
             "%s runs, but its certificate is not valid for %s, its address in cluster.json: %s"
-                .formatted(program.name(), program.http(), refused.getMessage()), e);
+                .formatted(program.name(), program.http(), refused.getMessage()),
+            e);
       }
       return false;
     }
@@ -145,7 +146,8 @@ public final class Probe {
             .formatted(node.name(), node.http().getPort()));
   }
 
-  private static int status(Program program, String path, @Nullable String token) throws IOException {
+  private static int status(Program program, String path, @Nullable String token)
+      throws IOException {
     HttpURLConnection connection = open(program, path, token);
     try {
       return connection.getResponseCode();
@@ -154,9 +156,12 @@ public final class Probe {
     }
   }
 
-  private static HttpURLConnection open(Program program, String path, @Nullable String token) throws IOException {
-    HttpURLConnection connection = (HttpURLConnection) program.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secure && program instanceof ClusterFile.Node node) {
+  private static HttpURLConnection open(Program program, String path, @Nullable String token)
+      throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) program.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure
+        && program instanceof ClusterFile.Node node) {
       trustFor(node).ifPresent(trust -> secure.setSSLSocketFactory(trust.getSocketFactory()));
     }
     connection.setConnectTimeout(TIMEOUT_MILLIS);
@@ -173,8 +178,13 @@ public final class Probe {
     try {
       NodeConfig config = NodeConfig.load(Path.of(node.config()));
       NodeConfig.Identity own = config.http().tls();
-      Path pem = own == null || own.equals(config.peer().identity()) ? config.peer().authority() : own.certificate();
-      return ClientOptions.overPlainHttp(List.of(node.http()), "unused").withExtraAuthority(pem).tls();
+      Path pem =
+          own == null || own.equals(config.peer().identity())
+              ? config.peer().authority()
+              : own.certificate();
+      return ClientOptions.overPlainHttp(List.of(node.http()), "unused")
+          .withExtraAuthority(pem)
+          .tls();
     } catch (IllegalArgumentException unreadable) {
       return Optional.empty(); // The node exits, and says why.
     }

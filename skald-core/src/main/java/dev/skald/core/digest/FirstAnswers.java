@@ -58,7 +58,8 @@ public record FirstAnswers(TurnContext context) {
       throws Failure {
     byte[] stored =
         LargeResults.mayLackClientsForm(result, classes, hash)
-            ? withClientsForm(saga, result, hash)
+            ? run(
+                saga, result, () -> new LargeResults(context.catalog).withClientsForm(result, hash))
             : result;
     KeptResults kept = context.catalog.keptResults();
     SagaModel plan = context.catalog.saga(saga.type(), version);
@@ -93,15 +94,6 @@ public record FirstAnswers(TurnContext context) {
                   context.catalog.answerTypes().hashOfAll(changed))
               : first;
         });
-  }
-
-  private byte[] withClientsForm(Address saga, byte[] stored, long hash) throws Failure {
-    return run(saga, stored, () -> new LargeResults(context.catalog).withClientsForm(stored, hash))
-        .orElseThrow(
-            () ->
-                new Failure(
-                    ResultCode.GONE,
-                    "the saga completed, but no callback now takes its result's class, so its hidden fields can't be told"));
   }
 
   private <T> T run(Address owner, byte[] result, UserCode.Code<T> code) throws Failure {

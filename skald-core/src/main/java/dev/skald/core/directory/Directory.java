@@ -200,7 +200,13 @@ public final class Directory {
     return Response.ok(
         Json.write(
             Overview.of(
-                state, census::leaderOf, underWay, rebalancer, loads.measured(), census.ready(), census::awaited)));
+                state,
+                census::leaderOf,
+                underWay,
+                rebalancer,
+                loads.measured(),
+                census.ready(),
+                census::awaited)));
   }
 
   private Response runOnBuilds(Request.Cluster request) throws Failure {

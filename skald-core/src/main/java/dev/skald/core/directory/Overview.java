@@ -1,16 +1,16 @@
 package dev.skald.core.directory;
 
-import java.util.function.IntPredicate;
-import java.util.HashSet;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -145,7 +145,8 @@ public record Overview(
         EMPTYING.contains(node.state()) ? waitsFor(node, state, alive, held) : "");
   }
 
-  private static String waitsFor(NodeSpec node, ClusterState state, Set<Integer> alive, List<ShardSpec> held) {
+  private static String waitsFor(
+      NodeSpec node, ClusterState state, Set<Integer> alive, List<ShardSpec> held) {
     for (ShardSpec shard : held) {
       if (!state.led().contains(shard.id())) {
         return "Shard %s has no leader.".formatted(shard.id());

@@ -1,6 +1,5 @@
 package dev.skald.core.leader;
 
-import dev.skald.model.deploy.Parts;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
@@ -18,6 +17,7 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
@@ -113,7 +113,10 @@ public final class Needs {
     // An earlier release's command refuses a build whose manifest lacks any name among the needs.
     List<JsonObject> parts = new ArrayList<>();
     List<JsonObject> conditions = new ArrayList<>();
-    counts.forEach((part, n) -> (Parts.isCondition(part) ? conditions : parts).add(new JsonObject().text("part", part).number("count", n)));
+    counts.forEach(
+        (part, n) ->
+            (Parts.isCondition(part) ? conditions : parts)
+                .add(new JsonObject().text("part", part).number("count", n)));
     JsonObject page = JsonObject.of(Cursors.page("needs", parts, next));
     return Response.ok(page.array("conditions", conditions).toBytes());
   }

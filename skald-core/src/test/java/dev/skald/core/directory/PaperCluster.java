@@ -172,7 +172,8 @@ final class PaperCluster {
         List.of(),
         rebalancer,
         loads.measured(),
-        true, node -> false);
+        true,
+        node -> false);
   }
 
   ClusterState state() {

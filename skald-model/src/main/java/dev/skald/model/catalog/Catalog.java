@@ -64,9 +64,7 @@ public final class Catalog {
     this(app, 0, new ClassPath(0, 0));
   }
 
-  /**
-   * The same, for a node whose application's files have that {@link #code}.
-   */
+  /** The same, for a node whose application's files have that {@link #code}. */
   public Catalog(App app, long code, ClassPath classPath) {
     this.classPath = classPath;
     this.code = code;

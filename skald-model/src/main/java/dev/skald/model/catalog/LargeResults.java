@@ -31,17 +31,18 @@ public record LargeResults(Catalog catalog) {
   }
 
   /**
-   * The result with both its forms, if a callback reads it as just what it was. This runs the
-   * application's code.
+   * The result with both its forms, if a callback reads it as just what it was. Otherwise it is
+   * given as it is, like one whose two forms were the same. This runs the application's code.
    */
-  public Optional<byte[]> withClientsForm(byte[] stored, long hash) {
+  public byte[] withClientsForm(byte[] stored, long hash) {
     return catalog.objects().stream()
         .flatMap(object -> object.handlers().stream())
         .filter(handler -> handler.kind() == Handler.Kind.CALLBACK)
         .flatMap(callback -> read(callback.resultCodec(), stored).stream())
         .filter(value -> catalog.answerTypes().hashOfValue(value) == hash)
         .findFirst()
-        .map(value -> Stored.shownAs(stored, Json.writeAnswer(value)));
+        .map(value -> Stored.shownAs(stored, Json.writeAnswer(value)))
+        .orElse(stored);
   }
 
   private static Optional<Object> read(Codec<Object> codec, byte[] stored) {

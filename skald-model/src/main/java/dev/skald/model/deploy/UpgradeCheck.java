@@ -134,12 +134,12 @@ public final class UpgradeCheck {
     do {
       JsonNode page = cluster.needs(cursor);
       for (String list : List.of("needs", "conditions")) {
-      for (JsonNode need : page.path(list)) {
-        String part = need.path("part").asString();
-        if (counts.test(part)) {
-          stranded.merge(part, need.path("count").asLong(), Long::sum);
+        for (JsonNode need : page.path(list)) {
+          String part = need.path("part").asString();
+          if (counts.test(part)) {
+            stranded.merge(part, need.path("count").asLong(), Long::sum);
+          }
         }
-      }
       }
       cursor = page.hasNonNull("next") ? page.get("next").asString() : "";
     } while (!cursor.isEmpty());

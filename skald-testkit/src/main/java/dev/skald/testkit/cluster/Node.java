@@ -1,6 +1,5 @@
 package dev.skald.testkit.cluster;
 
-import dev.skald.model.catalog.ClassPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.ClassPath;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package dev.skald.verify.http;
 
-import java.util.function.Consumer;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Blocking requests to a cluster, for set-up and audits. */
 public final class Reader implements AutoCloseable {
@@ -67,22 +67,30 @@ public final class Reader implements AutoCloseable {
       return;
     }
     int nodes = line.pools.size();
-    sendToAny(line.pools, ThreadLocalRandom.current().nextInt(nodes), nodes,
-            Call.get(paths.get(index)),
-            answer -> {
-              answers[index] = answer;
-              getNext(line, paths, next, answers, done);
-            });
+    sendToAny(
+        line.pools,
+        ThreadLocalRandom.current().nextInt(nodes),
+        nodes,
+        Call.get(paths.get(index)),
+        answer -> {
+          answers[index] = answer;
+          getNext(line, paths, next, answers, done);
+        });
   }
 
-  private static void sendToAny(List<Pool> pools, int node, int left, Call call, Consumer<Answer> then) {
-    pools.get(node % pools.size()).send(call, answer -> {
-      if (left > 1 && (answer.equals(Answer.NOT_SENT) || answer.equals(Answer.LOST))) {
-        sendToAny(pools, node + 1, left - 1, call, then);
-      } else {
-        then.accept(answer);
-      }
-    });
+  private static void sendToAny(
+      List<Pool> pools, int node, int left, Call call, Consumer<Answer> then) {
+    pools
+        .get(node % pools.size())
+        .send(
+            call,
+            answer -> {
+              if (left > 1 && (answer.equals(Answer.NOT_SENT) || answer.equals(Answer.LOST))) {
+                sendToAny(pools, node + 1, left - 1, call, then);
+              } else {
+                then.accept(answer);
+              }
+            });
   }
 
   @Override

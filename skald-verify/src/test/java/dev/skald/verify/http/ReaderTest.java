@@ -1,14 +1,14 @@
 package dev.skald.verify.http;
 
-import java.util.Collections;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,17 +31,25 @@ class ReaderTest {
 
   @Test
   void aDeadNodeCostsNoRead() throws IOException {
-    HttpServer live = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    live.createContext("/", exchange -> {
-      exchange.sendResponseHeaders(200, -1);
-      exchange.close();
-    });
+    HttpServer live =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    live.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
     live.start();
     ServerSocket dead = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     dead.close();
-    List<URI> nodes = List.of(at(dead).nodes().getFirst(), URI.create("http://127.0.0.1:" + live.getAddress().getPort()));
+    List<URI> nodes =
+        List.of(
+            at(dead).nodes().getFirst(),
+            URI.create("http://127.0.0.1:" + live.getAddress().getPort()));
     try (Reader reader = new Reader(new Target(nodes, "token"), 1)) {
-      assertThat(reader.get(Collections.nCopies(30, "/"))).extracting(Answer::status).containsOnly(200);
+      assertThat(reader.get(Collections.nCopies(30, "/")))
+          .extracting(Answer::status)
+          .containsOnly(200);
     } finally {
       live.stop(0);
     }
