@@ -18,6 +18,9 @@ The later finds that are open are in `checks/finds/open-bugs`.
 `RecoveryDrill` takes the whole test application through a restore. It fails on 0.4.0 at seeds 89 and 103. Its first sweeps timed out, because it had found [a hang of our own making](bugs/restored-final-step-hangs-loop.md).
 Seed 89 also failed with the fixes, since the drill's operator looked a charge up under its old key, where the manual says that one resolved as applied counts under the new. So that seed's failure on 0.4.0 proves less than we thought.
 
+A sweep of 15,000 of its seeds at c6fe8d61 failed on 46, all alike. A parent was cancelled before it had children, and its entry named them with a star for each name. The drill's operator did not match a child
+whose name is empty, and so has no dot before it. We mended the drill and the manual's sentence, and those seeds then passed.
+
 ## What the fixes cost
 
 The highest rate of checkouts a second, on one machine of 32 cores, in runs that alternated with 0.4.0:
@@ -41,22 +44,19 @@ The worst, [a cluster that stopped for good](bugs/large-answers-wedge-shard.md),
 The second wave of fixes went the same way. Testers found regressions in deleting undos, webhooks, schedules, pacing, limits, maps' keys, kept results, the sink and `assume-lost`. Twice the cure was to do less:
 an undo deletes only if it is its object's last, and a schedule that is set again is replaced whole.
 
-Deleting undos then broke a fourth time. `Undos.mayHoldOlderValue` infers from a journal entry's number that a step made its object, which is wrong after a refusal, and for the steps of 0.4.0. It should be the next rule to go.
+Deleting undos then broke a fourth time, on [a guess about an object's age](bugs/refusal-bars-deleting-undo.md), which we removed.
+
+In the third wave, two testers did nothing but compare ordinary programs and upgrades with 0.4.0. They found 16 regressions in an hour, most in fixes that earlier testers had passed.
+The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-sagas.md), came from reading results lazily to save memory. One change, sending a webhook's message as a stored value, caused five.
 
 ## Leads that nobody has run
 
 - A webhook's own untaken round may hide another route's taken one, after a rollback. An id that two former webhooks have had gets 409 for good, even if nobody took it.
 - In format 4, `harmless` may be forgotten when a successor is read back, so plain declines could stall in mid-roll. PayPal's partial capture is `harmless`, so resolving its refund needs no `--undone`.
 - With over 10,000 other undoable steps on its object, an undo that deletes may wait for good.
-- `Schema.overruledBy` keeps dropped collections, so later ones may be refused even after `--force`. One quarantined saga may hold its type's indexes at 409.
-- A backup's leases are renewed only once copying begins.
-- `--keep` frees nothing in a versioned bucket, and a late upload of `pending/NAME` could hide a backup.
-- A respelt repeat got 500, "nothing was done", while its handler was paused. That was seen once.
-- `WideStages` frees a draft's memory only by storing it, and a split holds its replica's budget until the copy ends. Either might starve the node's other shards.
+- `--keep` may prune backups that hold code behind one that has none. Shards that 0.4.0 leads may go unlisted after `assume-lost` in mid-roll.
+- `--repeat` on a failed Adyen reversal may send no new reversal. A node that goes silent just before its long time-out is logged may pass a limit in flight.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
-- The history checker's `slow3` (seed 805, on half the cores that it asks for) had 4 of 586 single schedules over 5 s late, and intervals out of phase. It may be the new order of an object's schedules.
-- `knownHistory` may deafen a cluster that is founded again. A lost parent that has only children is not held, and only its child is listed.
-- A shard can run timers for a tick before it makes a lost split again.
+- The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
+- A lost parent that has only children is not held, and only its child is listed.
 - A payment for a sale that has expired gets 410, and never its fallback. A parked callback of `turn.signal` may hold up that saga's steps on the same object.
-- A leaving step whose undo sends a leaving event may block an upgrade's drain. Removing a handler, and adding it again with a result, passes the check.
-- `skald nodes` briefly shows live nodes as dead just after one joins. A schedule that gives way to an earlier one is queued again every 20 ms.
