@@ -81,3 +81,6 @@ Two searches on another machine gave 38,149 and 47,376. The first lost 17 CPU-se
 
 Three runs climbed to 44,000 a second within 26 s of a cold start. All fell behind on the way, and none caught up. Once the driver's connections are crowded it polls, and each checkout becomes several requests.
 The nodes then used 94% of their cores, and started 43,000 to 50,000 a second with waits of seconds. So a cluster recovers only when its load is well under its highest rate.
+
+We could not show the trap on a small cluster. Three nodes shared two cores, and clients on 3,000 connections polled every 20 ms, obeyed `Retry-After` and gave up after 10 s.
+After 8 s at 20,000 sagas a second, of which about 11,000 ended, the load fell to 8,500, and the backlog was gone in 12 s. The driver had only two cores, so it may have been the limit.
