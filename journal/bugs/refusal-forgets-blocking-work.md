@@ -8,6 +8,8 @@
 
 **Rejected.** Going by the bit. A look-up in a database is blocking work too, so it would hide the skipped piece. And a token that only the first attempt fetches would stall a plain decline.
 
+**What failed.** Code off the loop could have a piece counted before it called `harmless`, so 1 decline in 150 stalled: `harmless-work-bars-refusal`. The count is now put right as the attempt ends.
+
 **Not covered.** Pieces have no names, so an attempt that does other work in place of the skipped piece goes unseen. Only eight are counted. A call that format 4 saved has no count.
 
 **Cost.** Each of those eight waits for a commit, where only the first did. The count shares the bit's byte, in format 5.

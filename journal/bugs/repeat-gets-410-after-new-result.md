@@ -4,7 +4,8 @@
 
 **Cause.** Every plain type has the hash 0, so the handler's former result passed for the new one's first version.
 
-**Fix.** In format 5, a key keeps a hash of the migrations that its build had. While those are the same, a repeat gets the first answer, and nothing is guessed. In any format, so does one whose answer has no field.
+**Fix.** In format 5, a key keeps a hash of the migrations that its build had. While those are the same, a repeat gets the first answer, and nothing is guessed. In any format, so does one whose answer is a number, a string or a boolean.
+At first that went for any answer with no field, which left `{}` unmigrated, and `[]` with its old hash: `empty-result-skips-migration`.
 
 **Cost.** Eight bytes for each key, in an application that has migrations.
 

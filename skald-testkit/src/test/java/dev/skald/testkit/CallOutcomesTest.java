@@ -642,6 +642,20 @@ class CallOutcomesTest {
     assertThat(sell(true)).isEqualTo(status);
   }
 
+  @Test
+  void workThatWasDeclaredHarmlessOnlyOnceItHadBegunBarsNoRefusal() {
+    answers("/charge", 503, 402);
+    bank.run =
+        attempt -> {
+          CompletionStage<String> token = attempt.blocking(() -> "token");
+          return after(100)
+              .thenCompose(late -> attempt.harmless(token))
+              .thenCompose(unused -> post(attempt, "/charge"));
+        };
+
+    assertThat(sell(true)).isEqualTo("compensated");
+  }
+
   private static String outcome(Http.Response answer) throws Refusal {
     return switch (answer.status()) {
       case 200 -> "done";

@@ -301,6 +301,9 @@ final class CodeAttempt extends InFlightCall {
 
   @Override
   Ending ending() {
+    if (trail().blocked()) { // Off the loop, work may be saved before it is declared harmless.
+      note(trail().blocking(requests.work()));
+    }
     if (isRunner && !open.anyThread()) {
       isRunner = false;
       note(trail().finishedBy(env.node()));

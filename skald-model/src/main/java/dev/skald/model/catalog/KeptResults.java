@@ -1,6 +1,5 @@
 package dev.skald.model.catalog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -139,7 +138,8 @@ public final class KeptResults {
       int count = Math.min(versions.applyAsInt(codec), codec.version());
       for (int version = 0; version < count; version++) {
         JavaType old = codec.earlier(version).type();
-        if (old.isRecordType() && Resemblance.holds(forms, old)) { // A tree would read anything.
+        // A tree would read anything.
+        if (old.isRecordType() && Resemblance.holds(forms, old, codec.type())) {
           return true;
         }
       }
@@ -214,8 +214,8 @@ public final class KeptResults {
    * type reads the result. This runs the application's code.
    */
   public boolean mayBeOutdated(JavaType type, byte[] json, long hash) {
-    if (hash == PLAIN && !new String(json, ISO_8859_1).contains("{\"")) {
-      return false; // It holds no field of any record.
+    if (hash == PLAIN && json.length > 0 && "{[n".indexOf(json[0]) < 0) {
+      return false; // A number, a string or a boolean is no plain record.
     }
     return isOutdated(type, hash)
         || (hasOtherHash(type, hash)
@@ -251,7 +251,7 @@ public final class KeptResults {
         .anyMatch(
             old ->
                 hash == types.hashAt(type, raw, old)
-                    || Resemblance.holds(tree, part.earlier(old).type()));
+                    || Resemblance.holds(tree, part.earlier(old).type(), part.type()));
   }
 
   /**

@@ -17,10 +17,15 @@ final class Resemblance {
 
   /** Whether it, or anything in it, could be a value of that type. */
   static boolean holds(JsonNode json, JavaType type) {
-    return fits(json, type) || json.valueStream().anyMatch(part -> holds(part, type));
+    return holds(json, type, type);
   }
 
-  private static boolean fits(JsonNode json, JavaType type) {
+  /** The same for a migration's old type, which need not repeat the annotations of {@code now}. */
+  static boolean holds(JsonNode json, JavaType type, JavaType now) {
+    return fits(json, type, now) || json.valueStream().anyMatch(part -> holds(part, type, now));
+  }
+
+  private static boolean fits(JsonNode json, JavaType type, JavaType now) {
     if (json.isNull() || (json.isContainer() && json.isEmpty())) {
       return false;
     }
@@ -29,7 +34,8 @@ final class Resemblance {
       return read.getNodeType() == json.getNodeType() && hasFieldsOf(json, read);
     } catch (IllegalStateException unread) {
       // A customized record need not read its own answers, so only names can rule it out.
-      return AnswerTypes.UNMIGRATED.hashOf(type) != 0 && namesOnlyFieldsOf(json, type);
+      return (AnswerTypes.UNMIGRATED.hashOf(type) != 0 || AnswerTypes.UNMIGRATED.hashOf(now) != 0)
+          && namesOnlyFieldsOf(json, type);
     }
   }
 

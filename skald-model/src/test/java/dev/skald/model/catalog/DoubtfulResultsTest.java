@@ -182,6 +182,28 @@ class DoubtfulResultsTest {
         .isFalse();
   }
 
+  @Test
+  void norThoughItLacksTheFormatThatTheyHad() {
+    record Written(@JsonFormat(pattern = "HH.mm") LocalTime at, long amount) {}
+    record Old(LocalTime at, long amount) {}
+    record Bill(@JsonFormat(pattern = "HH.mm") LocalTime at, long cents) {}
+    App app = App.named("shop").migration(Bill.class, Old.class, old -> new Bill(old.at, 100));
+    byte[] shown = Json.writeAnswer(new Written(LocalTime.NOON, 1));
+    long hash = AnswerTypes.UNMIGRATED.hashOf(Written.class);
+
+    assertThat(new Catalog(app).keptResults().mayBeOutdated(Json.type(Bill.class), shown, hash))
+        .isTrue();
+  }
+
+  @Test
+  void anEmptyResultIsOutdatedLikeAnyOther() {
+    App app = App.named("shop").migration(Dimes.class, Euros.class, old -> new Dimes(10));
+    KeptResults plain = new Catalog(app).keptResults();
+
+    assertThat(plain.mayBeOutdated(Json.type(Dimes[].class), Json.write(List.of()), 0)).isTrue();
+    assertThat(plain.mayBeOutdated(Json.type(Dimes.class), Json.write(Map.of()), 0)).isTrue();
+  }
+
   private boolean isOutdated(Class<?> type, Object result, long hash) {
     return kept.mayBeOutdated(Json.type(type), Json.writeAnswer(result), hash);
   }

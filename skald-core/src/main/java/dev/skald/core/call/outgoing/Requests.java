@@ -155,7 +155,7 @@ public final class Requests {
 
   /** What must be durable before the blocking work so far begins. */
   public synchronized BlockingWork work() {
-    return BlockingWork.of(fates.effects(), fates.fellBack(), format);
+    return workBefore.and(BlockingWork.of(fates.effects(), fates.fellBack(), format));
   }
 
   private int skippedEffects() {

@@ -117,8 +117,8 @@ public record Trail(
     return new Trail(successor, saved, runners, work);
   }
 
-  public Trail blocking(BlockingWork more) {
-    return new Trail(successor, requests, runners, work.and(more));
+  public Trail blocking(BlockingWork known) {
+    return new Trail(successor, requests, runners, known);
   }
 
   /** None of its action's requests was applied. What earlier actions decided still stands. */
