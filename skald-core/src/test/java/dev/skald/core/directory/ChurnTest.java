@@ -1,5 +1,10 @@
 package dev.skald.core.directory;
 
+import java.util.function.DoubleConsumer;
+import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
+import dev.skald.testsupport.OpenBug;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
@@ -21,7 +26,39 @@ class ChurnTest {
   void rebalancingEndsCopiesLittleAndNeitherDrainsNorFillsANode() {
     Cases.check(
         60,
-        any -> {
+        any -> threeEvents(any, copied -> assertThat(copied).isLessThan(10)));
+  }
+
+  @Test
+  void theNodeThatCompletesATrioCostsFewCopiesToo() {
+    assumeTrue(Cases.firstSeed() == 1);
+    List<Cases> cases = new ArrayList<>();
+    Cases.check(77, cases::add);
+    DoubleSummaryStatistics copied = new DoubleSummaryStatistics();
+    threeEvents(cases.getLast(), copied);
+
+    OpenBug.expect("one new node can cost over ten nodes' worth of copies",
+        () -> assertThat(copied.getMax()).isLessThan(10),
+        () -> assertThat(copied.getMax()).isLessThan(11));
+  }
+
+  @Test
+  void rebalancingEndsEvenIfEachRoundHasANewLeader() {
+    PaperCluster cluster = new PaperCluster(18, 4, n -> new Site("z" + n % 4, "", "m" + n));
+    cluster.growTo(19);
+    for (int round = 0; round < 150; round++) {
+      cluster.failOver();
+      run(cluster, 1, shard -> 0, 2.25);
+    }
+    int left = cluster.settle();
+
+    OpenBug.expect("leaders that each give one round of orders undo each other's trades",
+        () -> assertThat(left).isZero(),
+        () -> assertThat(left).isLessThan(20));
+  }
+
+  /** Three nodes join or die. {@code afterEach} is told how many shares each has cost. */
+  private static void threeEvents(Cases any, DoubleConsumer afterEach) {
           int zones = any.between(1, 4);
           PaperCluster cluster =
               new PaperCluster(
@@ -42,12 +79,11 @@ class ChurnTest {
             cluster.failOver();
             copied += run(cluster, 60, load, fullest);
 
-            assertThat(copied).isLessThan(10);
+            afterEach.accept(copied);
             run(cluster, 40, shard -> 0, fullest);
             cluster.failOver();
             assertThat(cluster.settle()).isZero();
           }
-        });
   }
 
   @Test
