@@ -129,12 +129,24 @@ class LateSchedulesTest {
       }
     }
 
+    /** Ticks each millisecond, and ends after 3 s without cancelling that. */
     @Exposed
     record Overload() implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
-        turn.schedule("idle", Recurrence.every(Duration.ofMillis(1)), new Idle());
-        turn.schedule("end", turn.now().plusSeconds(3), new Bill("a"));
+        turn.schedule("tick", Recurrence.every(Duration.ofMillis(1)), new Bill("a"));
+        turn.schedule("end", turn.now().plusSeconds(3), new End());
+        return plan;
+      }
+    }
+
+    /** Its invoice, a full stop, cancels nothing. */
+    @Exposed
+    record Meter() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("tick", Recurrence.every(Duration.ofSeconds(1)), new Bill("a"));
+        turn.schedule("invoice", turn.now().plusMillis(5500), new End());
         return plan;
       }
     }
@@ -253,13 +265,52 @@ class LateSchedulesTest {
   }
 
   @Test
-  void anIntervalThatCanNotKeepUpHoldsOtherSchedulesOnlyBriefly() {
-    for (String plan : List.of("p", "q", "r", "s", "t", "u")) {
-      send("overload", new Plan.Overload(), plan);
-    }
+  void anIntervalThatCanNotKeepUpIsNotPassed() {
+    List<String> plans = List.of("p", "q", "r", "s", "t", "u");
+    plans.forEach(plan -> send("overload", new Plan.Overload(), plan));
     cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+    cluster.time().runFor(5000);
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(0, 0, 0, 0)));
+    cluster.time().runFor(2000);
 
-    assertThat(billsAfter(4500)).isEqualTo("a");
+    assertThat(plans)
+        .allSatisfy(plan -> assertThat(billsOf(plan).indexOf('.')).isBetween(2999, 3000));
+  }
+
+  @Test
+  void anIntervalIsNotPassedBehindAnotherObjectsBurst() {
+    send("crowd", new Plan.Crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 3000)), "q");
+    send("meter", new Plan.Meter());
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(1000, 0, 0, 0)));
+
+    assertThat(billsAfter(30_000)).startsWith("aaaaa.");
+  }
+
+  @Test
+  void aPausedScheduleHoldsLaterOnesThroughARestartAndTheyAreListed() {
+    send("meter", new Plan.Meter());
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(2000);
+    stopFor(0);
+
+    assertThat(billsAfter(20_000)).isEmpty();
+    assertThat(stalled()).contains("invoice", "waits for the schedule tick");
+
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(60_000)).startsWith("aaaaa.");
+    assertThat(stalled()).doesNotContain("invoice");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bill", "end"})
+  void aPauseChangesNoBill(String handler) {
+    send("rent", new Plan.Rent());
+    ask(new Request.Pause(0, Request.Pause.Verb.PAUSE, "plan", handler));
+    assertThat(billsAfter(100_000)).doesNotContain(".");
+    ask(new Request.Pause(0, Request.Pause.Verb.RESUME, "plan", handler));
+
+    assertThat(billsAfter(60_000)).isEqualTo("aabaaba.");
   }
 
   @Test
@@ -287,6 +338,10 @@ class LateSchedulesTest {
     assertThat(ask(new Request.Pause(0, verb, "plan", "bill")).status()).isEqualTo(200);
   }
 
+  private String stalled() {
+    return Json.tree(ask(new Request.ListStalled(0, "", 100)).body()).toString();
+  }
+
   private void runToTenPastTheMinute() {
     cluster.time().runFor(70_000 - cluster.time().trueMillis() % 60_000);
   }
@@ -299,7 +354,11 @@ class LateSchedulesTest {
 
   private String billsAfter(long millis) {
     cluster.time().runFor(millis);
-    return Json.tree(ask(Request.read("plan", "p")).body()).at("/state/bills").asString();
+    return billsOf("p");
+  }
+
+  private String billsOf(String plan) {
+    return Json.tree(ask(Request.read("plan", plan)).body()).at("/state/bills").asString();
   }
 
   private void send(String handler, Event<Plan> event) {

@@ -110,7 +110,7 @@ final class Alarms {
     ScheduleBook.Due earlier = order.before(due);
     CodeName code = due.code();
     if (earlier != null) {
-      giveWay(due, schedule.failures(), earlier, place);
+      giveWay(due, order.isOwed(due), earlier, place);
     } else if (slow.mustQueue(timer.object(), code)) {
       Runnable attempt = () -> fireIfTaken(timer);
       if (schedule.isRequeued()
@@ -184,8 +184,7 @@ final class Alarms {
               turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
       ScheduleBook.Due dropped = order.droppedByFiring(due, done.turn());
       if (dropped != null) {
-        order.hold(due);
-        giveWay(due, 0, dropped, place);
+        giveWay(due, true, dropped, place);
         return;
       }
       if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
@@ -204,26 +203,37 @@ final class Alarms {
       boolean untried =
           (failure.code() == ResultCode.BUSY && failure.needsAnotherBuild()) || isBarred(due);
       putOff(timer, schedule, due.code(), failures);
-      context.stalledWork.report(
-          timer.object(),
-          StalledWork.Kind.SCHEDULE,
-          timer.name(),
-          failure.reason(),
-          failures,
-          ScheduleOrder.noteOf(untried));
+      report(timer, failure.reason(), failures, untried);
     }
   }
 
-  /** Puts a schedule behind an earlier one of its object, which gets its turn if it can take it. */
-  private void giveWay(ScheduleBook.Due due, int failures, ScheduleBook.Due earlier, Place place) {
+  private void report(ScheduleBook.Timer timer, String reason, int failures, boolean owed) {
+    context.stalledWork.report(
+        timer.object(),
+        StalledWork.Kind.SCHEDULE,
+        timer.name(),
+        reason,
+        failures,
+        ScheduleOrder.noteOf(owed));
+  }
+
+  /**
+   * Puts a schedule behind an earlier one of its object, which gets its turn if it can take it.
+   * Behind one that is stalled, it is listed too.
+   */
+  private void giveWay(ScheduleBook.Due due, boolean owed, ScheduleBook.Due earlier, Place place) {
     if (schedules.getTaken(earlier.timer()) != null) {
       schedules.follow(due, earlier.timer());
       return;
     }
+    Schedule schedule = due.schedule();
+    int failures = Math.max(schedule.failures(), Math.min(1, earlier.schedule().failures()));
+    if (owed && failures > 0) {
+      report(due.timer(), "it waits for the schedule " + earlier.timer().name(), failures, true);
+    }
     long passed = context.passed();
     long next = Math.max(earlier.schedule().due(), passed);
     boolean lends = place == Place.FIRST && next == passed;
-    Schedule schedule = due.schedule();
     schedules.replace(due.timer(), schedule, schedule.dueAt(lends ? next : next + 1, failures));
     if (lends) {
       fire(earlier.timer(), earlier.schedule(), Place.LENT);

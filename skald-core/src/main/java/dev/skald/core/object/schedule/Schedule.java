@@ -165,10 +165,6 @@ public record Schedule(
     return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch);
   }
 
-  public boolean isInterval() {
-    return rule[0] == EVERY;
-  }
-
   public boolean isCron() {
     return rule[0] == CRON || rule[0] == DRAWN_CRON;
   }

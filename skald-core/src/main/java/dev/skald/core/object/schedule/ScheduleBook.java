@@ -50,10 +50,16 @@ public final class ScheduleBook {
   private static final long LAG_RENEWED_MILLIS = 1000;
   private static final long LAG_SHOWN_MILLIS = 5000;
 
+  /**
+   * More than the longest back-off. What an earlier leader put off is due this soon, or, if it
+   * spaced many out, this soon after another of them.
+   */
+  private static final long PUT_OFF_MILLIS = 15_000;
+
   private final Map<String, Lag> lagsByType = new HashMap<>();
 
-  /** No schedule has been requeued for a later time than this. */
-  private long requeuedUntil;
+  /** No schedule has been put off to a later time than this. */
+  private long putOffUntil;
 
   /** For a schedule that is taken, the keys of those that are taken until it has had its turn. */
   private final Map<Timer, List<Key>> followers = new HashMap<>();
@@ -64,7 +70,7 @@ public final class ScheduleBook {
 
   public ScheduleBook(TurnContext context) {
     this.context = context;
-    requeuedUntil = context.now();
+    putOffUntil = context.now() + PUT_OFF_MILLIS;
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
     aside = new SetAside(timers, context.settings.queueWindow());
   }
@@ -80,6 +86,7 @@ public final class ScheduleBook {
   public void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
     Key row = rowKey(timer);
     if (before != null) {
+      noteIfPutOff(before);
       timers.remove(timerKey(timer, before.due()));
       context.rows.delete(row);
       List<Key> waiting = followers.isEmpty() ? null : followers.remove(timer);
@@ -91,16 +98,22 @@ public final class ScheduleBook {
       }
     }
     if (after != null) {
+      noteIfPutOff(after);
       timers.add(timerKey(timer, after.due()), after);
       context.rows.insert(row, new DueAt(after.due()));
       if (after.isRequeued()) {
-        requeuedUntil = Math.max(requeuedUntil, after.due());
         lagsByType.merge(
             timer.object().type(),
             new Lag(context.passed() - after.occurrence(), context.passed()),
             (old, lag) ->
                 lag.millis > old.millis || lag.at - old.at > LAG_RENEWED_MILLIS ? lag : old);
       }
+    }
+  }
+
+  private void noteIfPutOff(Schedule schedule) {
+    if (schedule.due() > schedule.occurrence()) {
+      putOffUntil = Math.max(putOffUntil, schedule.due() + PUT_OFF_MILLIS);
     }
   }
 
@@ -118,16 +131,16 @@ public final class ScheduleBook {
     }
   }
 
-  /** Whether an earlier occurrence that has not failed may be behind it, or out of the queue. */
+  /** Whether an earlier occurrence may be behind it, or out of the queue. */
   public boolean mayOvertake(Schedule schedule) {
-    return schedule.occurrence() <= requeuedUntil || timers.anyTaken();
+    return schedule.occurrence() <= putOffUntil || timers.anyTaken();
   }
 
   /** The rows of up to {@code limit} other schedules of the same object. */
   public List<Key> beside(Timer timer, int limit) {
     Key all = Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()));
     Key own = rowKey(timer);
-    return context.rows.page(all, all.endOfPrefix(), limit + 1).keys().stream()
+    return context.rows.keys(all, all.endOfPrefix(), limit + 1).stream()
         .filter(row -> !row.equals(own))
         .limit(limit)
         .toList();
