@@ -171,7 +171,7 @@ final class Pipeline implements AutoCloseable {
   Map<TopicPartition, OffsetAndMetadata> settled(
       Map<TopicPartition, OffsetAndMetadata> read, Duration patience) {
     if (!await(patience, writes::allEnded) || writes.anyFailed()) {
-      return Map.of();
+      return new HashMap<>();
     }
     await(patience, () -> readAll() && advance() == 0);
     Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);

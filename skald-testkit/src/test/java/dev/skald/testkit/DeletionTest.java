@@ -567,13 +567,19 @@ class DeletionTest {
           return cluster.ask(cluster.node(0), request);
         };
     Request dismissal = new Request.Dismiss(new Address("purse", "p"), "reconcile-deletion");
-    ask.apply(Request.start("buy-and-open", "a", Json.write(true), 0));
-    ask.apply(Request.start("use", "b", Json.write(new Uses(List.of("q"), List.of())), 0));
-    ask.apply(Request.cancel("buy-and-open", "a"));
+    assertThat(
+            ask.apply(Request.start("buy-and-open", "a", Json.write(true), 0)).code().succeeded())
+        .isTrue();
+    assertThat(
+            ask.apply(Request.start("use", "b", Json.write(new Uses(List.of("q"), List.of())), 0))
+                .code()
+                .succeeded())
+        .isTrue();
+    assertThat(ask.apply(Request.cancel("buy-and-open", "a")).code().succeeded()).isTrue();
 
     assertThat(ask.apply(dismissal).code()).isEqualTo(ResultCode.CONFLICT);
 
-    ask.apply(Request.cancel("use", "b"));
+    assertThat(ask.apply(Request.cancel("use", "b")).code().succeeded()).isTrue();
     assertThat(Json.tree(ask.apply(dismissal).body()).path("dismissed").asInt()).isOne();
   }
 

@@ -441,6 +441,7 @@ class UpgradeCheckTest {
     record Second() {
       static final Keyed<Amount> DUES = new Keyed<>("dues", First.FEES.valueType());
     }
+    @SuppressWarnings("unused") // The catalog finds them.
     record Third() {
       static final Keyed<Amount> DUES = Second.DUES;
       static final Keyed<Amount> FINES = new Keyed<>("fines", Amount.class);

@@ -1,19 +1,19 @@
 package dev.skald.core.directory;
 
-import java.util.function.DoubleConsumer;
-import java.util.DoubleSummaryStatistics;
-import java.util.ArrayList;
-import dev.skald.testsupport.OpenBug;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.PaperCluster.Site;
 import dev.skald.testsupport.Cases;
+import dev.skald.testsupport.OpenBug;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.DoubleConsumer;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
@@ -24,9 +24,7 @@ import org.junit.jupiter.api.Test;
 class ChurnTest {
   @Test
   void rebalancingEndsCopiesLittleAndNeitherDrainsNorFillsANode() {
-    Cases.check(
-        60,
-        any -> threeEvents(any, copied -> assertThat(copied).isLessThan(10)));
+    Cases.check(60, any -> threeEvents(any, copied -> assertThat(copied).isLessThan(10)));
   }
 
   @Test
@@ -37,7 +35,8 @@ class ChurnTest {
     DoubleSummaryStatistics copied = new DoubleSummaryStatistics();
     threeEvents(cases.getLast(), copied);
 
-    OpenBug.expect("one new node can cost over ten nodes' worth of copies",
+    OpenBug.expect(
+        "one new node can cost over ten nodes' worth of copies",
         () -> assertThat(copied.getMax()).isLessThan(10),
         () -> assertThat(copied.getMax()).isLessThan(11));
   }
@@ -52,38 +51,37 @@ class ChurnTest {
     }
     int left = cluster.settle();
 
-    OpenBug.expect("leaders that each give one round of orders undo each other's trades",
+    OpenBug.expect(
+        "leaders that each give one round of orders undo each other's trades",
         () -> assertThat(left).isZero(),
         () -> assertThat(left).isLessThan(20));
   }
 
   /** Three nodes join or die. {@code afterEach} is told how many shares each has cost. */
   private static void threeEvents(Cases any, DoubleConsumer afterEach) {
-          int zones = any.between(1, 4);
-          PaperCluster cluster =
-              new PaperCluster(
-                  any.between(6, 24),
-                  any.between(1, 4),
-                  n -> new Site("z" + n % zones, "", "m" + n));
-          ToDoubleFunction<ShardSpec> load = noisy(any, any.between(0, 30) / 100.0);
-          // A small zone's nodes may take about twice a share, to keep copies apart.
-          double fullest = zones == 1 ? 1.5 : 2.25;
-          for (int event = 0; event < 3; event++) {
-            if (any.below(3) == 0) {
-              cluster.growTo(cluster.nodes.size() + 1);
-            } else {
-              cluster.dead.add(any.below(cluster.nodes.size()));
-            }
+    int zones = any.between(1, 4);
+    PaperCluster cluster =
+        new PaperCluster(
+            any.between(6, 24), any.between(1, 4), n -> new Site("z" + n % zones, "", "m" + n));
+    ToDoubleFunction<ShardSpec> load = noisy(any, any.between(0, 30) / 100.0);
+    // A small zone's nodes may take about twice a share, to keep copies apart.
+    double fullest = zones == 1 ? 1.5 : 2.25;
+    for (int event = 0; event < 3; event++) {
+      if (any.below(3) == 0) {
+        cluster.growTo(cluster.nodes.size() + 1);
+      } else {
+        cluster.dead.add(any.below(cluster.nodes.size()));
+      }
 
-            double copied = run(cluster, any.below(10), load, fullest);
-            cluster.failOver();
-            copied += run(cluster, 60, load, fullest);
+      double copied = run(cluster, any.below(10), load, fullest);
+      cluster.failOver();
+      copied += run(cluster, 60, load, fullest);
 
-            afterEach.accept(copied);
-            run(cluster, 40, shard -> 0, fullest);
-            cluster.failOver();
-            assertThat(cluster.settle()).isZero();
-          }
+      afterEach.accept(copied);
+      run(cluster, 40, shard -> 0, fullest);
+      cluster.failOver();
+      assertThat(cluster.settle()).isZero();
+    }
   }
 
   @Test

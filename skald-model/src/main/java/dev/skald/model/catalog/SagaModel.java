@@ -227,7 +227,7 @@ public final class SagaModel {
   /** Reads a stored signal. Only a wait that takes no body can have stored a null. */
   public Object readSignal(int step, byte[] stored) {
     Object body = signalCodec(step).fromStore(stored);
-    if (body == null && step(step).signalType() != Void.class) {
+    if (body == null && signalClass(step) != Void.class) {
       throw new UnreadableException(
           "the signal "
               + step(step).name()
@@ -236,13 +236,17 @@ public final class SagaModel {
     return body;
   }
 
+  private Class<?> signalClass(int step) {
+    return MethodType.methodType(step(step).signalType()).wrap().returnType();
+  }
+
   /** Throws IllegalArgumentException unless a step waits for a signal of that name and type. */
   public Codec<Object> codecFor(String signal, @Nullable Object value) {
     int step = signalStep(signal);
     if (step < 0) {
       throw new IllegalArgumentException(saga.name() + " waits for no signal \"" + signal + "\"");
     }
-    Class<?> type = MethodType.methodType(step(step).signalType()).wrap().returnType();
+    Class<?> type = signalClass(step);
     if (type == Void.class ? value != null : !type.isInstance(value)) {
       throw new IllegalArgumentException(
           "The signal " + signal + " must be a " + type.getSimpleName());

@@ -114,4 +114,14 @@ class CatalogTest {
     assertThatThrownBy(() -> model.read(2, Json.write(new Counter(7))))
         .hasMessageContaining("2 migrations");
   }
+
+  @Test
+  void aWaitForVoidNeedsNoBody() {
+    Saga<String, Void> saga =
+        Saga.of(
+            "wait", String.class, plan -> plan.awaitSignal("go", void.class, Duration.ofDays(1)));
+    SagaModel plan = new Catalog(App.named("shop").saga(saga)).saga("wait");
+
+    assertThat(plan.readSignal(0, plan.codecFor("go", null).toStore(null))).isNull();
+  }
 }

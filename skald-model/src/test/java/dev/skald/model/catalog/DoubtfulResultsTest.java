@@ -130,6 +130,7 @@ class DoubtfulResultsTest {
   void norOneWhoseAccessorMasksIt() {
     record Masked(String number) {
       @Override
+      @SuppressWarnings("unused") // Jackson calls it.
       public String number() {
         return "*".repeat(number.length());
       }
@@ -184,12 +185,12 @@ class DoubtfulResultsTest {
 
   @Test
   void norThoughItLacksTheFormatThatTheyHad() {
-    record Written(@JsonFormat(pattern = "HH.mm") LocalTime at, long amount) {}
+    record Timed(@JsonFormat(pattern = "HH.mm") LocalTime at, long amount) {}
     record Old(LocalTime at, long amount) {}
     record Bill(@JsonFormat(pattern = "HH.mm") LocalTime at, long cents) {}
     App app = App.named("shop").migration(Bill.class, Old.class, old -> new Bill(old.at, 100));
-    byte[] shown = Json.writeAnswer(new Written(LocalTime.NOON, 1));
-    long hash = AnswerTypes.UNMIGRATED.hashOf(Written.class);
+    byte[] shown = Json.writeAnswer(new Timed(LocalTime.NOON, 1));
+    long hash = AnswerTypes.UNMIGRATED.hashOf(Timed.class);
 
     assertThat(new Catalog(app).keptResults().mayBeOutdated(Json.type(Bill.class), shown, hash))
         .isTrue();

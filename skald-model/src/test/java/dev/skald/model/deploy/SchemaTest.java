@@ -337,6 +337,7 @@ class SchemaTest {
 
   @Test
   void oneThatWasReplacedByForceBarsNoLaterOne() {
+    @SuppressWarnings("unused") // The catalog finds them.
     record Larger() {
       static final Keyed<Zip> PLACES = RenamedBook.PLACES;
       static final Keyed<Zip> DEPOTS = new Keyed<>("depots", Zip.class);

@@ -185,7 +185,7 @@ final class Translator<E> {
     return new WebhookEvent.ToObject(request, body.hash(), call.eventId(), call.created());
   }
 
-  private static Body bodyOf(Codec<Object> codec, Object value, boolean stored) {
+  private static Body bodyOf(Codec<Object> codec, @Nullable Object value, boolean stored) {
     if (!stored) {
       byte[] json = Json.writeEventOfFormat4(value);
       if (!Arrays.equals(json, Json.writeRequest(value))) {
@@ -199,7 +199,7 @@ final class Translator<E> {
   }
 
   /** Checks a value as a client's, and gives what its JSON reads as, unless that loses a part. */
-  private static Object asFromClient(Codec<Object> codec, Object value) {
+  private static @Nullable Object asFromClient(Codec<Object> codec, @Nullable Object value) {
     try {
       return codec.fromClient(codec.toNode(value));
     } catch (IllegalArgumentException maskedOrRounded) {
