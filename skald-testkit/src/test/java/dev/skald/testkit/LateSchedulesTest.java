@@ -15,6 +15,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -96,8 +97,9 @@ class LateSchedulesTest {
           turn.schedule("idle" + i, turn.now().plus(Duration.ofDays(1)), new End());
         }
         turn.schedule("often", EACH_MINUTE, new Bill("a"));
+        // Of two that are due together, the longer name comes second.
         turn.schedule(
-            "end",
+            "termination",
             turn.now().plusSeconds(180),
             switch (ending) {
               case "cancel" -> new End();
@@ -224,6 +226,26 @@ class LateSchedulesTest {
   }
 
   @Test
+  void aCronThatIsReplacedAfterAnOutageFirstFiresAllThatItMissed() {
+    runToTenPastTheMinute();
+    send("reset", new Plan.Reset("* * * * *", "a", false));
+    send("crowd", new Plan.Crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 49_000)), "q");
+    stopFor(180_000);
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+    assertThat(billsAfter(0)).isEqualTo("/");
+
+    // A busy shard may have room for only one of them at each try.
+    byte[] dearer = Json.write(new Plan.Reset("* * * * *", "b", false));
+    int status = 429;
+    for (int tries = 0; tries < 3 && status == 429; tries++) {
+      status = ask(Request.call("plan", "p", "reset", dearer, "")).status();
+    }
+
+    assertThat(status).isEqualTo(200);
+    assertThat(billsAfter(60_000)).isEqualTo("/aaa/b");
+  }
+
+  @Test
   void aCronIsNotReplacedWhileItsLateOccurrenceIsPaused() {
     leavePaused("* * * * *", 120_000);
     Plan.Reset dearer = new Plan.Reset("* * * * *", "b", false);
@@ -262,6 +284,59 @@ class LateSchedulesTest {
     stopFor(300_000);
 
     assertThat(billsAfter(10_000)).isEqualTo(bills);
+  }
+
+  @Test
+  void noBillPassesAnEndingThatWaitsAmongManySchedules() {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(40, "cancel"));
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(600_000);
+    stopFor(0);
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(30_000)).isEqualTo("aaa.");
+  }
+
+  @Test
+  void anInvoiceSeesEarlierTicksAmongManySchedules() {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(40, "cancel"));
+    send("meter", new Plan.Meter());
+    stopFor(10_000);
+
+    String bills = billsAfter(5000);
+    OpenBug.expect(
+        "Over 32 schedules of an object fire out of order",
+        () -> assertThat(bills).startsWith("aaaaa."),
+        () -> assertThat(bills).startsWith("a."));
+  }
+
+  @Test
+  void schedulesThatAClientSetsAgainKeepTheirLateOccurrences() {
+    send("meter", new Plan.Meter());
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(5700);
+    send("meter", new Plan.Meter());
+    bills(Request.Pause.Verb.RESUME);
+
+    String bills = billsAfter(5700);
+    OpenBug.expect(
+        "Setting an interval or a single time again drops its late occurrences",
+        () -> assertThat(bills).isEqualTo("aaaaa.aaaaa."),
+        () -> assertThat(bills).isEqualTo("aaaaa."));
+  }
+
+  @Test
+  void aLateOccurrenceThatThrewFiresThoughItsCronIsReplaced() {
+    leaveOneLate("a");
+    send("choose", new Plan.Choose("b", false));
+
+    String bills = billsAfter(120_000);
+    OpenBug.expect(
+        "Replacing a schedule drops the occurrences behind a handler that throws",
+        () -> assertThat(bills).isEqualTo("abb"),
+        () -> assertThat(bills).isEqualTo("bb"));
   }
 
   @Test

@@ -110,7 +110,7 @@ final class Alarms {
     ScheduleBook.Due earlier = order.before(due);
     CodeName code = due.code();
     if (earlier != null) {
-      giveWay(due, order.isOwed(due), earlier, place);
+      giveWay(due, earlier.schedule().failures() > 0 && order.isOwed(due), earlier, place);
     } else if (slow.mustQueue(timer.object(), code)) {
       Runnable attempt = () -> fireIfTaken(timer);
       if (schedule.isRequeued()
@@ -218,17 +218,18 @@ final class Alarms {
   }
 
   /**
-   * Puts a schedule behind an earlier one of its object, which gets its turn if it can take it.
-   * Behind one that is stalled, it is listed too.
+   * Puts a schedule behind an earlier one of its object, which gets its turn if it can take it. If
+   * it {@code stalls}, it is listed for the operator, and for the schedules after it.
    */
-  private void giveWay(ScheduleBook.Due due, boolean owed, ScheduleBook.Due earlier, Place place) {
+  private void giveWay(
+      ScheduleBook.Due due, boolean stalls, ScheduleBook.Due earlier, Place place) {
     if (schedules.getTaken(earlier.timer()) != null) {
       schedules.follow(due, earlier.timer());
       return;
     }
     Schedule schedule = due.schedule();
-    int failures = Math.max(schedule.failures(), Math.min(1, earlier.schedule().failures()));
-    if (owed && failures > 0) {
+    int failures = Math.max(schedule.failures(), stalls ? 1 : 0);
+    if (stalls) {
       report(due.timer(), "it waits for the schedule " + earlier.timer().name(), failures, true);
     }
     long passed = context.passed();

@@ -8,11 +8,13 @@ import dev.skald.core.object.schedule.ScheduleBook.Timer;
 import dev.skald.core.state.Key;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,32 @@ final class ScheduleOrder {
       return null;
     }
     Due first = firstOfItsObject(due);
-    return first == null || first.timer().equals(due.timer()) ? null : first;
+    if (first == null) {
+      return stalledBefore(due);
+    }
+    return first.timer().equals(due.timer()) ? null : first;
+  }
+
+  /** Among too many to order, those that are listed as stalled can still be found. */
+  private @Nullable Due stalledBefore(Due due) {
+    Timer own = due.timer();
+    List<Key> listed =
+        context.rows.keys(
+            StalledWork.prefix(own.object(), StalledWork.Kind.SCHEDULE), MOST_ORDERED + 1);
+    if (listed.size() > MOST_ORDERED) {
+      return null;
+    }
+    List<Due> stalled = new ArrayList<>();
+    for (Key key : listed) {
+      Timer timer =
+          new Timer(
+              own.object(), own.life(), context.rows.require(key, StalledWork.Item::read).name());
+      Schedule schedule = schedules.get(timer);
+      if (schedule != null) {
+        stalled.add(new Due(timer, schedule));
+      }
+    }
+    return earliest(stalled.stream(), due).orElse(null);
   }
 
   /** That occurrence or an earlier one, or null if its object has too many schedules to tell. */
@@ -116,8 +143,11 @@ final class ScheduleOrder {
   }
 
   private Optional<Due> earliest(List<Key> rows, Due before) {
-    return rows.stream()
-        .map(schedules::at)
+    return earliest(rows.stream().map(schedules::at), before);
+  }
+
+  private Optional<Due> earliest(Stream<Due> others, Due before) {
+    return others
         .filter(other -> other.schedule().occurrence() < before.schedule().occurrence())
         .filter(this::isOwed)
         .min(Comparator.comparingLong(other -> other.schedule().occurrence()));
