@@ -6,6 +6,8 @@
 
 **Fix.** Where Skald has told an operator that they may undo the earlier part, it takes only a finding that says which they did: applied, or undone. The manual says what a repeat repeats.
 
+**What failed.** We first read that from the last failure's text, which one 503 replaced: `outage-lifts-bar-on-half-repeat`. The hand-over now records it, in format 5.
+
 **Rejected.** Barring every repeat after a hand-over. It is how 0.4.0's manual mends a successor whose key was forgotten.
 
 **Cost.** Such a call can't be finished by a new key. It is still retried under its own.

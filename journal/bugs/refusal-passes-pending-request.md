@@ -4,8 +4,10 @@
 
 **Cause.** Whether an attempt had left anything in doubt was judged by statuses alone, and a 200 seemed to tell the outcome.
 
-**Fix.** A request is in doubt if its reader neither returns nor refuses, unless it got 429. We first doubted only statuses under 400, and the tester tried a 409, "in progress".
+**Fix.** A request is in doubt if its reader throws `RetryLater`, unless it got 429, or anything but a refusal at a status under 400. The last request is exempt if nothing else was open, since a refusal that follows it counts as its reader's.
+
+**What failed.** Doubting only statuses under 400 missed a 409, "in progress". Doubting every exception stalled each decline of an action that turns its reader's own exception into a refusal: `mapped-decline-stalls-saga`.
 
 **Rejected.** Doubting a 429 too. A decline beside one would stall, though neither has any effect.
 
-**Test.** `CallOutcomesTest.norWhileAnotherIsStillBeingProcessed`.
+**Test.** `CallOutcomesTest.norWhileAnotherIsStillBeingProcessed`. `anActionMayMakeARefusal*` guards the other side.

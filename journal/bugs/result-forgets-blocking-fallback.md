@@ -10,4 +10,6 @@
 
 **Not covered.** The second charge is made before anything shows that it will succeed. So it is listed, and not prevented.
 
+**Cost.** Blocking work that is refused, and repeated as a second piece, looks like a fallback. The changelog says to repeat it inside one piece, which `blocking-retry-bars-result` checks.
+
 **Test.** `CallOutcomesTest.aResultMaySkipBlockingWork*`.

@@ -2,8 +2,6 @@ import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 
 /** A step charges through a blocking client. If its token has expired, it makes the same charge again at once. */
@@ -12,13 +10,14 @@ public class Orders {
     public record Pay(String order) implements ExternalStep<Billing, String> {
       public CompletionStage<String> run(Billing billing, Attempt attempt) {
         String key = attempt.idempotencyKey();
-        return attempt
-            .blocking(() -> billing.post("/charges", key))
-            .exceptionallyCompose(
-                thrown ->
-                    (thrown instanceof CompletionException ? thrown.getCause() : thrown) instanceof Refusal
-                        ? attempt.blocking(() -> billing.post("/charges", key))
-                        : CompletableFuture.failedStage(thrown));
+        return attempt.blocking(
+            () -> {
+              try {
+                return billing.post("/charges", key);
+              } catch (Refusal expired) {
+                return billing.post("/charges", key);
+              }
+            });
       }
 
       public CompletionStage<?> undo(Billing billing, String charge, Attempt attempt) {

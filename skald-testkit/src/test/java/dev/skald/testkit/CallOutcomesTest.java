@@ -348,6 +348,8 @@ class CallOutcomesTest {
     answers("/last", 400);
     bank.run = attempt -> post(attempt, "/charge").thenCompose(id -> attempt.then(new Bank.Last()));
     sell(true);
+    answers("/last", 503);
+    cluster.time().runFor(60_000);
     assertThat(resolve(Map.of("applied", false, "repeat", true)).body())
         .asString(UTF_8)
         .contains("only its last action");
@@ -651,6 +653,28 @@ class CallOutcomesTest {
           return after(100)
               .thenCompose(late -> attempt.harmless(token))
               .thenCompose(unused -> post(attempt, "/charge"));
+        };
+
+    assertThat(sell(true)).isEqualTo("compensated");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200,1", "402,1", "402,2"})
+  void anActionMayMakeARefusalOfItsReadersOwnException(int status, int cards) {
+    bank.run =
+        attempt -> {
+          CompletionStage<String> all = completedStage("");
+          for (int card = 0; card < cards; card++) {
+            answers("/card" + card, status);
+            CompletionStage<String> declined =
+                attempt.http(
+                    request(attempt, "/card" + card),
+                    answer -> {
+                      throw new IllegalStateException("declined");
+                    });
+            all = all.thenCombine(declined, String::concat);
+          }
+          return all.exceptionallyCompose(no -> CompletableFuture.failedStage(new Refusal("no")));
         };
 
     assertThat(sell(true)).isEqualTo("compensated");

@@ -143,7 +143,7 @@ final class AttemptHandle implements Attempt {
 
   /** Whether a change has left, and had no answer that says what became of it. */
   synchronized boolean leftInDoubt() {
-    return answered + unsent < changes || requests.anyPending();
+    return answered + unsent < changes || requests.anyPending(unread());
   }
 
   synchronized boolean metOverload() {

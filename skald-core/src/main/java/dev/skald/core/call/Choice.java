@@ -1,7 +1,6 @@
 package dev.skald.core.call;
 
 import dev.skald.api.KeyPolicy;
-import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.context.Context;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.openapi.OpenApi;
@@ -58,9 +57,7 @@ enum Choice {
     if (call.purpose() == Call.Purpose.STEP && listener.isBeingUndone(call)) {
       return "its saga is being undone, so the call is not made again. Say only whether it was applied";
     }
-    if (call.mayBeRefused()
-        && call.history().trail().earlierMayStand()
-        && call.history().lastFailure().contains(Successor.FINISH_OR_UNDO)) {
+    if (call.mayBeRefused() && call.history().trail().earlierMayBeUndone()) {
       return "that would repeat only its last action, though you may have undone the earlier ones. Finish the call by hand and resolve it as applied, or undo it and say so with --not-applied --undone";
     }
     // Even the same key is new to a service that has forgotten it, or to another of its hosts.

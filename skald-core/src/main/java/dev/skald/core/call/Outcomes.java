@@ -62,7 +62,8 @@ final class Outcomes {
         // After a restore, a call can be old at its first attempt.
         long longest = Math.min(250L << Math.min(history.attempts(), 20), LONGEST_REFUSED_MILLIS);
         long wait = Math.min(ages.least(call) / 4, longest);
-        Call tried = call.with(history.failed(reason));
+        Call tried =
+            call.with(history.failed(reason).with(history.trail().refused(context.rows.format())));
         failed(
             flight,
             refused.conclusive() ? outOfDoubt(tried) : tried,

@@ -2,6 +2,7 @@ package dev.skald.core.call.outgoing;
 
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
+import dev.skald.api.RetryLater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,11 @@ public final class Fate {
       applied = true;
       return;
     }
-    pending |= answer != null && status != 429 && thrown != null && !(thrown instanceof Refusal);
+    pending |=
+        answer != null
+            && (status < 400
+                ? thrown != null && !(thrown instanceof Refusal)
+                : status != 429 && thrown instanceof RetryLater);
     refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
     inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);

@@ -23,6 +23,8 @@ public record Successor(String action, byte[] body, List<Long> names, Earlier ea
   public enum Earlier {
     /** There are some, or a format before 5 saved the hand-over. */
     MAY_STAND,
+    /** There were some, and an operator has been told that they may undo them. */
+    MAY_BE_UNDONE,
     NONE,
     /** There are none, but the agreed format can't say so. It is saved as {@link #MAY_STAND}. */
     NONE_UNSAVED;
@@ -31,10 +33,14 @@ public record Successor(String action, byte[] body, List<Long> names, Earlier ea
 
     /** For the successor of {@code last}, or of the first action if that is null. */
     public static Earlier after(@Nullable Successor last, boolean anyStands, int format) {
-      if (anyStands || (last != null && last.earlier == MAY_STAND)) {
+      if (anyStands || (last != null && last.earlier.mayStand())) {
         return MAY_STAND;
       }
       return format >= FORMAT ? NONE : NONE_UNSAVED;
+    }
+
+    boolean mayStand() {
+      return this == MAY_STAND || this == MAY_BE_UNDONE;
     }
   }
 
@@ -71,6 +77,12 @@ public record Successor(String action, byte[] body, List<Long> names, Earlier ea
     }
     names.add(name);
     return new Successor(action, body, List.copyOf(names), earlier);
+  }
+
+  Successor refused(int format) {
+    return earlier.mayStand() && format >= Earlier.FORMAT
+        ? new Successor(action, body, names, Earlier.MAY_BE_UNDONE)
+        : this;
   }
 
   static Successor read(Input in, Earlier earlier) {

@@ -28,12 +28,14 @@ public record Trail(
   private static final int FIRST_ACTION = 0;
   private static final int AFTER_EFFECTS = 1;
   private static final int AFTER_NO_EFFECT = 2;
+  private static final int REFUSED_AFTER_EFFECTS = 3;
 
   public static Trail read(Input in, byte[] actionBody, String callKey) {
     Successor successor =
         switch (in.u8()) {
           case FIRST_ACTION -> null;
           case AFTER_NO_EFFECT -> Successor.read(in, Successor.Earlier.NONE);
+          case REFUSED_AFTER_EFFECTS -> Successor.read(in, Successor.Earlier.MAY_BE_UNDONE);
           default -> Successor.read(in, Successor.Earlier.MAY_STAND);
         };
     byte[] body = successor == null ? actionBody : successor.body();
@@ -48,7 +50,12 @@ public record Trail(
     if (successor == null) {
       out.u8(FIRST_ACTION);
     } else {
-      out.u8(successor.earlier() == Successor.Earlier.NONE ? AFTER_NO_EFFECT : AFTER_EFFECTS);
+      out.u8(
+          switch (successor.earlier()) {
+            case NONE -> AFTER_NO_EFFECT;
+            case MAY_BE_UNDONE -> REFUSED_AFTER_EFFECTS;
+            case MAY_STAND, NONE_UNSAVED -> AFTER_EFFECTS;
+          });
       successor.writeTo(out);
     }
     out.varint(requests.size());
@@ -82,7 +89,17 @@ public record Trail(
 
   /** Whether an action before the present one may have had an effect that needs an undo. */
   public boolean earlierMayStand() {
-    return successor != null && successor.earlier() == Successor.Earlier.MAY_STAND;
+    return successor != null && successor.earlier().mayStand();
+  }
+
+  /** Whether an operator has been told that they may undo such an effect. */
+  public boolean earlierMayBeUndone() {
+    return successor != null && successor.earlier() == Successor.Earlier.MAY_BE_UNDONE;
+  }
+
+  /** Its action has been refused, which did not end the call. */
+  public Trail refused(int format) {
+    return successor == null ? this : new Trail(successor.refused(format), requests, runners, work);
   }
 
   /** The idempotency key of the action that now runs. */
