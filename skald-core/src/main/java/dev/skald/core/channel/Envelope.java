@@ -107,8 +107,15 @@ public sealed interface Envelope {
       case 23 -> new StepFound(Loss.read(in), Address.read(in), Address.read(in), in.varlong());
       case 24 ->
           new Surveyed(in.i32(), Loss.read(in), in.i32(), in.i32(), in.oneOf(Surveyed.PARTS));
-      case 26 -> new PurgeCopy(in.i32(), in.i32(), Address.read(in));
-      case 30 -> new IndexEntry(in.i32(), Term.read(in), in.string(), in.bool(), in.varint());
+      case 26 -> new PurgeCopy(in.i32(), in.i32(), Address.read(in), in.varlong());
+      case 30, 32 ->
+          new IndexEntry(
+              in.i32(),
+              Term.read(in),
+              in.string(),
+              in.bool(),
+              in.varint(),
+              kind == 32 ? in.varlong() : 0);
       case 31 -> new IndexCoverage(in.i32(), in.i32(), in.i32(), in.varint(), in.list(Input::i64));
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
@@ -407,13 +414,19 @@ public sealed interface Envelope {
 
   /**
    * Says that the object or saga with that key has gained a term, or has lost it. {@code history}
-   * is the depth of the history in which its shard last began to fill its indexes.
+   * is the depth of the history in which its shard last began to fill its indexes. {@code
+   * deletedAt} is when it lost the term, or 0 for a gain, and before format 5.
    */
-  record IndexEntry(int destination, Term term, String key, boolean present, int history)
+  record IndexEntry(
+      int destination, Term term, String key, boolean present, int history, long deletedAt)
       implements Envelope {
     @Override
     public void writeTo(Output out) {
-      term.writeTo(out.u8(30).i32(destination)).string(key).bool(present).varint(history);
+      out.u8(deletedAt == 0 ? 30 : 32).i32(destination);
+      term.writeTo(out).string(key).bool(present).varint(history);
+      if (deletedAt != 0) {
+        out.varint(deletedAt);
+      }
     }
   }
 
@@ -472,10 +485,10 @@ public sealed interface Envelope {
   }
 
   /** Has each shard from {@code destination} up to {@code end} erase its copy of a purged saga. */
-  record PurgeCopy(int destination, int end, Address saga) implements Envelope {
+  record PurgeCopy(int destination, int end, Address saga, long purgedAt) implements Envelope {
     @Override
     public void writeTo(Output out) {
-      saga.writeTo(out.u8(26).i32(destination).i32(end));
+      saga.writeTo(out.u8(26).i32(destination).i32(end)).varint(purgedAt);
     }
   }
 }

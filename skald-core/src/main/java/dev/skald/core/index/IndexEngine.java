@@ -55,6 +55,7 @@ public final class IndexEngine {
       context.rows.put(key, new Row.Raw(new Output(1).varint(entry.history()).finish()));
     } else {
       context.rows.delete(key);
+      context.rows.removesLate(entry.deletedAt());
     }
   }
 

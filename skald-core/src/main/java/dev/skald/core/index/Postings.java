@@ -10,6 +10,7 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
@@ -208,8 +209,15 @@ public final class Postings {
 
   private void post(Address owner, Term term, boolean present) {
     if (term.high() != 0) {
+      boolean dated = !present && context.rows.format() >= Rows.DATED_REMOVALS_FORMAT;
       outbox.post(
-          new Envelope.IndexEntry(term.hashFor(owner), term, owner.key(), present, fill.history()));
+          new Envelope.IndexEntry(
+              term.hashFor(owner),
+              term,
+              owner.key(),
+              present,
+              fill.history(),
+              dated ? context.passed() : 0));
     }
   }
 

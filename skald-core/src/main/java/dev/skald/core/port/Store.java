@@ -143,6 +143,12 @@ public interface Store {
    */
   default void keepFrom(long time) {}
 
+  /**
+   * Says that the replica has held until now, or may still hold, data that was deleted at that
+   * time.
+   */
+  default void removesLate(long deletedAt) {}
+
   /** Gives the latest checkpoint, or null if it can't be had now. */
   void export(Consumer<@Nullable Export> done);
 

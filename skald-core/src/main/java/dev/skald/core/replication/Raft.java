@@ -402,7 +402,7 @@ final class Raft {
     return leads() || (leader() != candidate && heardLeaderWithin(Timing.STICKINESS));
   }
 
-  private boolean hearsLeader() {
+  boolean hearsLeader() {
     return leads() || heardLeaderWithin(Timing.MISSED_BEATS);
   }
 

@@ -217,6 +217,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean hearsLeader() {
+    return raft != null && raft.hearsLeader();
+  }
+
+  @Override
   public int referral() {
     return raft == null ? NOBODY : raft.referral();
   }

@@ -157,6 +157,9 @@ public interface Replica {
 
   int leader();
 
+  /** Whether it leads, or has just heard from its leader. */
+  boolean hearsLeader();
+
   /**
    * Where to send a sender that wanted the leader. While it seems that one is about to be elected,
    * that is this node, so that the sender does not go off to wait on the dead one.

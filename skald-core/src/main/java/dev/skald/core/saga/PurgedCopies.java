@@ -33,10 +33,12 @@ final class PurgedCopies {
       throw Failure.notNow(
           "a purge can't reach every copy of the saga until all nodes are upgraded");
     }
-    outbox.post(new Envelope.PurgeCopy(range.from(), range.to(), saga.address));
+    outbox.post(new Envelope.PurgeCopy(range.from(), range.to(), saga.address, context.passed()));
   }
 
   void receive(Envelope.PurgeCopy purge) {
+    // Even with no copy here, since this shard answers for the message that it passes on.
+    context.rows.removesLate(purge.purgedAt());
     SagaRow copy =
         context.shard.holds(purge.saga().hash())
             ? null
@@ -46,7 +48,8 @@ final class PurgedCopies {
       context.rows.delete(copy.key());
     }
     if (context.shard.end() < purge.end()) {
-      outbox.post(new Envelope.PurgeCopy(context.shard.end(), purge.end(), purge.saga()));
+      outbox.post(
+          new Envelope.PurgeCopy(context.shard.end(), purge.end(), purge.saga(), purge.purgedAt()));
     }
   }
 }

@@ -65,6 +65,7 @@ final class Shard implements Replica.Owner {
   private final LeaderPlacement placement;
   private final LeaderFrames leaderFrames;
   private final ExpiryClock expiry;
+  private final MissedDeletions deletions;
   private final RetainedCut retainedCut;
   private final HungCode hungCode = new HungCode();
   private final Stoppages stoppages;
@@ -106,6 +107,7 @@ final class Shard implements Replica.Owner {
     this.leaderStarts = leaderStarts;
     placement = new LeaderPlacement(env, loop);
     stoppages = new Stoppages(spec.id(), loop, env.observer());
+    deletions = new MissedDeletions(loop, store);
     retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env, loop, log, store);
@@ -503,6 +505,7 @@ final class Shard implements Replica.Owner {
     boolean held = splitChild != null && splitChild.needsCopy();
     log.setStoreStuck(held || store.trouble() != null || replica.storeLost());
     expiry.tick(spec, clock, state, replica, this);
+    deletions.tick(state, replica);
     retainedCut.tick();
     reconfiguration.tick();
     if (replica.fetching()) {

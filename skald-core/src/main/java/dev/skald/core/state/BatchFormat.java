@@ -29,6 +29,8 @@ final class BatchFormat {
 
   static final int DELETE = 2;
 
+  static final long NO_DELETION = Long.MAX_VALUE;
+
   private static final int FIRST_WITH_CHECKSUM = 2;
   private static final int FIRST_WITH_RECORDS = 4;
 
@@ -37,6 +39,9 @@ final class BatchFormat {
 
   /** A flag: it changes {@link Table#BACKUP}. */
   private static final int FOR_FOLLOWERS = 2;
+
+  /** A flag: {@link Batch#deletedAt} follows the flags. Since version 5. */
+  private static final int REMOVES_LATE = 4;
 
   /** A larger body is unpacked again at its commit, rather than held until then. */
   private static final int MOST_KEPT_BYTES = 512 << 10;
@@ -64,8 +69,11 @@ final class BatchFormat {
     }
   }
 
-  /** A batch's parts. Unless it is {@code forFollowers}, it leaves {@link Table#BACKUP} alone. */
-  record Batch(Header header, boolean forFollowers, Input changes, Input sections) {
+  /**
+   * A batch's parts. Unless it is {@code forFollowers}, it leaves {@link Table#BACKUP} alone.
+   * {@code deletedAt} is the earliest time given to {@link Rows#removesLate}.
+   */
+  record Batch(Header header, boolean forFollowers, long deletedAt, Input changes, Input sections) {
     /** Gives a copy of each change that it makes to one table, in order. */
     void forEachIn(Table table, Consumer<ChangeIndex.Change> visitor) {
       byte[] bytes = changes.array();
@@ -91,7 +99,11 @@ final class BatchFormat {
 
   /** Makes a batch, to whose body the two writers add their parts. */
   byte[] write(
-      Header header, boolean forFollowers, Consumer<Output> changes, Consumer<Output> sections) {
+      Header header,
+      boolean forFollowers,
+      long deletedAt,
+      Consumer<Output> changes,
+      Consumer<Output> sections) {
     latest = Bytes.EMPTY;
     changes.accept(body.clear().i32(0));
     Bytes.setInt(body.array(), 0, body.size() - Integer.BYTES);
@@ -100,7 +112,12 @@ final class BatchFormat {
     boolean migrating = header.format < FIRST_WITH_RECORDS;
     (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(packed.clear());
     int checksumAt = packed.size();
-    packed.i32(0).u8((migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0));
+    int flags = (migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0);
+    if (deletedAt == NO_DELETION) {
+      packed.i32(0).u8(flags);
+    } else {
+      packed.i32(0).u8(flags | REMOVES_LATE).varint(deletedAt);
+    }
     int start = packed.varint(body.size()).size();
     int room = COMPRESSOR.maxCompressedLength(body.size());
     byte[] buffer = packed.reserve(room).array();
@@ -129,6 +146,7 @@ final class BatchFormat {
     in.skip(header.format >= FIRST_WITH_CHECKSUM ? Integer.BYTES : 0);
     boolean hasRecords = header.format >= FIRST_WITH_RECORDS;
     int flags = hasRecords ? in.u8() : FOR_FOLLOWERS;
+    long deletedAt = (flags & REMOVES_LATE) == 0 ? NO_DELETION : in.varlong();
     if (batch != latest) {
       latest = Bytes.EMPTY;
       unpack(in);
@@ -138,6 +156,7 @@ final class BatchFormat {
     return new Batch(
         (flags & MIGRATING) == 0 ? header : header.inFormat(Format.unmigrated()),
         (flags & FOR_FOLLOWERS) != 0,
+        deletedAt,
         new Input(body.array(), changesAt, rest.position()),
         rest);
   }

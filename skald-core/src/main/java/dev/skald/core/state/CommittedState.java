@@ -8,6 +8,7 @@ import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -46,7 +47,6 @@ public final class CommittedState {
     this.checkpointBytes = checkpointBytes;
     active = new Generation(mostSpareBytes());
     this.store = store;
-    streams = new RecordStreams(store);
     applied = store.position();
     checkpointed = applied.index();
     byte[] meta = store.get(META.bytes());
@@ -56,6 +56,7 @@ public final class CommittedState {
       last = BatchFormat.Header.read(in);
       membership = in.raw(in.remaining());
     }
+    streams = new RecordStreams(store, last.time());
   }
 
   /** Applies one of Raft's own entries, which is saved with each checkpoint until the next. */
@@ -84,7 +85,10 @@ public final class CommittedState {
       }
       last = header;
       active.add(parts);
-      streams.add(parts.sections());
+      streams.add(parts.sections(), header.time());
+      if (parts.deletedAt() != BatchFormat.NO_DELETION) {
+        store.removesLate(parts.deletedAt());
+      }
       batches.release();
     }
     applied = position;
@@ -112,6 +116,11 @@ public final class CommittedState {
   /** The latest time that a committed batch knew to have passed. */
   public long time() {
     return last.time();
+  }
+
+  /** Work that has ended since this time still has its records here, until the next image. */
+  public OptionalLong oldestRecord() {
+    return streams.oldestRecord();
   }
 
   /** The version of the last batch. A new shard begins at the oldest that is written. */

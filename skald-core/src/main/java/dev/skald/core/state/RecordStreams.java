@@ -2,9 +2,12 @@ package dev.skald.core.state;
 
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A replica's committed resident work: for each kind, the last image and the records since. They
@@ -13,6 +16,7 @@ import java.util.List;
 final class RecordStreams {
   private static final Resident.Kind[] KINDS = Resident.Kind.values();
   private static final int KEY_BYTES = 2;
+  private static final long NO_RECORD = Long.MAX_VALUE;
 
   /**
    * A longer stream goes on in further rows. Each checkpoint has a version of it, and a compaction
@@ -33,7 +37,11 @@ final class RecordStreams {
   /** For each kind, how many rows the store has, or will have once its checkpoints have ended. */
   private final int[] savedParts = new int[KINDS.length];
 
-  RecordStreams(Store store) {
+  /** For each kind, a time that all the records since its image came after, if there are any. */
+  private final long[] recordedFrom = new long[KINDS.length];
+
+  /** {@code time} is that of the store's last batch. */
+  RecordStreams(Store store, long time) {
     for (int kind = 0; kind < rows.length; kind++) {
       Output row = Table.META.key().u8(kind);
       rows[kind] = row;
@@ -51,6 +59,16 @@ final class RecordStreams {
         parts++;
       }
       savedParts[kind] = parts;
+      recordedFrom[kind] =
+          isOnlyImage(KINDS[kind]) ? NO_RECORD : time - Recorder.OLDEST_RECORD_MILLIS;
+    }
+  }
+
+  private boolean isOnlyImage(Resident.Kind kind) {
+    try {
+      return bytesSinceImage(kind) == 0;
+    } catch (MalformedException reportedByTheLeader) {
+      return false;
     }
   }
 
@@ -61,7 +79,7 @@ final class RecordStreams {
   }
 
   /** Takes the sections of the next batch. */
-  void add(Input sections) {
+  void add(Input sections, long time) {
     while (sections.remaining() > 0) {
       int kind = sections.oneOf(KINDS).ordinal();
       boolean image = sections.bool();
@@ -70,10 +88,18 @@ final class RecordStreams {
         Output old = rows[kind];
         boolean wasteful = old.array().length > Math.max(KEPT_BYTES, 4L * old.size());
         rows[kind] = (wasteful ? Table.META.key().u8(kind) : old.resize(KEY_BYTES)).varint(length);
+        recordedFrom[kind] = NO_RECORD;
+      } else if (length > 0) {
+        recordedFrom[kind] = Math.min(recordedFrom[kind], time);
       }
       rows[kind].raw(sections.array(), sections.skip(length), length);
       unsaved[kind] = true;
     }
+  }
+
+  /** See {@link CommittedState#oldestRecord}. */
+  OptionalLong oldestRecord() {
+    return Arrays.stream(recordedFrom).filter(time -> time != NO_RECORD).min();
   }
 
   long heapBytes() {

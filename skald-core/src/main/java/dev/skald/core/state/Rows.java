@@ -34,6 +34,9 @@ public final class Rows {
   /** As many rows as the store reads together. */
   public static final int READ_AHEAD = 32;
 
+  /** The first format whose messages and batches say when what they remove was deleted. */
+  public static final int DATED_REMOVALS_FORMAT = 5;
+
   /** The most that a change takes beyond its key and its row: an operation and two lengths. */
   private static final int CHANGE_WEIGHT = 8;
 
@@ -61,6 +64,7 @@ public final class Rows {
   private final Output rowBuffer = new Output(256);
   private Recorder<?>[] recorders = {};
   private boolean forFollowers;
+  private long earliestDeletion = BatchFormat.NO_DELETION;
   private List<Slot> open = new ArrayList<>();
   private List<Slot> sealed = new ArrayList<>();
   private long batch;
@@ -242,6 +246,16 @@ public final class Rows {
     change(key, null, false);
   }
 
+  /**
+   * Tells every replica that the open batch removes what another shard deleted at that time. A
+   * message of an earlier format has none, and gives 0.
+   */
+  public void removesLate(long deletedAt) {
+    if (deletedAt > 0 && format() >= DATED_REMOVALS_FORMAT) {
+      earliestDeletion = Math.min(earliestDeletion, deletedAt);
+    }
+  }
+
   private void change(Key key, @Nullable Row row, boolean inserted) {
     Slot slot = slots.find(key);
     if (slot == null) {
@@ -382,7 +396,8 @@ public final class Rows {
   public byte[] seal(long time) {
     BatchFormat.Header header = new BatchFormat.Header(format(), batch, time);
     byte[] entry =
-        committed.batches.write(header, forFollowers, this::writeChanges, this::writeRecords);
+        committed.batches.write(
+            header, forFollowers, earliestDeletion, this::writeChanges, this::writeRecords);
     batch++;
 
     List<Slot> spare = sealed;
@@ -391,6 +406,7 @@ public final class Rows {
     weight = 0;
     heaviest = 0;
     forFollowers = false;
+    earliestDeletion = BatchFormat.NO_DELETION;
     return entry;
   }
 

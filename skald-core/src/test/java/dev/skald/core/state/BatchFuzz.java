@@ -30,6 +30,7 @@ public final class BatchFuzz {
             .write(
                 new BatchFormat.Header(Format.newest(), 1, 0),
                 true,
+                BatchFormat.NO_DELETION,
                 out -> out.raw(bytes),
                 out -> {});
     assertThat(indexed(batch)).isEqualTo(expected(new Input(bytes)));

@@ -36,6 +36,8 @@ final class Eraser {
    */
   private record Pass(long time, long segment) {}
 
+  final LateRemovals late = new LateRemovals();
+
   private final DataFolder folder;
   private final WriteAheadLog log;
   private final Collection<RocksStore> stores;
@@ -94,7 +96,7 @@ final class Eraser {
 
   /** What was deleted or had expired by then has left the disk. 0 until a pass has shown that. */
   long erasedBefore() {
-    return erasedBefore;
+    return Math.min(erasedBefore, late.earliestDeletion());
   }
 
   private void run() {
@@ -114,6 +116,7 @@ final class Eraser {
     Pass before = last;
     long began = System.currentTimeMillis();
     long deadline = System.nanoTime() + period * 500_000;
+    late.passBegins(began);
     last = new Pass(began, log.closeSegments());
     // After a restart, segments that were closed but never used are numbered again.
     long due = Math.min(before.segment(), last.segment());
@@ -129,7 +132,9 @@ final class Eraser {
     save();
     long strayFrom = oldestStray(began);
     long removalFrom = oldestRemoval();
-    if (removalFrom > 0 && began - removalFrom > settings.limits.eraseWithin().toMillis()) {
+    long waitsFrom =
+        erasedBefore == 0 ? removalFrom : Math.min(removalFrom, late.earliestDeletion());
+    if (waitsFrom > 0 && began - waitsFrom > settings.limits.eraseWithin().toMillis()) {
       LOG.warn(
           "Erasure is behind, since a shard is slow to remove deleted rows, or to take the messages"
               + " that remove them. Look for a shard that is down or overloaded.");
@@ -144,6 +149,7 @@ final class Eraser {
     inherited = false;
     erasedBefore =
         strayFrom == 0 ? Math.min(reached, NOTHING_ERASED) : Math.min(reached, strayFrom);
+    late.erasedBefore(erasedBefore);
     if (!complete || (sweeping && wasSweeping) || System.currentTimeMillis() - began > period) {
       LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");
     }

@@ -267,7 +267,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private RocksStore newStore(int shard, Executor loop) {
     StoreFolder home = new StoreFolder(folder, shard);
     try {
-      return new RocksStore(home, settings, threads, reserve, loop, onlyCopy);
+      return new RocksStore(home, settings, threads, reserve, eraser.late, loop, onlyCopy);
     } catch (IOException | RocksDBException e) {
       throw Database.isDamage(e) && folder.isInPlace()
           ? beyondRepair(home.path, e)

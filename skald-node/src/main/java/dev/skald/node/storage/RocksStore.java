@@ -37,6 +37,7 @@ final class RocksStore implements Store {
   private final Executor worker;
   private final boolean onlyCopy;
   private final Reserve reserve;
+  private final LateRemovals removals;
   private final Prefetcher reads;
   private final SnapshotExport.Source exportSource;
 
@@ -51,6 +52,7 @@ final class RocksStore implements Store {
       RocksSettings settings,
       StorageThreads threads,
       Reserve reserve,
+      LateRemovals removals,
       Executor loop,
       boolean onlyCopy)
       throws IOException, RocksDBException {
@@ -61,6 +63,7 @@ final class RocksStore implements Store {
     this.onlyCopy = onlyCopy;
     worker = threads.pool("store", 1);
     this.reserve = reserve;
+    this.removals = removals;
     live = new LiveDatabase(folder, settings);
     reads = new Prefetcher(live, threads.rowReaders, loop);
     upkeep = new Upkeep(folder, live, settings, threads, reserve, worker);
@@ -116,6 +119,11 @@ final class RocksStore implements Store {
             parked.add(done);
           }
         });
+  }
+
+  @Override
+  public void removesLate(long deletedAt) {
+    removals.add(deletedAt);
   }
 
   @Override

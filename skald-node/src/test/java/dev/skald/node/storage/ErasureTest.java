@@ -10,6 +10,7 @@ import dev.skald.core.channel.StoredParcel;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Sweep;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
@@ -267,7 +268,7 @@ class ErasureTest {
     erasedAfterTwoPasses();
     long deleted = aMomentAgo();
     Envelope message =
-        ofIndex ? indexEntry(false) : new Envelope.PurgeCopy(0, 1, new Address("sale", "bob"));
+        ofIndex ? indexEntry(false) : new Envelope.PurgeCopy(0, 1, new Address("sale", "bob"), 1);
     byte[] row = saveUnconfirmed(message, spilled);
     erasedAfterTwoPasses();
     assertThat(erasedAfterTwoPasses()).isPositive().isLessThanOrEqualTo(deleted);
@@ -286,8 +287,43 @@ class ErasureTest {
     assertThat(erasedAfterTwoPasses()).isGreaterThan(sent);
   }
 
+  @Test
+  void whatAMessageRemovesCountsFromItsDeletionUntilItIsErased() {
+    long deleted = aMomentAgo();
+    assertThat(erasedAfterTwoPasses()).isGreaterThan(deleted);
+
+    applyRemoval(deleted);
+    assertThat(storage.erasedBefore()).isEqualTo(deleted);
+    storage.eraser.pass();
+    assertThat(storage.erasedBefore()).isEqualTo(deleted);
+    storage.eraser.pass();
+    assertThat(storage.erasedBefore()).isGreaterThan(deleted);
+  }
+
+  @Test
+  void soDoesAPurgeThatIsStillToBePassedOn() {
+    long purged = aMomentAgo();
+    erasedAfterTwoPasses();
+    applyRemoval(purged);
+    byte[] row =
+        saveUnconfirmed(new Envelope.PurgeCopy(0, 1, new Address("sale", "bob"), purged), true);
+    erasedAfterTwoPasses();
+    assertThat(erasedAfterTwoPasses()).isEqualTo(purged);
+
+    save(new Rows().put(row, null));
+    erasedAfterTwoPasses();
+    assertThat(erasedAfterTwoPasses()).isGreaterThan(purged);
+  }
+
+  private void applyRemoval(long deletedAt) {
+    CommittedState state = new CommittedState(store);
+    var batch = new dev.skald.core.state.Rows(state, () -> 5);
+    batch.removesLate(deletedAt);
+    state.apply(new Position(1, ++index), batch.seal(aMomentAgo()));
+  }
+
   private static Envelope indexEntry(boolean present) {
-    return new Envelope.IndexEntry(1, new Term(1, 2, 3), "bob", present, 0);
+    return new Envelope.IndexEntry(1, new Term(1, 2, 3), "bob", present, 0, 0);
   }
 
   /** Gives the key of the row that holds the message. */

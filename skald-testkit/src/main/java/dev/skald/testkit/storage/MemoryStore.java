@@ -43,6 +43,8 @@ final class MemoryStore implements Store {
 
     /** The loop has had to read a stored row that had not been fetched ahead. */
     void missedOnLoop();
+
+    void removesLate(long deletedAt);
   }
 
   private final Home home;
@@ -145,6 +147,11 @@ final class MemoryStore implements Store {
           report(done);
           return true;
         });
+  }
+
+  @Override
+  public void removesLate(long deletedAt) {
+    home.removesLate(deletedAt);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ public final class SimStorage {
   private boolean unreadable;
   private boolean exportsFail;
   private long missesOnLoops;
+  private LongConsumer lateRemovals = deletedAt -> {};
 
   /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
   public SimStorage(Scheduler scheduler, RandomGenerator random) {
@@ -315,6 +317,11 @@ public final class SimStorage {
     return missesOnLoops;
   }
 
+  /** Shows each time that {@link Store#removesLate} is given from now on. */
+  public void watchLateRemovals(LongConsumer watcher) {
+    lateRemovals = watcher;
+  }
+
   /** Whether work that began while the disk was slow is still under way. */
   public boolean slowed() {
     return process != null && process.slowed > 0;
@@ -474,6 +481,11 @@ public final class SimStorage {
     @Override
     public void missedOnLoop() {
       missesOnLoops++;
+    }
+
+    @Override
+    public void removesLate(long deletedAt) {
+      lateRemovals.accept(deletedAt);
     }
   }
 }
