@@ -1,0 +1,46 @@
+import dev.skald.api.*;
+import dev.skald.node.Skald;
+import java.net.URI;
+import java.util.concurrent.*;
+
+/** A charge whose blocking code waits for its request in short spells, and never gives it up. */
+public class Orders {
+  public record Billing(URI api) {
+    public record Pay(boolean control) implements ExternalStep<Billing, String> {
+      public CompletionStage<String> run(Billing billing, Attempt attempt) {
+        CompletableFuture<String> charge =
+            attempt.http(Http.post(billing.api.resolve("/charges"), this), this::read).toCompletableFuture();
+        return attempt.blocking(
+            () -> {
+              while (true) {
+                try {
+                  return control ? charge.get() : charge.get(50, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException notYet) {
+                  System.out.println("still waiting for the charge");
+                }
+              }
+            });
+      }
+
+      public CompletionStage<?> undo(Billing billing, String charge, Attempt attempt) {
+        return attempt.http(Http.post(billing.api.resolve("/refunds"), this), this::read);
+      }
+
+      String read(Http.Response answer) {
+        if (answer.status() != 200) throw answer.retryLater();
+        return "paid";
+      }
+    }
+  }
+
+  public static void main(String[] args) {
+    Saga<Boolean, String> order =
+        Saga.of("order", Boolean.class, plan -> plan.step("pay", (control, done) -> new Billing.Pay(control)));
+    Skald.run(
+        args,
+        config ->
+            App.named("orders")
+                .saga(order)
+                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider"))))));
+  }
+}
