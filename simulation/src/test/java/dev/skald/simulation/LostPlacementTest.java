@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
+import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Address;
@@ -16,8 +17,10 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
+import dev.skald.testsupport.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +99,51 @@ class LostPlacementTest {
             assertThat(state.wrong()).isEmpty();
           }
           stage.await(() -> !stage.stalled().contains("has not ended"));
+        });
+  }
+
+  @Test
+  void soDoesThatOfOneWhichItsShardLearnsOfLate() {
+    Stage.play(
+        new Layout(6, 1, 6, SETTINGS),
+        stage -> {
+          stage.world.awaitHealth();
+          ShardSpec whole = shard(stage, 3);
+          String sender = stage.keyOn(0, "relay");
+          String low = relayIn(stage, whole.lowerHalf());
+          String high = relayIn(stage, whole.upperHalf());
+          AtomicBoolean unaware = new AtomicBoolean();
+          stage.network.trap(
+              frame ->
+                  unaware.get()
+                      && whole.isOn(frame.to())
+                      && !whole.isOn(frame.from())
+                      && frame.kind() != Frames.Kind.PARCEL);
+          Node lost =
+              loseSplits(
+                  stage,
+                  whole,
+                  1,
+                  () -> {
+                    emit(stage, sender, low, 10);
+                    unaware.set(true);
+                  });
+
+          stage.cluster.assumeLost(
+              lost, whole.nodes().stream().skip(1).map(stage.cluster::node).toList());
+          stage.time.runFor(5000);
+          emit(stage, sender, low, 1);
+          stage.time.runFor(5000);
+          unaware.set(false);
+          stage.time.runFor(5000);
+          emit(stage, sender, high, 3);
+          stage.time.runFor(30_000);
+
+          var heard = stage.client.state("relay", high, Relay.class).heard();
+          OpenBug.expect(
+              "The upper half inherits the number of a parcel that was for the lower",
+              () -> assertThat(heard).containsEntry(sender, 3),
+              () -> assertThat(heard).isEmpty());
         });
   }
 

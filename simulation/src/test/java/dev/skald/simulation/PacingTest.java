@@ -423,6 +423,23 @@ class PacingTest {
   }
 
   @Test
+  void itIsServedFromTheStartOfTheRecovery() {
+    Market market = warm(1, 1, DEADLINE, 0);
+    market.cluster.node(0).crash();
+    market.run(4);
+    market.cluster.node(0).start();
+    market.rate = 2 * RATE;
+    market.run(1);
+    long from = market.run(4);
+
+    long served = market.calls.stream().filter(at -> at >= from).count() / 4;
+    OpenBug.expect(
+        "In a recovery, new load can't be told from clients that waited out the fault",
+        () -> assertThat(served).isGreaterThanOrEqualTo(2 * RATE),
+        () -> assertThat(served).as("%s", market).isGreaterThan(RATE * 3 / 2));
+  }
+
+  @Test
   void oneOfManyShardsMayUseTheWholeLimit() {
     Market market = new Market(seed, 3, 48, DEADLINE, 20, 0);
     market.flood(5, 100, 0.1);

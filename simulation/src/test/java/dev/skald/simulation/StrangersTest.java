@@ -13,6 +13,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -193,8 +194,11 @@ class StrangersTest {
           stage.cluster.setKnownNodes(3);
 
           absent.start();
-          assertThat(stage.time.runUntil(absent::saysHealthy, 90_000)).isFalse();
-          assertThat(stage.trace).anyMatch(line -> line.contains("set knownNodes = "));
+          boolean healthy = stage.time.runUntil(absent::saysHealthy, 90_000);
+          OpenBug.expect(
+              "A node hears only peers that its disk or its configuration names",
+              () -> assertThat(healthy).isTrue(),
+              () -> assertThat(stage.trace).anyMatch(line -> line.contains("set knownNodes = ")));
 
           absent.crash();
           stage.cluster.setKnownNodes(6);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
+import dev.skald.testsupport.OpenBug;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -543,5 +544,24 @@ class PipelineTest extends EmbeddedNode {
     pipeline.add(record(1, now, "revoked", Tape.append(0)));
     assertThat(safeOffset(pipeline, 2, LONG)).isEqualTo(2);
     assertThat(tape("revoked")).isEqualTo(new Tape(1, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "timestamp", "sink"})
+  void aReplayHasNoEffectWhateverHasChanged(String changed) {
+    String key = "changed-" + changed;
+    replay(appends(key, 0));
+
+    switch (changed) {
+      case "key" -> replay(appends(key + "2", 0));
+      case "timestamp" -> replay(List.of(record(0, now + 1, key, Tape.append(0))));
+      default -> replay(appends(key, 0), "name=renamed", "skald.handler=add");
+    }
+
+    long effects = tape(key).length() + tape(key + "2").length();
+    OpenBug.expect(
+        "A record is known only at its object, by its timestamp and its sink's name or handler",
+        () -> assertThat(effects).isOne(),
+        () -> assertThat(effects).isEqualTo(2));
   }
 }

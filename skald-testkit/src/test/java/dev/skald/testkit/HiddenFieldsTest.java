@@ -128,6 +128,33 @@ class HiddenFieldsTest {
         () -> assertThat(answered(payees)).isEqualTo(new Payees(Map.of(new Iban("**93"), 5L))));
   }
 
+  @Test
+  void aHiddenReferenceIsNotTakenForNull() {
+    record Login(String name, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String word) {}
+    Login login = new Login("ada", "sesame");
+
+    OpenBug.expect(
+        "The Java client gives null for a reference that answers hide",
+        () -> assertThatThrownBy(() -> answered(login)).hasMessageContaining("word"),
+        () -> assertThat(answered(login)).isEqualTo(new Login("ada", null)));
+  }
+
+  @Test
+  void oneStaysHiddenInALargeResultOfFormat4ThatNoCallbackTakesNow() {
+    Catalog old = new Catalog(App.named("bank").object("holder", new Holder(0)).saga(ISSUE));
+    Card card = new Card("x".repeat(600_000), 1234);
+    LargeResults now = new LargeResults(new Catalog(App.named("bank").saga(ISSUE)));
+
+    byte[] kept =
+        now.withClientsForm(old.storeUndeclared(card), old.answerTypes().hashOfValue(card));
+
+    var shown = Json.tree(Stored.json(kept)).propertyNames();
+    OpenBug.expect(
+        "A large result is shown as it was stored, if its class can't be found",
+        () -> assertThat(shown).containsExactly("picture"),
+        () -> assertThat(shown).containsExactly("picture", "pin"));
+  }
+
   private static Object answered(Object value) {
     return AnswerJson.value(Json.tree(Json.writeAnswer(value)), value.getClass());
   }

@@ -2,12 +2,16 @@ package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
@@ -42,6 +46,13 @@ class LostPaymentsTest {
       return CompletableFuture.completedStage("ok");
     }
 
+    record Tip(int amount) implements Action<Cards, String> {
+      @Override
+      public CompletionStage<String> run(Cards cards, Attempt attempt) {
+        return cards.enter(attempt, amount);
+      }
+    }
+
     record Charge(int amount) implements ExternalStep<Cards, String> {
       @Override
       public CompletionStage<String> run(Cards cards, Attempt attempt) {
@@ -51,6 +62,34 @@ class LostPaymentsTest {
       @Override
       public CompletionStage<?> undo(Cards cards, String result, Attempt attempt) {
         return cards.enter(attempt, -amount);
+      }
+    }
+  }
+
+  record Member() {
+    @Exposed
+    record BillIn(int minutes) implements Event<Member> {
+      @Override
+      public Member apply(Member member, Turn<Member> turn) {
+        turn.schedule("fee", turn.now().plus(Duration.ofMinutes(minutes)), new Due());
+        return member;
+      }
+    }
+
+    record Due() implements Event<Member> {
+      @Override
+      public Member apply(Member member, Turn<Member> turn) {
+        turn.start(BILL, "fee-" + turn.dueAt().getEpochSecond(), 30);
+        return member;
+      }
+    }
+
+    @Exposed
+    record Thank() implements Event<Member> {
+      @Override
+      public Member apply(Member member, Turn<Member> turn) {
+        turn.call(new Cards.Tip(30));
+        return member;
       }
     }
   }
@@ -153,6 +192,46 @@ class LostPaymentsTest {
         () -> assertThat(cards.ledger.values()).containsExactly(30, -30));
   }
 
+  @Test
+  void aBillThatWasPutOffAfterTheBackupIsNotChargedAgain() throws IOException {
+    tell("billIn", new Member.BillIn(5));
+    Snapshot backup = backUp();
+    tell("billIn", new Member.BillIn(6));
+    pass(Duration.ofMinutes(7));
+    assertThat(cards.ledger.values()).containsExactly(30);
+
+    restore(backup);
+    pass(Duration.ofMinutes(1));
+
+    expectTwoCharges("a restored schedule fires as it was before it was changed");
+  }
+
+  @Test
+  void aNewerBackupRepeatsNoCallOfAnOlderOneWhoseRestoreLeftNoMark() throws IOException {
+    Snapshot older = backUp();
+    cards.failing = true;
+    tell("thank", new Member.Thank());
+    Snapshot newer = backUp();
+    restore(older);
+    cards.failing = false;
+    tell("thank", new Member.Thank());
+    String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
+    byte[] absent = Json.write(Map.of("applied", false, "repeat", true));
+    SecondLook.resolve(
+        sent -> cluster.ask(cluster.node(0), sent), Request.resolve("member", "ada", call, absent));
+    pass(Duration.ofMinutes(1));
+    assertThat(cards.ledger.values()).containsExactly(30);
+
+    restore(newer);
+    pass(Duration.ofMinutes(1));
+
+    expectTwoCharges("a restore trusts its keys unless it finds the mark of an older backup's");
+  }
+
+  private void tell(String handler, Event<Member> event) {
+    ask(Request.call("member", "ada", handler, Json.write(event), ""));
+  }
+
   private void expectTwoCharges(String bug) {
     OpenBug.expect(
         bug,
@@ -163,6 +242,7 @@ class LostPaymentsTest {
   private Cluster start(@Nullable Snapshot backup) {
     App app =
         App.named("shop")
+            .object("member", new Member())
             .saga(BILL)
             .saga(BOOKING)
             .service(

@@ -19,6 +19,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Snapshot;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -74,30 +75,52 @@ class RestoredChildTimeTest {
   private static final Saga<String, String> PART =
       Saga.of("part", String.class, plan -> plan.step("charge", (in, done) -> new Bank.Charge()));
 
-  private static final Saga<String, Void> TRIP =
+  private static final Saga<String, String> WAITING_PART =
       Saga.of(
-          "trip",
+          "part",
           String.class,
           plan -> {
-            plan.deadline(Duration.ofSeconds(4));
-            plan.step("pass", (gate, done) -> new Gate.Pass().to(gate))
-                .retryRefusals(Duration.ofSeconds(1), Duration.ofSeconds(20));
-            return plan.alongside().child("part", PART, (in, done) -> in);
+            plan.awaitSignalOrContinue("hurry", Boolean.class, Duration.ofSeconds(1));
+            return plan.step("charge", (in, done) -> new Bank.Charge());
           });
+
+  private static Saga<String, Void> trip(Saga<String, String> part) {
+    return Saga.of(
+        "trip",
+        String.class,
+        plan -> {
+          plan.deadline(Duration.ofSeconds(4));
+          plan.step("pass", (gate, done) -> new Gate.Pass().to(gate))
+              .retryRefusals(Duration.ofSeconds(1), Duration.ofSeconds(20));
+          return plan.alongside().child("part", part, (in, done) -> in);
+        });
+  }
 
   @Test
   void itRunsOnWhileAStepBesideItRests() throws IOException {
-    assertThat(travel(false).path("status").asString()).isEqualTo("completed");
-    assertThat(travel(true).path("status").asString()).isEqualTo("completed");
+    assertThat(travel(PART, false).path("status").asString()).isEqualTo("completed");
+    assertThat(travel(PART, true).path("status").asString()).isEqualTo("completed");
   }
 
-  private static JsonNode travel(boolean restored) throws IOException {
+  @Test
+  void soDoesOneThatHasWaited() throws IOException {
+    assertThat(travel(WAITING_PART, false).path("status").asString()).isEqualTo("completed");
+
+    String status = travel(WAITING_PART, true).path("status").asString();
+
+    OpenBug.expect(
+        "A child in doubt that was once held up goes by its copy of the deadline",
+        () -> assertThat(status).isEqualTo("completed"),
+        () -> assertThat(status).isEqualTo("compensated"));
+  }
+
+  private static JsonNode travel(Saga<String, String> part, boolean restored) throws IOException {
     Bank bank = new Bank();
     App app =
         App.named("travel")
             .object("gate", new Gate(false))
-            .saga(PART)
-            .saga(TRIP)
+            .saga(part)
+            .saga(trip(part))
             .service(
                 Service.of("bank", Bank.class, bank)
                     .withRetry(

@@ -205,6 +205,16 @@ class DoubtfulResultsTest {
     assertThat(plain.mayBeOutdated(Json.type(Dimes.class), Json.write(Map.of()), 0)).isTrue();
   }
 
+  @Test
+  void aSagasResultIsInDoubtThoughOnlyItsClientsFormWasKept() {
+    boolean inDoubt = kept.lacksClass(Object.class, List.of(), Json.writeAnswer(new Euros(5)));
+
+    OpenBug.expect(
+        "An undeclared result from before format 4 is given as it was written",
+        () -> assertThat(inDoubt).isTrue(),
+        () -> assertThat(kept.changedClasses(Object.class, List.of(), 0)).isEmpty());
+  }
+
   private boolean isOutdated(Class<?> type, Object result, long hash) {
     return kept.mayBeOutdated(Json.type(type), Json.writeAnswer(result), hash);
   }

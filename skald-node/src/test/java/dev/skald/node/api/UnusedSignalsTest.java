@@ -21,6 +21,7 @@ import dev.skald.node.http.HttpServer.Limits;
 import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -119,6 +120,17 @@ class UnusedSignalsTest extends ApiFixture {
             return paid;
           });
 
+  private static final Saga<String, Long> NO_REFUND =
+      Saga.of(
+          "no-refund",
+          String.class,
+          plan -> {
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            plan.step("pack", (in, done) -> new Wallet.Keep(0, false).to("shop"));
+            plan.require("never", (in, done) -> false, "it must be undone");
+            return paid;
+          });
+
   private static final App SHOP =
       App.named("shop")
           .object("wallet", new Wallet(0))
@@ -127,7 +139,8 @@ class UnusedSignalsTest extends ApiFixture {
           .saga(TREE)
           .saga(REFUND_FIRST)
           .saga(HALVES)
-          .saga(SECOND_TRY);
+          .saga(SECOND_TRY)
+          .saga(NO_REFUND);
   private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
   private static final Request CANCEL = Request.cancel("sale", "s");
 
@@ -283,6 +296,19 @@ class UnusedSignalsTest extends ApiFixture {
     sendWithCancel(signal("approved"));
 
     assertThat(cents()).isEqualTo(100);
+  }
+
+  @Test
+  void aPaymentThatNoUndoRefundsIsGivenBackOrListed() throws IOException {
+    startAndPay("no-refund", NO_REFUND, "s");
+    long refunded = cents();
+    assertThat(Json.tree(send(Request.inspect("no-refund", "s")).body()).path("status").asString())
+        .isEqualTo("compensated");
+
+    OpenBug.expect(
+        "Nothing checks that the undo of the step after a wait gives its payment back",
+        () -> assertThat(refunded == 100 || !stalled().isEmpty()).isTrue(),
+        () -> assertThat(refunded).isZero());
   }
 
   private void assertRefundedOnce() throws IOException {

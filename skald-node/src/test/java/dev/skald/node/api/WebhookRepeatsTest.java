@@ -26,6 +26,7 @@ import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -470,6 +471,25 @@ class WebhookRepeatsTest extends ApiFixture {
 
     assertThat(ask(signal + "paid", "own-0123456789abcdef", "100").status()).isEqualTo(200);
     assertThat(ask(signal + "fetched", CLIENT, "1").status()).isEqualTo(200);
+  }
+
+  @Test
+  void anEventOfFormat4HasNoSecondEffectElsewhere() throws IOException {
+    AtomicBoolean rolling = new AtomicBoolean(true);
+    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
+    cluster.time().runFor(5000);
+    assertThat(send(keyed("t1", "add", 5, "e1")).status()).isEqualTo(200);
+    rolling.set(false);
+    begin("psp");
+    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
+
+    assertThat(post("psp", add("t2", 5))).isEqualTo(200);
+
+    assertThat(cents("t1")).isEqualTo(5);
+    OpenBug.expect(
+        "Only its first receiver knows an event from before the ledger",
+        () -> assertThat(cents("t2")).isZero(),
+        () -> assertThat(cents("t2")).isEqualTo(5));
   }
 
   /** As a node of 0.4.0 sends it. */

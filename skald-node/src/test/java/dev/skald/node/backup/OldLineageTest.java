@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.testsupport.OpenBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,15 +24,32 @@ class OldLineageTest {
 
   @Test
   void aRefoundedClusterIsRefusedHoweverManyCutsItHasMade() throws IOException {
-    var origin = new BackupStore.Origin("c", 1, 1, Map.of(), Map.of(), null, List.of(), Map.of());
-    var shard = new BackupStore.Shard(new ShardCut(1, 0, 1, 0, 1000, List.of()), List.of());
-    try (Lists store = new Lists()) {
-      store.write(Instant.EPOCH, new BackupStore.Contents(4, origin, List.of(shard)));
+    try (Lists store = withOneBackup()) {
       assertThat(objection(store, 0, 0)).hasMessageContaining("founded again");
       assertThat(objection(store, 0, 1)).hasMessageContaining("founded again");
       assertThat(objection(store, 0, 9)).hasMessageContaining("founded again");
       assertThat(objection(store, 1, 9)).as("to the cluster that was upgraded").isNull();
     }
+  }
+
+  @Test
+  void soIsOneThatMadeAsManyBeforeItsUpgrade() throws IOException {
+    try (Lists store = withOneBackup()) {
+      Throwable objection = objection(store, 1, 1);
+
+      OpenBug.expect(
+          "Only the number of their cuts tells two foundings of format 4 apart",
+          () -> assertThat(objection).hasMessageContaining("founded again"),
+          () -> assertThat(objection).isNull());
+    }
+  }
+
+  private static Lists withOneBackup() throws IOException {
+    var origin = new BackupStore.Origin("c", 1, 1, Map.of(), Map.of(), null, List.of(), Map.of());
+    var shard = new BackupStore.Shard(new ShardCut(1, 0, 1, 0, 1000, List.of()), List.of());
+    Lists store = new Lists();
+    store.write(Instant.EPOCH, new BackupStore.Contents(4, origin, List.of(shard)));
+    return store;
   }
 
   private static @Nullable Throwable objection(BackupStore store, long oldCuts, long cuts) {
