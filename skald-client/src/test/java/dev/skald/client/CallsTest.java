@@ -9,6 +9,7 @@ import dev.skald.client.MockCluster.Reply;
 import dev.skald.client.MockCluster.Seen;
 import dev.skald.client.Notebook.Append;
 import dev.skald.model.catalog.Address;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -555,5 +556,28 @@ class CallsTest {
       }
       assertThat(stranger.seen).isEmpty();
     }
+  }
+
+  @Test
+  void noCallPassesOneThatFailedUnderTheClientsKey() {
+    CountDownLatch queued = new CountDownLatch(1);
+    cluster.handler =
+        request -> {
+          queued.await();
+          return cluster.batch(request);
+        };
+    try (SkaldClient client = connect()) {
+      append(client, 1, false);
+      var failed = append(client, MockCluster.BROKEN, false);
+      var later = append(client, 3, false);
+      queued.countDown();
+      assertThatThrownBy(failed::join).hasCauseInstanceOf(SkaldException.class);
+      later.exceptionally(heldBack -> 0).join();
+    }
+
+    OpenBug.expect(
+        "The Java client takes a 500 for a call's verdict, and goes on",
+        () -> assertThat(cluster.numbers("a")).containsExactly(1),
+        () -> assertThat(cluster.numbers("a")).containsExactly(1, 3));
   }
 }
