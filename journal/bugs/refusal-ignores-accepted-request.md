@@ -4,7 +4,7 @@
 
 **Cause.** A result could rest on any answer that its reader accepted, but only a 2xx kept a refusal from being accepted.
 
-**Fix.** What a reader accepts stands, for a refusal too.
+**Fix.** What a reader accepts stands, for a refusal too, unless its key is then refused for good. A tester found that exception, in an action that accepts a 401 and sends again: `refreshed-token-bars-refusal`.
 
 **What we nearly broke.** An action with one request may have its reader return a 402, and refuse afterwards. That is an ordinary decline. So the rule for a last request with no reader now covers one with no 2xx.
 

@@ -90,7 +90,10 @@ final class CodeDigest {
         }
       }
       return code.sum;
-    } catch (IOException | UncheckedIOException | URISyntaxException unreadable) {
+    } catch (IOException
+        | UncheckedIOException
+        | URISyntaxException
+        | IllegalArgumentException unreadable) {
       LoggerFactory.getLogger(CodeDigest.class)
           .warn("The class path can't be read, so this node counts as a new build.", unreadable);
       return new SecureRandom().nextLong();
@@ -175,7 +178,7 @@ final class CodeDigest {
         manifest == null ? null : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
     if (more != null && !more.isBlank()) {
       for (String relative : more.strip().split("\\s+", -1)) {
-        add(location.resolve(new URI(relative)));
+        add(location.resolve(new URI(relative.replaceFirst("^file:(?!/)", ""))));
       }
     }
   }

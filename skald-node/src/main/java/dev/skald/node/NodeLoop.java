@@ -14,9 +14,11 @@ import dev.skald.node.outbound.Blocking;
 import dev.skald.node.outbound.HttpCaller;
 import dev.skald.node.peer.LoopTransport;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -148,5 +150,16 @@ final class NodeLoop implements Loop {
   @Override
   public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
     return Blocking.of(service.name()).run(reactor, work, timeoutMillis);
+  }
+
+  @Override
+  public BooleanSupplier watchForExit() {
+    Thread thread = Thread.currentThread();
+    return () ->
+        Arrays.stream(thread.getStackTrace())
+            .anyMatch(
+                frame ->
+                    frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"));
   }
 }

@@ -37,7 +37,7 @@ class CodeDigestTest {
 
   @Test
   void aJarCountsByItsContentAndThatOfTheJarsThatItNames() throws IOException {
-    Path app = jar("app.jar", JarFile.MANIFEST_NAME, "Class-Path: lib.jar\n");
+    Path app = jar("app.jar", JarFile.MANIFEST_NAME, "Class-Path: file:conf/ lib.jar\n");
     assertThat(digestOf(jar("lib.jar", "A.class", "1")))
         .isEqualTo(digestOf(jar("copy.jar", "A.class", "1")));
     long before = digestOf(app);

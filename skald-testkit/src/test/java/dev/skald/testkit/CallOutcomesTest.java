@@ -680,6 +680,34 @@ class CallOutcomesTest {
     assertThat(sell(true)).isEqualTo("compensated");
   }
 
+  @Test
+  void butNotOfAnAnswerThatItsReaderSaysIsStillBeingProcessed() {
+    answers("/charge", 202);
+    bank.run =
+        attempt ->
+            post(attempt, "/charge")
+                .exceptionallyCompose(no -> CompletableFuture.failedStage(new Refusal("no")));
+
+    assertThat(sell(true)).isEqualTo("running");
+  }
+
+  @Test
+  void aDeclineOfItsKeyOverrulesAnAnswerThatWasAcceptedBefore() {
+    answers("/charge", 401, 402);
+    bank.run =
+        attempt ->
+            attempt
+                .http(request(attempt, "/charge"), answer -> "expired")
+                .thenCompose(expired -> post(attempt, "/charge"))
+                .exceptionallyCompose(
+                    no ->
+                        attempt
+                            .harmless(attempt.blocking(() -> "logged"))
+                            .thenCompose(logged -> CompletableFuture.failedStage(no)));
+
+    assertThat(sell(true)).isEqualTo("compensated");
+  }
+
   private static String outcome(Http.Response answer) throws Refusal {
     return switch (answer.status()) {
       case 200 -> "done";

@@ -68,6 +68,26 @@ class LateSchedulesTest {
       }
     }
 
+    /** One bill, and then 40 single times. */
+    @Exposed
+    record Series() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("bill", turn.now().plusSeconds(1), new Bill("a"));
+        for (int i = 0; i < 40; i++) {
+          turn.schedule("mark" + i, turn.now().plusSeconds(2 + i), new Mark(i / 10));
+        }
+        return plan;
+      }
+    }
+
+    record Mark(int digit) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        return new Plan(plan.bills + digit, false);
+      }
+    }
+
     @Exposed
     record Pay(String price, String next) implements Event<Plan> {
       @Override
@@ -284,6 +304,16 @@ class LateSchedulesTest {
     stopFor(300_000);
 
     assertThat(billsAfter(10_000)).isEqualTo(bills);
+  }
+
+  @Test
+  void aPauseReordersNoneOfManyOtherSchedules() {
+    bills(Request.Pause.Verb.PAUSE);
+    send("series", new Plan.Series());
+    cluster.time().runFor(60_000);
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(60_000).replace("a", "")).matches("0{10}1{10}2{10}3{10}");
   }
 
   @Test

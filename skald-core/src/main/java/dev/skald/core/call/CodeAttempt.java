@@ -187,7 +187,7 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
-    Callable<T> watched = open.thread(requireNonNull(sequel).blocking(work));
+    Callable<T> watched = open.thread(requireNonNull(sequel).blocking(work, loop));
     Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), watched);
     return open.stage(loop.blocking(code.service(), counted, timeLeft()));
   }

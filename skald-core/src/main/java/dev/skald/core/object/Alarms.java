@@ -10,6 +10,7 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
+import dev.skald.core.object.ScheduleOrder.Stall;
 import dev.skald.core.object.schedule.Occurrences;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
@@ -203,18 +204,13 @@ final class Alarms {
       boolean untried =
           (failure.code() == ResultCode.BUSY && failure.needsAnotherBuild()) || isBarred(due);
       putOff(timer, schedule, due.code(), failures);
-      report(timer, failure.reason(), failures, untried);
+      report(timer, failure.reason(), failures, untried ? Stall.UNTRIED : Stall.FAILED);
     }
   }
 
-  private void report(ScheduleBook.Timer timer, String reason, int failures, boolean owed) {
+  private void report(ScheduleBook.Timer timer, String reason, int failures, Stall stall) {
     context.stalledWork.report(
-        timer.object(),
-        StalledWork.Kind.SCHEDULE,
-        timer.name(),
-        reason,
-        failures,
-        ScheduleOrder.noteOf(owed));
+        timer.object(), StalledWork.Kind.SCHEDULE, timer.name(), reason, failures, stall.note());
   }
 
   /**
@@ -230,7 +226,11 @@ final class Alarms {
     Schedule schedule = due.schedule();
     int failures = Math.max(schedule.failures(), stalls ? 1 : 0);
     if (stalls) {
-      report(due.timer(), "it waits for the schedule " + earlier.timer().name(), failures, true);
+      report(
+          due.timer(),
+          "it waits for the schedule " + earlier.timer().name(),
+          failures,
+          Stall.GAVE_WAY);
     }
     long passed = context.passed();
     long next = Math.max(earlier.schedule().due(), passed);

@@ -9,6 +9,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,17 @@ final class ScheduleOrder {
 
   /** How many of its object's schedules a firing looks at before it deletes them. */
   private static final int MOST_BEFORE_DELETION = 1024;
+
+  /** Why a schedule is listed as stalled. Its entry holds the position, unless that is 0. */
+  enum Stall {
+    FAILED,
+    UNTRIED,
+    GAVE_WAY;
+
+    byte[] note() {
+      return this == FAILED ? Bytes.EMPTY : new byte[] {(byte) ordinal()};
+    }
+  }
 
   private final TurnContext context;
   private final ScheduleBook schedules;
@@ -49,7 +61,7 @@ final class ScheduleOrder {
     return first.timer().equals(due.timer()) ? null : first;
   }
 
-  /** Among too many to order, those that are listed as stalled can still be found. */
+  /** Among too many to order, an ending that has given way can still be found, being listed. */
   private @Nullable Due stalledBefore(Due due) {
     Timer own = due.timer();
     List<Key> listed =
@@ -60,11 +72,10 @@ final class ScheduleOrder {
     }
     List<Due> stalled = new ArrayList<>();
     for (Key key : listed) {
-      Timer timer =
-          new Timer(
-              own.object(), own.life(), context.rows.require(key, StalledWork.Item::read).name());
+      StalledWork.Item item = context.rows.require(key, StalledWork.Item::read);
+      Timer timer = new Timer(own.object(), own.life(), item.name());
       Schedule schedule = schedules.get(timer);
-      if (schedule != null) {
+      if (schedule != null && Arrays.equals(item.work(), Stall.GAVE_WAY.note())) {
         stalled.add(new Due(timer, schedule));
       }
     }
@@ -135,11 +146,6 @@ final class ScheduleOrder {
     StalledWork.Item item =
         context.stalledWork.find(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
     return item != null && item.work().length > 0;
-  }
-
-  /** What a stalled schedule's entry holds for {@link #isOwed}. */
-  static byte[] noteOf(boolean owed) {
-    return owed ? new byte[] {1} : Bytes.EMPTY;
   }
 
   private Optional<Due> earliest(List<Key> rows, Due before) {

@@ -5,6 +5,7 @@ import dev.skald.api.Service;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,11 @@ public interface Loop extends Executor {
 
   /** Runs blocking code off the loop, and interrupts it at the time-out. */
   <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis);
+
+  /** Gives what tells any other thread whether this one has called {@code System.exit}. */
+  default BooleanSupplier watchForExit() {
+    return () -> false;
+  }
 
   /** Whether leaders prove that their records replay to their own state, as simulated ones do. */
   default boolean checksReplays() {

@@ -6,6 +6,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   public CompletionStage<Http.Response> http(
       Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
     return loop.http(service, request, timeoutMillis, sendBy);
+  }
+
+  @Override
+  public BooleanSupplier watchForExit() {
+    return loop.watchForExit();
   }
 
   @Override

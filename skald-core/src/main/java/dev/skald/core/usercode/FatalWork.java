@@ -1,19 +1,20 @@
 package dev.skald.core.usercode;
 
 import dev.skald.api.Refusal;
+import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Bytes;
 import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,8 @@ public final class FatalWork {
   private final AtomicInteger users = new AtomicInteger();
   private final Map<Long, Long> deaths = new ConcurrentHashMap<>();
 
-  /** The work of each thread that is in an action's blocking code. */
-  private final Map<Thread, Long> blocked = new ConcurrentHashMap<>();
+  /** The work that is in blocking code, by what tells whether its thread is ending the process. */
+  private final Map<BooleanSupplier, Long> blocked = new ConcurrentHashMap<>();
 
   /** Reads what the last process left in {@code page}. */
   public FatalWork(LongBuffer page) {
@@ -140,13 +141,14 @@ public final class FatalWork {
       return noting(work, firstSlot, continuations);
     }
 
-    public <T> Callable<T> blocking(Callable<T> code) {
+    public <T> Callable<T> blocking(Callable<T> code, Loop loop) {
       return () -> {
-        blocked.put(Thread.currentThread(), work);
+        BooleanSupplier exiting = loop.watchForExit();
+        blocked.put(exiting, work);
         try {
           return code.call();
         } finally {
-          blocked.remove(Thread.currentThread());
+          blocked.remove(exiting);
         }
       };
     }
@@ -162,20 +164,12 @@ public final class FatalWork {
   /** The node is stopping. Notes any blocking code that has called {@code System.exit}. */
   public void noteExits() {
     blocked.forEach(
-        (thread, work) -> {
-          int slot = isExiting(thread) ? takeSlot(0) : NO_SLOT;
+        (exiting, work) -> {
+          int slot = exiting.getAsBoolean() ? takeSlot(0) : NO_SLOT;
           if (slot != NO_SLOT) {
             page.put(slot, work);
           }
         });
-  }
-
-  private static boolean isExiting(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
-        .anyMatch(
-            frame ->
-                frame.getClassName().equals(Runtime.class.getName())
-                    && frame.getMethodName().equals("exit"));
   }
 
   /** Whether the process has ended in that work since a run of it last committed here. */

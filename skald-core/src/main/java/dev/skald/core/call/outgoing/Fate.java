@@ -22,6 +22,9 @@ public final class Fate {
   /** Whether it was answered, but its reader could not tell the outcome, as of a 202. */
   private boolean pending;
 
+  /** Whether the service took it, and its reader then asked for a retry. */
+  private boolean processing;
+
   /** Whether a reader has made a result of its answer, as of a 400 for "already refunded". */
   private boolean accepted;
 
@@ -60,11 +63,11 @@ public final class Fate {
       applied = true;
       return;
     }
-    pending |=
-        answer != null
-            && (status < 400
-                ? thrown != null && !(thrown instanceof Refusal)
-                : status != 429 && thrown instanceof RetryLater);
+    if (answer != null && status != 429) {
+      boolean later = thrown instanceof RetryLater;
+      processing |= status < 400 && later;
+      pending |= later || (status < 400 && thrown != null && !(thrown instanceof Refusal));
+    }
     refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
     inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);
@@ -103,8 +106,9 @@ public final class Fate {
     return applied;
   }
 
-  synchronized boolean isPending() {
-    return pending && !harmless && !settled();
+  /** {@code answered} says that the action's refusal counts as its reader's. */
+  synchronized boolean isPending(boolean answered) {
+    return (answered ? processing : pending) && !harmless && !settled();
   }
 
   synchronized boolean isHarmless() {
@@ -132,7 +136,7 @@ public final class Fate {
 
   /** Whether it has had an effect that a refusal of the call would leave behind. */
   synchronized boolean stands() {
-    return (applied || accepted) && !harmless;
+    return (applied || (accepted && !refusedForGood)) && !harmless;
   }
 
   synchronized boolean isRefusedForGood() {

@@ -253,8 +253,8 @@ public final class Requests {
   }
 
   /** Whether a request that has had its answer may still be applied. */
-  public synchronized boolean anyPending(@Nullable Fate except) {
-    return fates.ofRequests().stream().anyMatch(fate -> !fate.equals(except) && fate.isPending());
+  public synchronized boolean anyPending(@Nullable Fate unread) {
+    return fates.ofRequests().stream().anyMatch(fate -> fate.isPending(fate.equals(unread)));
   }
 
   /** Whether the action has yet to hear of a request that bears on its outcome. */
