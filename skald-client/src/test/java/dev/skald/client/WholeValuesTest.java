@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.skald.api.App;
 import dev.skald.api.Event;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -137,6 +140,55 @@ class WholeValuesTest {
     assertThat(codec.fromClient(codec.toNode(trip))).isEqualTo(trip);
     assertThatThrownBy(() -> codec.fromClient(partial))
         .hasMessageContainingAll("in_row", "required");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Payment {}
+
+  record Paid(String charge) implements Payment {}
+
+  @Test
+  void aTaggedRecordIsSentAsAFreeFormValue() {
+    record Note(Map<String, Object> details) {}
+    Paid paid = new Paid("ch_1");
+
+    for (Object any : List.of(paid, List.of(paid), Map.of("a", paid), new Payment[] {paid})) {
+      Note note = new Note(Map.of("any", any));
+      assertThat(Codec.of(Note.class).toNode(note)).isEqualTo(Json.writeRequest(note));
+    }
+  }
+
+  record Booking(
+      int guests,
+      @JsonUnwrapped @Nullable Name who,
+      @JsonUnwrapped(prefix = "out_") @Nullable Seat out,
+      @JsonUnwrapped(prefix = "t_") @Nullable Terms terms) {}
+
+  @Test
+  void aNullableUnwrappedRecordIsNullWithoutItsFields() {
+    Codec<Booking> codec = Codec.of(Booking.class);
+    for (Booking booking :
+        List.of(
+            new Booking(1, null, null, null),
+            new Booking(1, new Name("ann"), null, new Terms("bob", 5)),
+            new Booking(1, null, new Seat(1, "A"), null))) {
+      assertThat(answered(booking)).isEqualTo(booking);
+      assertThat(codec.fromClient(codec.toNode(booking))).isEqualTo(booking);
+    }
+    assertThatThrownBy(() -> codec.fromClient("{\"guests\":1,\"out_row\":1}".getBytes(UTF_8)))
+        .hasMessageContainingAll("out_", "required");
+  }
+
+  @Test
+  void aNullableUnwrappedRecordIsGivenByAnAliasOrByANestedField() {
+    record Cap(@JsonAlias("max") long cents) {}
+    record Order(@JsonUnwrapped @Nullable Cap cap) {}
+    record Batch(@JsonUnwrapped(prefix = "o_") @Nullable Order order) {}
+
+    assertThat(Codec.of(Batch.class).fromClient("{\"o_cents\":5}".getBytes(UTF_8)))
+        .isEqualTo(new Batch(new Order(new Cap(5))));
+    assertThat(Codec.of(Order.class).fromClient("{\"max\":5}".getBytes(UTF_8)))
+        .isEqualTo(new Order(new Cap(5)));
   }
 
   @Test

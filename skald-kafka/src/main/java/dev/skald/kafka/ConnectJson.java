@@ -30,6 +30,7 @@ final class ConnectJson {
   enum TimeForm {
     TEXT,
     SECONDS,
+    MILLIS,
     /** Connect's own: milliseconds, or days for a date. */
     NUMBER
   }
@@ -95,15 +96,18 @@ final class ConnectJson {
 
   @SuppressWarnings("JavaUtilDate") // The subclasses in java.sql refuse toInstant.
   private Object time(@Nullable String logicalType, java.util.Date date) {
-    TimeForm form = formAt.apply(path);
-    if (form == TimeForm.SECONDS) {
-      return BigDecimal.valueOf(date.getTime(), 3);
-    } else if (form == TimeForm.NUMBER) {
-      return Date.LOGICAL_NAME.equals(logicalType)
-          ? Date.fromLogical(Date.SCHEMA, date)
-          : date.getTime();
-    }
-    Instant instant = Instant.ofEpochMilli(date.getTime());
+    return switch (formAt.apply(path)) {
+      case SECONDS -> BigDecimal.valueOf(date.getTime(), 3);
+      case MILLIS -> date.getTime();
+      case NUMBER ->
+          Date.LOGICAL_NAME.equals(logicalType)
+              ? Date.fromLogical(Date.SCHEMA, date)
+              : date.getTime();
+      default -> text(logicalType, Instant.ofEpochMilli(date.getTime()));
+    };
+  }
+
+  private static String text(@Nullable String logicalType, Instant instant) {
     return switch (logicalType) {
       case Date.LOGICAL_NAME -> LocalDate.ofInstant(instant, ZoneOffset.UTC).toString();
       case Time.LOGICAL_NAME -> LocalTime.ofInstant(instant, ZoneOffset.UTC).toString();

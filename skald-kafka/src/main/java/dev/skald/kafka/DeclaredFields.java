@@ -78,9 +78,11 @@ final class DeclaredFields {
     if (schema.path("type").asString("").equals("string")) {
       return TimeForm.TEXT;
     }
-    return schema.path("format").asString("").equals("unixtime")
-        ? TimeForm.SECONDS
-        : TimeForm.NUMBER;
+    return switch (schema.path("format").asString("")) {
+      case "unixtime" -> TimeForm.SECONDS;
+      case "unixtime-millis" -> TimeForm.MILLIS;
+      default -> TimeForm.NUMBER;
+    };
   }
 
   private JsonNode description() {

@@ -1,6 +1,7 @@
 package dev.skald.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -22,6 +23,7 @@ import dev.skald.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Date;
@@ -31,6 +33,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +107,25 @@ class DeclaredFieldsTest {
             Stream.of(seconds, millis, old.toInstant(), many.getFirst().toInstant())
                 .map(Instant::toEpochMilli)
                 .toList());
+      }
+    }
+
+    @Exposed
+    record Bill(
+        @JsonFormat(pattern = "yyyy-MM-dd") Date due,
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) Duration grace)
+        implements Event<Diary> {
+      @Override
+      public Diary apply(Diary diary, Turn<Diary> turn) {
+        return new Diary(List.of(due.toInstant().toEpochMilli(), grace.toMillis()));
+      }
+    }
+
+    @Exposed
+    record Wait(@JsonFormat(pattern = "MINUTES") Duration span) implements Event<Diary> {
+      @Override
+      public Diary apply(Diary diary, Turn<Diary> turn) {
+        return new Diary(List.of(span.toMillis()));
       }
     }
 
@@ -186,7 +211,33 @@ class DeclaredFieldsTest {
     assertThat(timesAfter(dir, "tick", value)).hasSize(6).containsOnly(millis);
   }
 
+  @Test
+  void aDayOrATimeOfDayHasTheUnitThatItsFormatReads(@TempDir Path dir) throws IOException {
+    long day = Duration.ofDays(20_833).toMillis();
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("due", org.apache.kafka.connect.data.Date.SCHEMA)
+            .field("grace", Time.SCHEMA)
+            .build();
+    Struct value =
+        new Struct(schema)
+            .put("due", Date.from(Instant.ofEpochMilli(day)))
+            .put("grace", Time.toLogical(Time.SCHEMA, 34_200_001));
+
+    assertThat(timesAfter(dir, "bill", value)).containsExactly(day, 34_200_001L);
+  }
+
+  @Test
+  void aTimeIsRefusedForAUnitThatTheSinkCannotGive(@TempDir Path dir) {
+    Struct value =
+        new Struct(SchemaBuilder.struct().field("span", Time.SCHEMA).build())
+            .put("span", Time.toLogical(Time.SCHEMA, 60_000));
+
+    assertThatThrownBy(() -> timesAfter(dir, "wait", value)).hasMessageContaining("span");
+  }
+
   private static List<Long> timesAfter(Path dir, String handler, Object value) throws IOException {
+    Schema schema = value instanceof Struct struct ? struct.schema() : null;
     App app = App.named("diaries").object("diary", new Diary(List.of()));
     try (Skald node = Skald.embedded(app, dir, Ports.freeRow());
         Transport transport =
@@ -198,7 +249,7 @@ class DeclaredFieldsTest {
       byte[] body = null;
       while (body == null) {
         try {
-          body = new ConnectJson(path -> fields.formAt(handler, path)).write(null, value);
+          body = new ConnectJson(path -> fields.formAt(handler, path)).write(schema, value);
         } catch (DeclaredFields.NotYet waiting) {
           LockSupport.parkNanos(10_000_000);
         }

@@ -5,6 +5,7 @@ import dev.skald.cli.jvm.Libraries;
 import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.Preflight;
 import dev.skald.cli.roll.RollProgress;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
@@ -12,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +58,12 @@ final class RunningCode {
       } else if (named.keySet().equals(Set.of(noFiles))) {
         files = Optional.of(noFiles);
       } else {
-        files = withManifest(node.manifest(), named);
+        Set<Integer> earlier = installed.headMap(givenTo(node.id(), cluster)).keySet();
+        Set<String> fitting = withManifest(node.manifest(), cluster, named, earlier);
+        if (fitting.size() > 1) { // Files that another node runs are saved in any case.
+          fitting.retainAll(nodes.stream().map(Reported::files).toList());
+        }
+        files = fitting.size() == 1 ? fitting.stream().findAny() : Optional.empty();
       }
       OptionalInt number =
           files.isEmpty()
@@ -132,16 +140,34 @@ final class RunningCode {
     return named;
   }
 
-  /** For a node that is down, or does not know its files. Empty unless exactly one build fits. */
-  private static Optional<String> withManifest(String digest, Map<String, ClusterFile.Node> named)
+  /**
+   * The files that have a manifest, for a node that is down or does not know its own. If no named
+   * build fits, the node has yet to be upgraded, so the earlier installations are asked.
+   */
+  private static Set<String> withManifest(
+      String digest, ClusterFile cluster, Map<String, ClusterFile.Node> named, Set<Integer> earlier)
       throws IOException, InterruptedException {
-    List<String> fitting = new ArrayList<>();
-    for (Map.Entry<String, ClusterFile.Node> build : named.entrySet()) {
-      if (digestOf(build.getValue()).filter(digest::equals).isPresent()) {
-        fitting.add(build.getKey());
+    Set<String> fitting = fitting(digest, named.values());
+    if (!fitting.isEmpty()) {
+      return fitting;
+    }
+    List<ClusterFile.Node> builds = new ArrayList<>();
+    for (int number : earlier) {
+      builds.add(
+          cluster.withClasspath(Libraries.classpathOf(Path.of(cluster.dir()), number)).model());
+    }
+    return fitting(digest, builds);
+  }
+
+  private static Set<String> fitting(String digest, Collection<ClusterFile.Node> builds)
+      throws IOException, InterruptedException {
+    Set<String> fitting = new HashSet<>();
+    for (ClusterFile.Node build : builds) {
+      if (digestOf(build).filter(digest::equals).isPresent()) {
+        fitting.add(hashOf(entriesOf(build)));
       }
     }
-    return fitting.size() == 1 ? Optional.of(fitting.getFirst()) : Optional.empty();
+    return fitting;
   }
 
   /** It works outside the cluster's folder, where an upgrade may be asking the same. */
@@ -150,7 +176,8 @@ final class RunningCode {
     Path work = Files.createTempDirectory("skald-manifest");
     try {
       Files.createDirectory(work.resolve("run"));
-      long digest = Preflight.manifestOf(node, work, Duration.ZERO).digest();
+      byte[] json = Preflight.manifestJsonOf(node, work, Duration.ZERO);
+      long digest = Bytes.hash(json, 0, json.length);
       return Optional.of(HexFormat.of().toHexDigits(digest));
     } catch (IOException doesNotStart) {
       return Optional.empty();

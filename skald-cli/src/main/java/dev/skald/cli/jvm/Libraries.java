@@ -148,6 +148,19 @@ public final class Libraries {
     return applications;
   }
 
+  /** The class path of an installation that {@link #applicationsIn} has listed. */
+  public static String classpathOf(Path dir, int number) throws IOException {
+    Path home = dir.resolve("lib").resolve(String.valueOf(number));
+    List<String> classpath = new ArrayList<>();
+    for (String name : Folders.names(home)) {
+      if (ApplicationCode.isInstalledName(name) || name.matches("skald-[0-9]+")) {
+        classpath.add(home.resolve(name).toString());
+      }
+    }
+    classpath.add(home.resolve("skald") + File.separator + "*");
+    return String.join(File.pathSeparator, classpath);
+  }
+
   /** The folder of the installation whose class path {@link #installIn} gave. */
   public static Path homeOf(String installed) {
     String shared = installed.substring(installed.lastIndexOf(File.pathSeparator) + 1);

@@ -36,6 +36,12 @@ public final class Preflight implements UpgradeCheck.Cluster {
   /** Runs the node's main class as far as its call of Skald, which then writes the manifest. */
   public static Manifest manifestOf(ClusterFile.Node node, Path dir, Duration timeout)
       throws IOException, InterruptedException {
+    return Json.read(manifestJsonOf(node, dir, timeout), Manifest.class);
+  }
+
+  /** The manifest as the node's own release writes it. */
+  public static byte[] manifestJsonOf(ClusterFile.Node node, Path dir, Duration timeout)
+      throws IOException, InterruptedException {
     Path file = dir.resolve("run").resolve("manifest.json");
     Path log = dir.resolve("run").resolve("manifest.log");
     Files.deleteIfExists(file);
@@ -54,7 +60,7 @@ public final class Preflight implements UpgradeCheck.Cluster {
       throw new IOException(
           "The new code does not start, so no node was touched. " + LocalCluster.tail(log));
     }
-    return Json.read(Files.readAllBytes(file), Manifest.class);
+    return Files.readAllBytes(file);
   }
 
   /** Waits until the announced build is everywhere and every node knows, so all of it is in use. */

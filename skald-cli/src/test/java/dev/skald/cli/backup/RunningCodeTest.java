@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.cli.jvm.Libraries;
 import dev.skald.cli.local.ClusterFile;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.backup.ApplicationCode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,26 @@ class RunningCodeTest {
     assertThat(builds).hasSize(2);
     assertThat(builds.getFirst().getFirst().resolve("build")).hasContent(latest);
     assertThat(builds.getLast().getFirst().resolve("build")).hasContent(other);
+  }
+
+  /** A script stands for the JVM, and gives the first letter of its build as the manifest. */
+  @ParameterizedTest
+  @CsvSource({"ancient,true", "older,false"})
+  void aNodeThatAwaitsItsUpgradeRunsTheOnlyEarlierBuildWithItsManifest(String first, boolean found)
+      throws Exception {
+    install(first);
+    String old = install("old");
+    String script = "head -c 1 \"${3%%:*}/build\" > \"${1#*=}\"";
+    List<String> command = List.of("sh", "-c", script, "-cp", install("new"), "Main");
+    ClusterFile.Node node =
+        new ClusterFile.Node(
+            "n1", URI.create("http://localhost"), dir.resolve("n1.toml").toString(), "", command);
+    ClusterFile cluster =
+        new ClusterFile(1, dir.toString(), "", "", "", false, List.of(node), null);
+    String manifest = HexFormat.of().toHexDigits(Bytes.hash(new byte[] {'o'}, 0, 1));
+
+    assertThat(RunningCode.of(cluster, Set.of(new RunningCode.Reported(0, "", manifest))))
+        .isEqualTo(found ? List.of(ApplicationCode.installedIn(old)) : List.of());
   }
 
   private String install(String build) throws IOException {

@@ -168,16 +168,17 @@ final class Schemas {
   private ObjectNode ofField(SentForms.Field field) {
     return switch (field.reading()) {
       case AS_ITS_TYPE -> of(field.type());
-      case AS_SECONDS -> ofSeconds(field.type());
+      case AS_SECONDS -> ofNumbers(field.type(), "unixtime");
+      case AS_MILLIS -> ofNumbers(field.type(), "unixtime-millis");
       case OTHERWISE -> object();
     };
   }
 
-  private static ObjectNode ofSeconds(JavaType type) {
+  private static ObjectNode ofNumbers(JavaType type, String format) {
     if (type.getContentType() == null) {
-      return typed("number").put("format", "unixtime");
+      return typed("number").put("format", format);
     }
-    ObjectNode item = ofSeconds(type.getContentType());
+    ObjectNode item = ofNumbers(type.getContentType(), format);
     if (type.isMapLikeType()) {
       return typed("object").set("additionalProperties", item);
     }

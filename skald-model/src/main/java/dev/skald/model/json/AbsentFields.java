@@ -51,6 +51,7 @@ final class AbsentFields extends ValueDeserializerModifier {
   static JsonMapper.Builder addTo(JsonMapper.Builder mapper) {
     return mapper
         .annotationIntrospector(new SeeingEveryField())
+        .addModule(NullableUnwrapped.module())
         .addModule(new SimpleModule("absent").setDeserializerModifier(new AbsentFields()))
         .addHandler(new Renames());
   }
@@ -85,9 +86,6 @@ final class AbsentFields extends ValueDeserializerModifier {
         throw hidden(record, field, context);
       }
       return false;
-    }
-    if (!field.name().equals(property.getName())) {
-      return false; // It is unwrapped with a prefix, and absent if its record is null.
     }
     boolean same = context.getAttribute(COVERED) instanceof Set<?> covered && covered.contains(raw);
     Omitted omitted = Inclusion.omitted(raw, field.name());

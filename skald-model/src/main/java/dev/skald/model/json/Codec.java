@@ -12,10 +12,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.node.NullNode;
 
 /**
  * Both forms of one type: the {@link ClientJson} that clients see, and what its {@link ValueCodec}
@@ -41,7 +39,7 @@ public final class Codec<T> {
   /** Made when it is first needed, as only clients' requests are hashed. */
   private volatile @Nullable ValueHash hash;
 
-  private volatile @Nullable ValueHash sentHash;
+  private volatile @Nullable List<ValueHash> sentHashes;
 
   private Codec(JavaType type, @Nullable ValueCodec stored, String refusal) {
     this.type = type;
@@ -133,40 +131,39 @@ public final class Codec<T> {
     return stored != null
         && type.getRawClass().isInstance(value)
         && !value.equals(read)
-        && sentHash().of(value) != sentHash().of(read);
+        && sentHashes().stream().noneMatch(sent -> sent.of(value) == sent.of(read));
   }
 
-  private ValueHash sentHash() {
-    ValueHash made = sentHash;
+  /** A value with no declared type is written without its tag inside a record, and else with it. */
+  private List<ValueHash> sentHashes() {
+    List<ValueHash> made = sentHashes;
     if (made == null) {
-      made = new ValueHash(stored().model(), Codec::asSent);
-      sentHash = made;
+      made =
+          List.of(
+              new ValueHash(stored().model(), value -> asSent(value, true)),
+              new ValueHash(stored().model(), value -> asSent(value, false)));
+      sentHashes = made;
     }
     return made;
   }
 
-  /** A value with no declared type stands for its JSON, which must lose nothing of a record. */
-  private static Object asSent(@Nullable Object value) {
-    return switch (value) {
-      case null -> NullNode.getInstance();
-      case Map<?, ?> map ->
-          map.entrySet().stream()
-              .collect(
-                  Collectors.toMap(
-                      entry -> nameOf(entry.getKey()),
-                      entry -> asSent(entry.getValue()),
-                      (first, next) -> next));
-      case Collection<?> items -> items.stream().map(Codec::asSent).toList();
-      case Object[] items -> asSent(Arrays.asList(items));
-      case Record record -> Json.tree(OF_RECORDS.get(record.getClass()).toNode(record));
-      default -> Json.tree(Json.writeRequest(value));
-    };
+  /** Such a value stands for its JSON, which must lose nothing of a record. */
+  private static Object asSent(Object value, boolean inRecord) {
+    record Holder(Object held) {}
+    checkRecordsIn(value);
+    return inRecord
+        ? Json.tree(Json.writeRequest(new Holder(value))).path("held")
+        : Json.tree(Json.writeRequest(value));
   }
 
-  private static String nameOf(Object key) {
-    return key instanceof String text
-        ? text
-        : Json.tree(Json.writeRequest(Map.of(key, 0))).propertyNames().iterator().next();
+  private static void checkRecordsIn(@Nullable Object value) {
+    switch (value) {
+      case Map<?, ?> map -> checkRecordsIn(map.values());
+      case Collection<?> items -> items.forEach(Codec::checkRecordsIn);
+      case Object[] items -> checkRecordsIn(Arrays.asList(items));
+      case Record record -> OF_RECORDS.get(record.getClass()).toNode(record);
+      case null, default -> {}
+    }
   }
 
   /** Writes a value that only goes to a client. */

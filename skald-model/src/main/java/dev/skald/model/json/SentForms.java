@@ -2,11 +2,14 @@ package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.lang.reflect.Modifier;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,8 @@ public final class SentForms {
     AS_ITS_TYPE,
     /** A time, as a number of seconds. */
     AS_SECONDS,
+    /** A time, as a number of milliseconds. */
+    AS_MILLIS,
     OTHERWISE
   }
 
@@ -122,13 +127,29 @@ public final class SentForms {
       DeserializationContext context = (DeserializationContext) one.objectReadContext();
       Object time =
           context.findContextualValueDeserializer(item, property).deserialize(one, context);
-      return INSTANTS.contains(item.getRawClass())
-              && Instant.from((TemporalAccessor) time).getEpochSecond() == 1
-          ? Reading.AS_SECONDS
-          : Reading.OTHERWISE;
+      Duration unit = sinceZero(time);
+      if (unit == null) {
+        return Reading.OTHERWISE;
+      } else if (unit.equals(Duration.ofSeconds(1))) {
+        return Reading.AS_SECONDS;
+      }
+      return unit.equals(Duration.ofMillis(1)) ? Reading.AS_MILLIS : Reading.AS_ITS_TYPE;
     } catch (JacksonException takesOnlyText) {
       return Reading.AS_ITS_TYPE;
     }
+  }
+
+  /** Null unless it is an instant or a duration. */
+  @SuppressWarnings("JavaUtilDate") // The subclasses in java.sql refuse toInstant.
+  private static @Nullable Duration sinceZero(@Nullable Object time) {
+    return switch (time) {
+      case Duration span -> span;
+      case Date date -> Duration.ofMillis(date.getTime());
+      case Calendar calendar -> Duration.ofMillis(calendar.getTimeInMillis());
+      case TemporalAccessor at when INSTANTS.contains(at.getClass()) ->
+          Duration.between(Instant.EPOCH, Instant.from(at));
+      case null, default -> null;
+    };
   }
 
   /** Null unless the type has a tag, or is deduced. */
