@@ -164,4 +164,5 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
 | [Packages, and the search for code to delete](packages.md) | Large packages could be cut along layers, but almost no code was dead or copied. |
 | [Fixing the bugs of 0.4.0](fixing-0.4.0.md) | Fresh testers broke fixes in every area, most often by a program that had worked before. |
+| [Failures that nobody had traced](untraced-failures.md) | What reruns showed of each, and which are still untraced. |
 | [Lending pace between shards](lending-pace.md) | Two ways failed: one missed more deadlines, and the other could pass the ceiling. |

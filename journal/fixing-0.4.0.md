@@ -29,8 +29,10 @@ The highest rate of checkouts a second, on one machine of 32 cores, in runs that
 | --- | --- | --- | --- | --- |
 | de5ceff7 | 45,367 three times | 201 to 202 | 47,376; 49,474; 47,376 | 187 to 197 |
 | 4505f9c2 | 43,444; 41,602; 39,838 | 208 to 221 | 28,170; 43,444; 33,500 | 211 to 292 |
+| eaba4c68 | 43,444; 47,376; 43,444 | 194 to 215 | 45,367; 47,376; 47,376 | 191 to 201 |
 
 The first row is a loss of about 4%. The second shows little: the host was contended, most of all in 0.4.0's two slow runs. Its two quietest runs, one of each commit, were equal.
+The third's medians differ by 8%, but its ranges overlap.
 
 ## Fixes bred bugs
 
@@ -57,6 +59,11 @@ The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-
 - `--keep` may prune backups that hold code behind one that has none. Shards that 0.4.0 leads may go unlisted after `assume-lost` in mid-roll.
 - `--repeat` on a failed Adyen reversal may send no new reversal. A node that goes silent just before its long time-out is logged may pass a limit in flight.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
+- Under steady changes of an index, the metric of erasure now lags by 0.8 of `eraseWithin`, where it was 0.53. On three busy nodes it passed the alert's threshold 8% of the time.
+- Two parallel requests that each get a 401, and then a plain decline, stall where 0.4.0 undid them. An action that accepts a 401 and ignores its resend's 503 completes unpaid.
+- `skald restart`, `status` and `add-node` do not follow HTTPS that was switched on by hand. A `-0` before `@type` loses its sign.
+- The constructors of `App` and `StepOptions` have gained parameters, and an unknown charset now throws, with no upgrade step.
+- Calls of 2 MB to three slow services finished 40 in 20 s with [their new bound](bugs/large-calls-fill-the-heap.md), against 144. That was one run.
 - The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
 - A lost parent that has only children is not held, and only its child is listed.
 - A payment for a sale that has expired gets 410, and never its fallback. A parked callback of `turn.signal` may hold up that saga's steps on the same object.

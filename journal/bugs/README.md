@@ -106,6 +106,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An upgrade took away an action's undo](upgrade-accepts-action-without-undo.md)
 - [Adyen's recipe took an accepted reversal for done](adyen-reversal-counts-as-undone.md)
 - [A refused call got no new key while it was being repeated](new-key-refused-during-attempt.md)
+- [An operator's new key completed a saga whose charge they had refunded](new-key-repeats-only-successor.md)
+- [A refusal forgot the blocking work of an earlier attempt](refusal-forgets-blocking-work.md)
+- [A call was refused while a request that got 303 stood](refusal-ignores-accepted-request.md)
+- [A call was refused beside a charge that was still processing](refusal-passes-pending-request.md)
+- [A retry's charge stood beside the blocking work that had replaced it](result-forgets-blocking-fallback.md)
 
 ## Limits and pacing
 
@@ -225,6 +230,15 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A kept result's migration lost a hidden field](migration-loses-hidden-field.md)
 - [A result from 0.4.0 still skipped its migration](old-result-skips-migration.md)
 - [An accepted rollback could not read a set](rollback-merges-members-of-set.md)
+- [A result skipped a migration whose old type lacked its annotations](bare-old-type-skips-migration.md)
+- [A record inside a generic result skipped its migration](generic-result-skips-migration.md)
+- [A hidden field let a result skip its migration](hidden-field-skips-migration.md)
+- [A migration took a mask for the value](migration-takes-mask-for-value.md)
+- [An optional result was migrated twice](optional-result-is-migrated-twice.md)
+- [A repeat went through a migration that was older than it](repeat-gets-410-after-new-result.md)
+- [A collection that was replaced by force barred every later one](replaced-collection-bars-later-ones.md)
+- [Two rollbacks merged a set's members](second-rollback-merges-set.md)
+- [Two kinds of stored type are checked only at first use](types-checked-at-first-use.md)
 
 ## Sagas and deploys
 
@@ -293,6 +307,17 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A callback's new class failed the old plan's sagas](changed-callback-fails-old-sagas.md)
 - [An interval that can't keep up delays its object's other schedules](lagging-interval-delays-other-schedules.md)
 - [The last undo deleted a credit, and the listing with it](skipped-undo-makes-last-one-delete.md)
+- [A decided saga barred the way back to 0.4.0](decided-saga-bars-going-back.md)
+- [A decided saga stalled on too many pieces, or too large a result](decided-sagas-never-end.md)
+- [An undo and an upgrade waited for each other](leaving-undo-blocks-drain.md)
+- [A jar's `Class-Path: file:conf/` stopped an embedded node](manifest-url-stops-embedded-node.md)
+- [A roll undid sagas that passed a step's results on](passed-on-results-undo-sagas.md)
+- [A claim that came too early can't be made again with the same value](passed-over-signal-never-counts.md)
+- [A guess about an object's age left undone steps standing](refusal-bars-deleting-undo.md)
+- [A handler that came back could gain a result](returning-handler-gains-result.md)
+- [A stalled piece held up the later pages](stalled-piece-holds-up-pages.md)
+- [A saga from 0.4.0 refused a signal that it had yet to wait for](upgrade-refuses-wide-stages-signal.md)
+- [A wait for `void.class` stalled on its signal](void-signal-stalls-saga.md)
 
 ## Schedules and time
 
@@ -319,6 +344,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A saga that began just after a suspension expired early](suspended-start-expires-early.md)
 - [A cron whose event failed could not be replaced](failing-cron-blocks-its-replacement.md)
 - [A late cron repeated the event that its handler had replaced](late-cron-repeats-replaced-event.md)
+- [Among many schedules, bills ran on past the ending that waited for them](bills-pass-waiting-ending.md)
+- [A late schedule passed an interval that kept up](freeze-passes-quick-interval.md)
+- [A schedule that cancels a lagging interval is late by its lag](lagging-interval-outlives-its-cancel.md)
+- [A paused reminder reordered its object's other schedules](pause-reverses-many-schedules.md)
+- [A paused handler holds its object's later schedules](paused-handler-holds-other-schedules.md)
 
 ## Backups
 
@@ -352,6 +382,10 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`restore` misread two answers that HTTP allows](restore-misreads-lawful-bucket-answers.md)
 - [One stalled upload stopped all backups](stalled-upload-stops-all-backups.md)
 - [A backup in a folder showed the application's secrets](folder-backup-shows-secrets.md)
+- [A backup during the upgrade from 0.4.0 held no code](backup-in-upgrade-lacks-code.md)
+- [A bucket's backup took half a deploy for a whole one](bucket-backup-misses-half-deploy.md)
+- [A cut could expire before its copying began](cut-expires-before-copying.md)
+- [A late upload could hide a bucket's only backup](late-mark-hides-backup.md)
 
 ## Restores
 
@@ -418,6 +452,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [After a restore, a final step with a fallback hung its event loop](restored-final-step-hangs-loop.md)
 - [A saga whose ending was lost went unlisted](lost-ending-goes-unlisted.md)
 - [A split that was made again dropped new events](remade-split-drops-new-events.md)
+- [A copy's folders could come from different stops](copy-of-two-stops.md)
+- [A deploy to embedded nodes during a recovery charged repeats twice](embedded-deploy-in-recovery-charges-twice.md)
+- [A shard that had lost a split fired its upper half's schedule again](remade-split-fires-schedule-twice.md)
+- [After a restore, a handler's call could be made twice with nothing listed](restored-calls-go-unlisted.md)
+- [A restore after a rollback charged twice](rolled-back-deploy-charges-twice.md)
 
 ## Repeats and order
 
@@ -447,6 +486,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A node that was paused through a raise of the retention forgot keys](paused-node-misses-retention-raise.md)
 - [A cut of the retention took back an earlier raise](retention-cut-forgets-extended-keys.md)
 - [A retry delivered parked events in their senders' order](slow-handler-reorders-retried-events.md)
+- [A repeat of an applied call was told that nothing was done](paused-repeat-says-nothing-was-done.md)
 
 ## The Java client
 
@@ -479,6 +519,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The Java client held back the repeat that it was waiting for](held-back-repeat-is-overtaken.md)
 - [The Java client dropped a shown field, and zeroed a hidden one](java-client-drops-shown-field.md)
 - [The Java client let calls pass one that was to be repeated](java-client-passes-failed-call.md)
+- [An absent unwrapped record was refused, or read as zeros](absent-unwrapped-record-is-misread.md)
+- [The Java client refused free-form values that 0.4.0 sent](java-client-refuses-free-form-values.md)
+- [The Java client refused a tagged record in a free-form value](java-client-refuses-tagged-details.md)
+- [The Java client took a hidden number for an omitted zero](java-client-zeroes-nested-field.md)
+- [A new call passed those that the Java client was holding](new-call-passes-held-calls.md)
 
 ## Other clients and Kafka
 
@@ -503,6 +548,14 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A dead letter was applied once its handler was listed](unlisted-handler-dead-letter-is-applied.md)
 - [`callAll` gave unsent calls a 413, and a batch ignored `Skald-After`](unsent-half-gets-413.md)
 - [The sink made dead letters of times in annotated messages](sink-refuses-undescribed-times.md)
+- [A fragmented message of over 64 KiB closed the stream with no code](large-fragments-close-stream-silently.md)
+- [An outage failed a sink whose records have a time](outage-fails-sink-of-times.md)
+- [A connector that was made again under another name applied a dead letter](renamed-sink-applies-dead-letter.md)
+- [A second constructor took a record's types out of answers](second-constructor-drops-described-types.md)
+- [The sink gave milliseconds to a time that reads seconds](sink-gives-time-in-wrong-unit.md)
+- [The sink committed past a record that Connect could neither convert nor write](sink-loses-unconverted-record.md)
+- [The sink gave days to a date that reads milliseconds](sink-turns-dates-into-1970.md)
+- [The TypeScript client sent -0 as 0](typescript-drops-zeros-sign.md)
 
 ## Webhooks
 
@@ -527,6 +580,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A second payment got 410, and never its fallback](old-signal-bars-fallback.md)
 - [A webhook that was renamed in the roll from 0.4.0 paid twice](renamed-webhook-pays-twice-in-roll.md)
 - [Stripe's webhook recipe credited money that had not come](stripe-recipe-credits-wrong-amount.md)
+- [A node that had just started dropped a webhook's fallback](new-disk-drops-webhooks-fallback.md)
+- [An event that 0.4.0 had taken went to its fallback after the upgrade](upgrade-repeats-paid-signal.md)
+- [A webhook delivered null in a required field, and refused what it had delivered](webhook-delivers-missing-field.md)
 
 ## Listings and the feed
 
@@ -545,6 +601,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Retiring a plan took its sagas out of an index](retired-plan-empties-saga-index.md)
 - [An upgrade took an index of sagas away](upgrade-takes-saga-index-away.md)
 - [An ended saga kept the terms of a faulty migration](retired-saga-keeps-wrong-terms.md)
+- [One ended saga shut all the indexes of its type](ended-saga-shuts-indexes.md)
+- [One quarantined saga shut all the indexes of its type](quarantined-saga-shuts-indexes.md)
 
 ## Tokens and certificates
 
@@ -585,6 +643,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Data that had been set aside was reported as erased](set-aside-data-reported-erased.md)
 - [Erasing a refused message cut its sender's key](erasure-cuts-senders-key.md)
 - [The metric of erasure ignored queued removals](erasure-ignores-queued-removals.md)
+- [The metric of erasure passed deletions that reached a replica late](late-deletions-reported-erased.md)
+- [A backup of a cluster of format 4 showed its secrets](old-format-backup-shows-secrets.md)
+- [The metric of erasure was too low under steady deletions, and too high behind messages](steady-deletions-hold-erasure-metric.md)
 
 ## Halts and memory
 
@@ -615,6 +676,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Adding up a wide stage's results stalled its saga](summed-results-stall-saga.md)
 - [One unreadable row halted every node](unreadable-row-halts-every-node.md)
 - [A wide saga took nodes past their memory](wide-saga-passes-memory-bound.md)
+- [Blocking code that called `System.exit` stopped nodes for ever](blocking-code-calls-exit.md)
+- [New leaders kept their loop from its heartbeats, election after election](new-leaders-stall-their-loop.md)
 
 ## Stalls
 
@@ -692,6 +755,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A drain made every node fail `/health`](drain-fails-all-health.md)
 - [A leader was safe to stop though its followers could not reach each other](guard-misses-cut-between-followers.md)
 - [A node that was cut from its own trio found no relay](no-relay-outside-own-trio.md)
+- [`skald nodes` showed live nodes as dead](new-directory-leader-shows-nodes-dead.md)
+- [A cluster with a `knownHistory` could be founded again](refounded-cluster-is-deaf.md)
+- [A node that restarts while one of its links is cut stays unhealthy](restart-beside-cut-link.md)
 
 ## Commands and the console
 
@@ -727,6 +793,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A refused `add-node` blocked the next](refused-zone-blocks-add-node.md)
 - [`restart` stopped a node whose peers could not reach each other](restart-misses-cut-between-followers.md)
 - [A slow node stopped `restart` and `upgrade`](slow-node-stops-restart.md)
+- [An audit blamed the cluster for reads that it sent to a dead node](audit-gives-up-on-dead-node.md)
+- [`skald up` timed out if HTTPS had been switched on by hand](up-times-out-on-https.md)
 
 ## The test kit and the simulation
 

@@ -1,4 +1,4 @@
-"""A step charges in blocking work, and makes the same charge again, under the same key, if its token has expired. The
+"""A step charges in one piece of blocking work, which repeats the charge under its key if its token has expired. The
 service answers 401, then 503, and from then on 200. The saga must complete, as on 0.4.0, since the one charge stands
 and every later attempt gives its result. With CONTROL=1 there is no 503."""
 from harness import BASE, CONTROL, Cluster, javac, need, serve, until, verdict

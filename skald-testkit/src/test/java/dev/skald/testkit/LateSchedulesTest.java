@@ -375,11 +375,13 @@ class LateSchedulesTest {
     plans.forEach(plan -> send("overload", new Plan.Overload(), plan));
     cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
     cluster.time().runFor(5000);
+    assertThat(billsOf("p")).as("while the overload lasts").contains(".");
     cluster.nodes().forEach(node -> node.setCosts(new Costs(0, 0, 0, 0)));
     cluster.time().runFor(2000);
 
     assertThat(plans)
-        .allSatisfy(plan -> assertThat(billsOf(plan).indexOf('.')).isBetween(2999, 3000));
+        .allSatisfy(plan -> assertThat(billsOf(plan).indexOf('.')).isBetween(2999, 3000))
+        .allSatisfy(plan -> assertThat(billsOf(plan)).containsOnlyOnce("."));
   }
 
   @Test
