@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -283,6 +284,11 @@ class LedgerTest {
 
   @Test
   void aChildThatStartsAfterARestoreSharesItsRootsExtraTime() throws IOException {
+    assertRestoredLoanCompletes(0);
+    assertRestoredLoanCompletes(6); // Only a child that has been held up judges its own deadline.
+  }
+
+  private static void assertRestoredLoanCompletes(int failuresOfChild) throws IOException {
     Cluster old = start(1, null);
     Provider oldProvider = new Provider(old);
     oldProvider.setMoods(() -> Provider.Mood.DROP_REPLY);
@@ -290,11 +296,15 @@ class LedgerTest {
 
     Cluster cluster = start(2, new Snapshot.Taker(old).take());
     Client client = new Client(cluster);
+    AtomicInteger requests = new AtomicInteger();
     cluster
         .outside()
         .serve(
             Provider.ADDRESS.getHost(),
             any -> {
+              if (requests.incrementAndGet() > 1 && requests.get() <= 1 + failuresOfChild) {
+                return CompletableFuture.completedStage(FakeResponse.status(500));
+              }
               CompletableFuture<Http.Response> answer = new CompletableFuture<>();
               cluster
                   .time()
