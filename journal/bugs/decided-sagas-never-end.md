@@ -10,6 +10,7 @@ clients get a 410 that says that it completed, and listings and the feed have an
 
 **Cost.** Deploying a smaller plan no longer yields that saga's result. Its journal has the steps' results.
 
-**Still open.** A saga with a callback stalls as before. An `Outcome` is either done, with the result, or refused, and both would be false. A third kind would break every `switch` over it, and `Callback.unknown` does nothing by default.
+**Callbacks.** An `Outcome` is either done, with the result, or refused, and both would be false. A third kind would break every `switch` over it, and `Callback.unknown` does nothing by default.
+So the saga ends, and its callback runs `completedWithoutResult`. That throws unless it is overridden, which parks and lists the callback. Such a program still needs a deploy, but its saga has ended and freed its keys.
 
 **Test.** `WideFinalStagesTest`.

@@ -12,4 +12,14 @@ public non-sealed interface Callback<S, R> extends Message<S> {
   default S unknown(S state, String reason, Turn<S> turn) {
     return state;
   }
+
+  /**
+   * Returns the new state after a saga has completed with a result that was too large to keep. It
+   * runs in place of {@link #apply}. By default it throws, so the callback is listed as stalled
+   * until a build overrides this.
+   */
+  default S completedWithoutResult(S state, String reason, Turn<S> turn) {
+    throw new IllegalStateException(
+        "its saga completed, but " + reason + "; override completedWithoutResult to take that");
+  }
 }

@@ -27,7 +27,6 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -253,10 +252,29 @@ class WideFinalStagesTest {
     sim.advance(Duration.ofSeconds(5));
     SagaRun<String> run = sim.saga(BANNER, "m");
 
-    OpenBug.expect(
-        "A callback would take a result that was left out for null",
-        () -> assertThat(run.status()).isEqualTo(SagaRun.Status.COMPLETED),
-        () -> assertThat(run.stalled().orElseThrow()).contains("the saga's result has"));
+    assertThatThrownBy(() -> run.result(String.class)).hasMessageContaining("the saga completed");
+    assertThat(sim.stalled().toString()).contains("wall/w", "override completedWithoutResult");
+
+    sim.restart();
+    sim.upgrade(app(BANNER).object("wall", new MendedWall(0)));
+    sim.advance(Duration.ofMinutes(1));
+    assertThat(sim.stalled()).isEmpty();
+    assertThat(sim.state(MendedWall.class, "w").length).isEqualTo(-1);
+  }
+
+  public record MendedWall(int length) {
+    public record Hang() implements Callback<MendedWall, String> {
+      @Override
+      public MendedWall apply(MendedWall wall, Outcome<String> outcome, Turn<MendedWall> turn) {
+        return wall;
+      }
+
+      @Override
+      public MendedWall completedWithoutResult(
+          MendedWall wall, String reason, Turn<MendedWall> turn) {
+        return new MendedWall(wall.length - 1);
+      }
+    }
   }
 
   @Test

@@ -21,6 +21,9 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
   /** Starts the reason for an unknown outcome. A refusal's is UTF-8, which never has this byte. */
   private static final int UNKNOWN = 0xFF;
 
+  /** The same for the reason why a saga that completed has no result. Since format 5. */
+  private static final int WITHOUT_RESULT = 0xFE;
+
   public static @Nullable ReplyTo read(Input in) {
     int kind = in.u8();
     return switch (kind) {
@@ -48,15 +51,32 @@ public record ReplyTo(Address object, String handler, byte[] body, int epoch) {
   }
 
   public Envelope.Event unknown(Address from, String reason) {
+    return marked(from, UNKNOWN, reason);
+  }
+
+  public Envelope.Event withoutResult(Address from, String reason) {
+    return marked(from, WITHOUT_RESULT, reason);
+  }
+
+  private Envelope.Event marked(Address from, int mark, String reason) {
     byte[] text = reason.getBytes(UTF_8);
-    byte[] marked = new Output(1 + text.length).u8(UNKNOWN).raw(text).toBytes();
+    byte[] marked = new Output(1 + text.length).u8(mark).raw(text).toBytes();
     return new Envelope.Event(from, object, handler, body, true, marked, epoch);
   }
 
   /** The reason in an event that {@link #unknown} made, or null for any other. */
   public static @Nullable String reasonIfUnknown(Envelope.Event event) {
+    return reasonIfMarked(event, UNKNOWN);
+  }
+
+  /** The same for {@link #withoutResult}. */
+  public static @Nullable String reasonIfWithoutResult(Envelope.Event event) {
+    return reasonIfMarked(event, WITHOUT_RESULT);
+  }
+
+  private static @Nullable String reasonIfMarked(Envelope.Event event, int mark) {
     byte[] outcome = event.outcome();
-    return event.refused() && outcome.length > 0 && (outcome[0] & 0xFF) == UNKNOWN
+    return event.refused() && outcome.length > 0 && (outcome[0] & 0xFF) == mark
         ? new String(outcome, 1, outcome.length - 1, UTF_8)
         : null;
   }

@@ -158,6 +158,10 @@ final class Events {
           if (unknown != null) {
             return callback.unknown(state, unknown, turn);
           }
+          String lacking = ReplyTo.reasonIfWithoutResult(event);
+          if (lacking != null) {
+            return callback.completedWithoutResult(state, lacking, turn);
+          }
           Outcome<Object> outcome =
               event.refused()
                   ? new Outcome.Refused<>(new String(event.outcome(), UTF_8))

@@ -387,11 +387,13 @@ final class SagaMachine {
 
   /**
    * A child's deadline is only a forecast of its root's, which may have moved, so the root alone
-   * undoes a tree for time. But a parent that a restore has left in doubt waits for a child that
-   * was held up, whose call may be listed.
+   * undoes a tree for time. A parent that a restore has left in doubt waits for a child that was
+   * held up, whose call may be listed, until that child has had its time and is no longer held up.
    */
   private void reachDeadline(SagaRow saga) {
-    if (saga.parent == null || (saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch))) {
+    boolean awaited =
+        saga.parent != null && saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch);
+    if (saga.parent == null || (awaited && context.rows.format() < Family.RESUMING_FORMAT)) {
       decideToUndo(
           saga,
           currentStep(saga),
@@ -399,6 +401,9 @@ final class SagaMachine {
     } else {
       long age = Math.max(0, context.now() - saga.startedAt);
       saga.restartDeadline(context.now() + age); // So that it wakes ever more rarely.
+      if (awaited) {
+        family.reportIfResumed(saga);
+      }
     }
   }
 
@@ -562,7 +567,7 @@ final class SagaMachine {
 
   /**
    * A saga that has decided can't be undone for the size of its result, so it ends without it, and
-   * its clients are told that. A callback could not be told, so its saga stalls instead.
+   * its clients and its callback are told that.
    */
   private void keepResult(SagaRow saga, SagaModel model) throws Failure {
     try {
@@ -570,7 +575,6 @@ final class SagaMachine {
     } catch (Failure failure) {
       if (failure.code() != ResultCode.TOO_LARGE
           || saga.status != SagaRow.Status.FINISHING
-          || saga.hasCallback
           || context.rows.format() < LACKING_RESULTS_FORMAT) {
         throw failure;
       }
@@ -906,10 +910,7 @@ final class SagaMachine {
     unusedSignals.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
-      outbox.post(
-          completed
-              ? replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Stored.ofNull())
-              : replyTo.refused(saga.address, saga.reason));
+      outbox.post(callbackOf(saga, replyTo));
     }
     deferred.sendAgain(saga);
     family.ended(saga);
@@ -917,6 +918,15 @@ final class SagaMachine {
     context.count(completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);
     tellWaiters.accept(saga);
+  }
+
+  private static Envelope.Event callbackOf(SagaRow saga, ReplyTo replyTo) {
+    if (saga.status == SagaRow.Status.COMPENSATED) {
+      return replyTo.refused(saga.address, saga.reason);
+    }
+    return saga.lacksResult()
+        ? replyTo.withoutResult(saga.address, saga.reason)
+        : replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Stored.ofNull());
   }
 
   private static boolean allApplied(SagaRow saga) {
