@@ -6,13 +6,16 @@ import dev.skald.core.channel.Lane;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.simulation.lab.Tour;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +47,43 @@ class TornSagaTest {
           stage.client.dismiss(entry);
           stage.await(() -> stage.effects(account).lastIndexOf("first") > 0);
         });
+  }
+
+  @Test
+  void aLostParentIsHeldThoughOnlyItsChildrenReachedOtherShards() {
+    Stage.play(
+        LAYOUT,
+        stage -> {
+          String id = stage.keyOn(0, Tour.SAGA.name());
+          Trip.Leg near = Trip.Leg.to(stage.keyOn(0, "account"));
+          Trip.Leg far = Trip.Leg.to(stage.keyOn(2, "account"));
+          String name =
+              IntStream.iterate(0, n -> n + 1)
+                  .mapToObj(n -> "s" + n)
+                  .filter(each -> isOnThirdShard(stage, Tour.SAGA.childId(id, "stops", each)))
+                  .findFirst()
+                  .orElseThrow();
+          Tour tour =
+              new Tour(near, List.of(new Tour.Stop(name, Stage.trip(far, far), false)), near);
+          lose(
+              stage,
+              () -> {
+                stage.start(Tour.SAGA, id, tour);
+                assertThat(stage.awaitEnd(Tour.SAGA, id)).isEqualTo("completed");
+              });
+
+          stage.start(Tour.SAGA, id, tour);
+          stage.time.runFor(20_000);
+
+          assertThat(stage.status(Tour.SAGA, id)).isEqualTo("running");
+          assertThat(stage.report(Tour.SAGA, id).path("stalled").asString())
+              .contains("lost with a node");
+        });
+  }
+
+  private static boolean isOnThirdShard(Stage stage, String stop) {
+    int hash = new Address(Tour.STOP.name(), stop).hash();
+    return hash >= stage.id(2) && hash < stage.id(3);
   }
 
   @Test

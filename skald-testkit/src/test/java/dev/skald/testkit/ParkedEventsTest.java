@@ -3,19 +3,24 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
+import dev.skald.api.Callback;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.core.state.Table;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testsupport.OpenBug;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,10 +52,31 @@ class ParkedEventsTest {
     public record Seat(String who) implements Event<Show> {
       @Override
       public Show apply(Show show, Turn<Show> turn) throws Refusal {
+        if (who.startsWith("slow")) {
+          Delay.thisTurn(50_000);
+        }
         if (show.seated.size() == show.seats) {
           throw new Refusal("full");
+        } else if (who.equals("thrower") && show.seated.size() < 2) {
+          throw new IllegalStateException("too early");
         }
         return new Show(show.seats, Stream.concat(show.seated.stream(), Stream.of(who)).toList());
+      }
+    }
+
+    @Exposed
+    public record Approve() implements Event<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) {
+        turn.signal(REBUILD, "r", "go", true, new Approved());
+        return show;
+      }
+    }
+
+    public record Approved() implements Callback<Show, Void> {
+      @Override
+      public Show apply(Show show, Outcome<Void> outcome, Turn<Show> turn) {
+        return show;
       }
     }
 
@@ -73,9 +99,19 @@ class ParkedEventsTest {
           Integer.class,
           plan -> plan.step("add", (seats, done) -> new Show.Add(seats).to("gala")));
 
+  private static final Saga<Integer, Void> REBUILD =
+      Saga.of(
+          "rebuild",
+          Integer.class,
+          plan -> {
+            plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1));
+            plan.awaitSignalOrContinue("hurry", Boolean.class, Duration.ofSeconds(1));
+            return plan.step("add", (seats, done) -> new Show.Add(seats).to("gala"));
+          });
+
   private final Cluster cluster =
       new Cluster(
-          App.named("theatre").object("show", new Show(0, List.of())).saga(ENLARGE),
+          App.named("theatre").object("show", new Show(0, List.of())).saga(ENLARGE).saga(REBUILD),
           new Layout(1, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -110,10 +146,80 @@ class ParkedEventsTest {
       cluster.time().runFor(10_000);
     }
 
-    OpenBug.expect(
-        "Each sender's failed events are tried again at a time of their own",
-        () -> assertThat(seated()).isEqualTo(guests.subList(0, 4)),
-        () -> assertThat(seated()).hasSize(4).doesNotHaveDuplicates().isSubsetOf(guests));
+    assertThat(seated()).isEqualTo(guests.subList(0, 4));
+  }
+
+  @Test
+  void sendersWithSeveralRetriedEventsDoNotTakeTurns() {
+    List<String> guests = List.of("zoe", "zoe", "max", "zoe", "ada", "max");
+    guests.forEach(guest -> askForSeats(guest, 1));
+    List.of("a", "b", "c").forEach(this::addSeats);
+    seating(Request.Pause.Verb.PAUSE);
+    ask(Request.retry("show", "gala"));
+    cluster.time().runFor(3000);
+    assertThat(stalled()).contains("is paused");
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    start();
+
+    seating(Request.Pause.Verb.RESUME);
+    cluster.time().runFor(20_000);
+
+    assertThat(seated()).isEqualTo(guests);
+    assertThat(stalled()).doesNotContain("gala");
+    assertNothingIsParked();
+  }
+
+  @Test
+  void aRetriedEventThatThrowsHoldsUpOnlyItsSender() {
+    List.of("thrower", "a").forEach(this::invite);
+    List.of("zoe", "max").forEach(guest -> askForSeats(guest, 1));
+    List.of("a", "b", "c").forEach(this::addSeats);
+    seating(Request.Pause.Verb.PAUSE);
+    ask(Request.retry("show", "gala"));
+    invite("b");
+
+    seating(Request.Pause.Verb.RESUME);
+    cluster.time().runFor(30_000);
+
+    assertThat(seated()).containsExactly("zoe", "max", "thrower", "a", "b");
+    assertThat(stalled()).doesNotContain("gala");
+    assertNothingIsParked();
+  }
+
+  @Test
+  void aSlowHandlerTakesRetriedEventsInTheOrderOfRefusal() {
+    List<String> guests = IntStream.range(0, 40).mapToObj(i -> "slow" + (7 - i * i % 7)).toList();
+    guests.forEach(guest -> askForSeats(guest, 1));
+    IntStream.range(0, 20).forEach(i -> addSeats("s" + i));
+
+    ask(Request.retry("show", "gala"));
+    cluster.time().runFor(20_000);
+
+    assertThat(seated()).isEqualTo(guests);
+    assertNothingIsParked();
+  }
+
+  @Test
+  void aParkedCallbackHoldsUpNoStepOfItsSaga() {
+    cluster.ask(cluster.node(0), Request.start("rebuild", "r", Json.write(2), 0));
+    ask(new Request.Pause(0, Request.Pause.Verb.PAUSE, "show", "approved"));
+    ask(Request.call("show", "gala", "approve", Json.write(new Show.Approve()), ""));
+    cluster.time().runFor(300_000);
+
+    assertThat(ask(Request.inspect("rebuild", "r")).path("status").asString())
+        .isEqualTo("completed");
+    assertThat(stalled()).contains("approved");
+  }
+
+  private String stalled() {
+    return ask(new Request.ListStalled(0, "", 100)).toString();
+  }
+
+  private void assertNothingIsParked() {
+    cluster.time().runFor(120_000);
+    assertThat(cluster.node(0).disk().rows(0).keySet())
+        .noneMatch(key -> key[0] == Table.PARKED_QUEUE.id() || key[0] == Table.PARKED_EVENT.id());
   }
 
   @Test

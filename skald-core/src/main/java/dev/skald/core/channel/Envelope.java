@@ -456,7 +456,10 @@ public sealed interface Envelope {
     }
   }
 
-  /** Says that an object applied one of that saga's steps, about the time of its shard's loss. */
+  /**
+   * Says that an object applied one of that saga's steps, about the time of its shard's loss. If a
+   * child of it began instead, {@code object} is the saga itself.
+   */
   record StepFound(Loss loss, Address saga, Address object, long time) implements OfLoss {
     @Override
     public int destination() {

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds whom a shard's objects and sagas dealt with in a span of time, a little at each call. */
 public final class Dealings {
-  /** Hears of a step that an object has applied. */
+  /** Hears of a step that an object has applied or, with no object, of a child that has begun. */
   public interface StepVisitor {
-    void visit(Address saga, Address object, long time);
+    void visit(Address saga, @Nullable Address object, long time);
   }
 
   private final TurnContext context;
@@ -55,16 +55,24 @@ public final class Dealings {
       Address object = entry.object();
       if (entry.time() < from) {
         oldestBatch = block.batch;
-      } else if (entry.time() <= until
-          && object != null
-          && entry.outcome() == Entry.Verdict.APPLIED
-          && !entry.key().isEmpty()) { // A callback has none.
+      } else if (entry.time() <= until && (isStep(entry) || isStart(entry))) {
         Address sender = senderOf(entry);
         if (sender != null && context.catalog.saga(sender.type()) != null) {
           visitor.visit(sender, object, entry.time());
         }
       }
     }
+  }
+
+  private static boolean isStep(StoredEntry entry) {
+    return entry.object() != null
+        && entry.outcome() == Entry.Verdict.APPLIED
+        && !entry.key().isEmpty(); // A callback has none.
+  }
+
+  /** A parent's own entry for its child's start has a key. */
+  private static boolean isStart(StoredEntry entry) {
+    return entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty();
   }
 
   /** Shows the other party to one entry, and gives the next place to look at in that journal. */

@@ -138,9 +138,9 @@ final class LossSurveys {
       }
     }
 
-    private void reportStep(Address saga, Address object, long time) {
-      if (loss.holds(saga.hash()) && context.shard.holds(object.hash())) {
-        outbox.post(new Envelope.StepFound(loss, saga, object, time));
+    private void reportStep(Address saga, @Nullable Address object, long time) {
+      if (loss.holds(saga.hash()) && (object == null || context.shard.holds(object.hash()))) {
+        outbox.post(new Envelope.StepFound(loss, saga, object == null ? saga : object, time));
       }
     }
 

@@ -31,6 +31,9 @@ final class Events {
   /** Beyond this many parked messages, those who add to an object's are throttled. */
   static final int QUOTA = 10_000;
 
+  /** How often a retried event looks whether its sender's earlier ones have been handled. */
+  private static final long RECHECK_MILLIS = 100;
+
   private final TurnContext context;
   private final Turns turns;
   private final Outbox outbox;
@@ -40,6 +43,7 @@ final class Events {
   private final Cascades cascades = new Cascades();
   private final Parking parking;
   private final Steps steps;
+  private final RetriedEvents retries;
 
   /** The object whose retried event last began a queue, and when that queue was made due. */
   private @Nullable Address retriedAt;
@@ -63,23 +67,40 @@ final class Events {
     this.outbox = outbox;
     this.parking = parking;
     this.steps = steps;
+    retries = new RetriedEvents(context.rows, parking);
   }
 
   void deliver(Envelope.Event event) {
-    deliver(event, false);
+    ObjectRow object = ObjectRow.load(context.rows, event.to());
+    if (retries.anyFrom(object, event.from())) {
+      retries.addLater(object, event);
+      throttleIfOverQuota(object, event);
+    } else {
+      deliver(object, event, false);
+    }
   }
 
   void deliverAgain(Envelope.Event event) {
-    deliver(event, true);
+    ObjectRow object = ObjectRow.load(context.rows, event.to());
+    CodeName code = codeOf(event);
+    if (context.rows.format() >= RetriedEvents.FORMAT
+        && (retries.any(object)
+            || mustWait(event)
+            || isPaused(event)
+            || isWorthAwaiting(parking.find(object, event.from())))) {
+      retries.add(object, event, dueTime(code));
+      throttleIfOverQuota(object, event);
+    } else {
+      deliver(object, event, true);
+    }
   }
 
-  private void deliver(Envelope.Event event, boolean retried) {
-    ObjectRow object = ObjectRow.load(context.rows, event.to());
+  private void deliver(ObjectRow object, Envelope.Event event, boolean retried) {
     Parking.Queue queue = parking.find(object, event.from());
     CodeName code = codeOf(event);
     if (queue != null) {
       parking.append(object, queue, event);
-    } else if (cascades.isDemoted(code) || slow.mustQueue(event.to(), code)) {
+    } else if (mustWait(event)) {
       long due = dueTime(code);
       parking.begin(object, event, retried ? afterOtherRetries(event.to(), due) : due, 0);
     } else {
@@ -87,8 +108,26 @@ final class Events {
       if (failure == null) {
         return;
       }
-      parking.begin(object, event, reportFailure(event, failure, 1), 1);
+      parking.begin(object, event, reportFailure(event, event.from(), failure, 1), 1);
     }
+    throttleIfOverQuota(object, event);
+  }
+
+  private boolean mustWait(Envelope.Event event) {
+    CodeName code = codeOf(event);
+    return cascades.isDemoted(code) || slow.mustQueue(event.to(), code);
+  }
+
+  private boolean isPaused(Envelope.@Nullable ForHandler message) {
+    return message != null && context.pauses.all().contains(codeOf(message));
+  }
+
+  /** Retried events wait for a slow or a paused handler, but not for an event that throws. */
+  private boolean isWorthAwaiting(Parking.@Nullable Queue queue) {
+    return queue != null && (queue.failures() == 0 || isPaused(parking.first(queue)));
+  }
+
+  private void throttleIfOverQuota(ObjectRow object, Envelope.Event event) {
     if (object.parkedEvents > QUOTA) {
       outbox.post(new Envelope.Congested(event.from().hash(), event.to()));
     }
@@ -171,14 +210,14 @@ final class Events {
   }
 
   /** Lists the event as stalled, and gives the time of its next try. */
-  private long reportFailure(Envelope.Event event, Failure failure, int failures) {
+  private long reportFailure(Envelope.Event event, Address queue, Failure failure, int failures) {
     context.stalledWork.report(
         event.to(),
         StalledWork.Kind.EVENTS,
         event.from().toString(),
         event.handler() + ": " + failure.reason(),
         failures,
-        event.from().writeTo(new Output(32)).toBytes());
+        queue.writeTo(new Output(32)).toBytes());
     return spacing.next(codeOf(event), context.passed(), context.time.retryTime(failures));
   }
 
@@ -195,6 +234,10 @@ final class Events {
 
   private void unpark(Parking.Queue queue) {
     Envelope.ForHandler message = parking.first(queue);
+    if (queue.from().equals(RetriedEvents.SENDER)) {
+      unparkRetried(queue, (Envelope.Event) Objects.requireNonNull(message));
+      return;
+    }
     if (message != null && slow.mustQueue(queue.to(), codeOf(message))) {
       waitInLine(queue, codeOf(message));
       return;
@@ -208,7 +251,8 @@ final class Events {
         Failure failure = handle(object, event);
         if (failure != null) {
           int failures = queue.failures() + 1;
-          parking.reschedule(queue, reportFailure(event, failure, failures), failures);
+          parking.reschedule(
+              queue, reportFailure(event, queue.from(), failure, failures), failures);
           return;
         }
         next = queue.head() + 1 < queue.tail() ? dueTime(codeOf(event)) : next;
@@ -218,6 +262,40 @@ final class Events {
       context.stalledWork.clear(queue.to(), StalledWork.Kind.EVENTS, queue.from().toString());
     }
     parking.removeFirst(object, queue, next);
+  }
+
+  /** Handles the first of an object's {@link RetriedEvents}, or moves it to its sender's queue. */
+  private void unparkRetried(Parking.Queue queue, Envelope.Event event) {
+    ObjectRow object = ObjectRow.load(context.rows, queue.to());
+    Parking.Queue own = parking.find(object, event.from());
+    boolean retried = retries.firstWasRetried(queue, event.from());
+    CodeName code = codeOf(event);
+    Failure failure = null;
+    if (own != null && retried && isWorthAwaiting(own)) {
+      long later = Math.max(own.due(), context.passed() + RECHECK_MILLIS);
+      parking.reschedule(queue, later, queue.failures());
+      return;
+    } else if (own != null) {
+      parking.append(object, own, event);
+    } else if (!retried) {
+      parking.begin(object, event, dueTime(code), 0);
+    } else if (slow.mustQueue(queue.to(), code)) {
+      waitInLine(queue, code);
+      return;
+    } else {
+      failure = handle(object, event);
+    }
+    if (failure != null && isPaused(event)) {
+      int failures = queue.failures() + 1;
+      parking.reschedule(queue, reportFailure(event, queue.from(), failure, failures), failures);
+      return;
+    }
+    if (failure != null) {
+      parking.begin(object, event, reportFailure(event, event.from(), failure, 1), 1);
+    } else if (queue.failures() > 0) {
+      context.stalledWork.clear(queue.to(), StalledWork.Kind.EVENTS, event.from().toString());
+    }
+    retries.removeFirst(object, queue, event.from(), dueTime(code));
   }
 
   private void waitInLine(Parking.Queue queue, CodeName code) {

@@ -47,7 +47,12 @@ final class Parking {
 
   /** Parks the first message of a sender that has no queue at the object. */
   void begin(ObjectRow object, ForHandler message, long due, int failures) {
-    Queue empty = new Queue(message.to(), message.from(), 0, 0, due, failures);
+    begin(object, message.from(), message, due, failures);
+  }
+
+  /** The same for a queue that is not named for the message's sender. */
+  void begin(ObjectRow object, Address name, ForHandler message, long due, int failures) {
+    Queue empty = new Queue(message.to(), name, 0, 0, due, failures);
     timers.add(timerKey(empty), Row.Raw.EMPTY);
     append(object, empty, message);
   }
@@ -68,13 +73,24 @@ final class Parking {
 
   /** Deletes the last message that matches. Its place in the queue stays, and is passed over. */
   void withdraw(Queue queue, Predicate<ForHandler> which) {
+    Key last = findLast(queue, which);
+    if (last != null) {
+      context.rows.delete(last);
+    }
+  }
+
+  boolean holds(Queue queue, Predicate<ForHandler> which) {
+    return findLast(queue, which) != null;
+  }
+
+  private @Nullable Key findLast(Queue queue, Predicate<ForHandler> which) {
     for (long number = queue.tail - 1; number >= queue.head; number--) {
       ForHandler message = context.rows.get(messageKey(queue, number), ForHandler::read);
       if (message != null && which.test(message)) {
-        context.rows.delete(messageKey(queue, number));
-        return;
+        return messageKey(queue, number);
       }
     }
+    return null;
   }
 
   /** Removes the first message. Any that follows is next tried at {@code due}. */

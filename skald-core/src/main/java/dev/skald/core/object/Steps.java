@@ -20,12 +20,15 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs sagas' steps and undos on objects. Each step's key is recorded with what it did, so that an
  * undo reverses exactly what was applied, and a step that comes after its undo does nothing.
  */
 final class Steps {
+  /** Before this format, a saga's steps are parked in one queue with its callbacks. */
+  private static final int OWN_QUEUE_FORMAT = 5;
 
   private final TurnContext context;
 
@@ -50,11 +53,11 @@ final class Steps {
       return;
     }
     ObjectRow object = ObjectRow.load(context.rows, step.to());
-    Parking.Queue earlier = parking.find(object, step.saga());
+    Parking.Queue earlier = parkedSteps(object, step.saga());
     if (earlier != null) {
       parking.append(object, earlier, step);
     } else if (isSlow(step)) {
-      parking.begin(object, step, context.passed(), 0);
+      parking.begin(object, queueName(step.saga()), step, context.passed(), 0);
     } else {
       take(object, step, key);
       return;
@@ -62,6 +65,25 @@ final class Steps {
     if (object.parkedEvents > Events.QUOTA) {
       outbox.post(new Envelope.Congested(step.saga().hash(), step.to()));
     }
+  }
+
+  /** Steps are parked apart from their saga's callbacks, which may fail for good. */
+  private Address queueName(Address saga) {
+    return context.rows.format() < OWN_QUEUE_FORMAT
+        ? saga
+        : new Address("steps of " + saga.type(), saga.key());
+  }
+
+  private Parking.@Nullable Queue parkedSteps(ObjectRow object, Address saga) {
+    if (object.parkedEvents == 0) {
+      return null;
+    }
+    Parking.Queue own = parking.find(object, queueName(saga));
+    if (own != null) {
+      return own;
+    }
+    Parking.Queue shared = parking.find(object, saga);
+    return shared != null && parking.holds(shared, Envelope.Step.class::isInstance) ? shared : null;
   }
 
   private boolean isSlow(Envelope.Step step) {
@@ -206,7 +228,7 @@ final class Steps {
    * The fence would not stop a parked step, since the saga may free its key before the step's turn.
    */
   private void withdrawIfParked(Envelope.Undo undo) {
-    Parking.Queue queue = parking.find(ObjectRow.load(context.rows, undo.to()), undo.saga());
+    Parking.Queue queue = parkedSteps(ObjectRow.load(context.rows, undo.to()), undo.saga());
     if (queue != null) {
       parking.withdraw(
           queue, message -> message instanceof Envelope.Step step && step.key().equals(undo.key()));

@@ -58,12 +58,12 @@ public final class TornSagas {
 
   public void receive(Envelope.StepFound step) {
     SagaRow saga = store.load(step.saga());
-    List<Address> object = List.of(step.object());
+    List<Address> object = step.object().equals(step.saga()) ? List.of() : List.of(step.object());
     if (saga == null
         ? !context.names.isUsed(context.names.rowOf(step.saga()))
         : !saga.ended() && saga.stages == 0) {
       String reason =
-          "it was lost with a node, but other shards have applied its steps: reverse those that stand, and dismiss this to let a repeat of it begin";
+          "it was lost with a node, but other shards have applied its steps or begun its children: reverse those that stand, and dismiss this to let a repeat of it begin";
       list(Reconciliation.LOST_SAGA, step.saga(), reason, object);
     } else if (saga != null && mayHaveForgotten(saga, step.time(), step.loss())) {
       list(step.saga(), step.loss(), object);

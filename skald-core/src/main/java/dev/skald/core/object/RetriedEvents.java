@@ -1,0 +1,81 @@
+package dev.skald.core.object;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+
+/**
+ * The one queue in which an object parks the events that an operator has retried, so that they keep
+ * the order of refusal. A sender's later events follow its retried ones through it, on their way to
+ * its own queue.
+ */
+record RetriedEvents(Rows rows, Parking parking) {
+  /** Earlier releases would let a sender's later events pass those in this queue. */
+  static final int FORMAT = 5;
+
+  /** Takes the place of the queue's sender. No type has such a name. */
+  static final Address SENDER = new Address("retried events", "");
+
+  /** The numbers of a sender's last event in the queue, and of its last retried one. */
+  private record Places(long last, long lastRetried) implements Row {
+    static Places read(Input in) {
+      return new Places(in.varlong(), in.varlong());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(last).varint(lastRetried);
+    }
+  }
+
+  boolean any(ObjectRow object) {
+    return parking.find(object, SENDER) != null;
+  }
+
+  boolean anyFrom(ObjectRow object, Address sender) {
+    return any(object) && rows.get(key(object.address, sender), Places::read) != null;
+  }
+
+  /** If the event begins the queue, that is first tried at {@code due}. */
+  void add(ObjectRow object, Envelope.Event retried, long due) {
+    Parking.Queue queue = parking.find(object, SENDER);
+    long number = queue == null ? 0 : queue.tail();
+    rows.put(key(retried.to(), retried.from()), new Places(number, number));
+    if (queue == null) {
+      parking.begin(object, SENDER, retried, due, 0);
+    } else {
+      parking.append(object, queue, retried);
+    }
+  }
+
+  /** Adds a new event of a sender that has some here. */
+  void addLater(ObjectRow object, Envelope.Event event) {
+    Parking.Queue queue = requireNonNull(parking.find(object, SENDER));
+    Key key = key(event.to(), event.from());
+    rows.put(key, new Places(queue.tail(), rows.require(key, Places::read).lastRetried));
+    parking.append(object, queue, event);
+  }
+
+  boolean firstWasRetried(Parking.Queue queue, Address sender) {
+    return queue.head() <= rows.require(key(queue.to(), sender), Places::read).lastRetried;
+  }
+
+  void removeFirst(ObjectRow object, Parking.Queue queue, Address sender, long due) {
+    Key key = key(queue.to(), sender);
+    if (rows.require(key, Places::read).last == queue.head()) {
+      rows.delete(key);
+    }
+    parking.removeFirst(object, queue, due);
+  }
+
+  private static Key key(Address object, Address sender) {
+    return Key.of(sender.writeTo(SENDER.writeTo(Table.PARKED_QUEUE.key(object))));
+  }
+}
