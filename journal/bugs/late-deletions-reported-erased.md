@@ -13,7 +13,7 @@ We had listed the third case ourselves: a message that removes an index entry or
 
 **Set aside.** Any fixed allowance, or a longer hold on the sender alone, is still early once the receiver's erasure is slow, and lags on every sound cluster. A row on the receiver is seen only after a checkpoint, when the sender may have let go.
 
-**What remains.** None of these has a test. Messages of format 4 have no time. A replica that gets a message's removal in a snapshot goes by when it was last level. Records that a start finds are dated 4 s before the last batch, though a change of leader can leave them for longer.
+**What it left.** [Deletions that have no date](undated-deletions-reported-erased.md).
 
 **Cost.** Six bytes for each such message and batch. While sagas run, the metric is up to 4 s lower. A node's value can fall, and a shard with no leader raises the alert after `eraseWithin`.
 

@@ -13,6 +13,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ class LateRemovalsTest {
           plan -> plan.awaitSignal("stamp", String.class, Duration.ofHours(1)));
   private static final App VISAS = App.named("visas").saga(VISA);
   private static final App INDEXED = VISAS.index(Index.of(VISA, "byStatus").by("status"));
+  private static final Settings SETTINGS =
+      new Settings(
+          Duration.ofDays(1), 16 << 20, 8192, Duration.ofMinutes(4), 8 << 20, 100, 1L << 32);
   private static final List<String> IDS = List.of("ann", "bob", "cat", "dan", "eve", "fay");
 
   private final List<Long> reported = new ArrayList<>();
@@ -82,6 +86,39 @@ class LateRemovalsTest {
     assertThat(reportsAfter(20_000, 0)).isEmpty();
   }
 
+  @Test
+  void theyKeepTheirTimeThroughARestart() {
+    startAndEndSagas(INDEXED, 1);
+    long ended = cluster.time().trueMillis();
+    for (int i = 0; i < 3; i++) { // No leader lasts until its image is due.
+      cluster.time().runFor(2000);
+      Node leader = cluster.node(cluster.leaders().get(0).leader());
+      leader.crash();
+      leader.start();
+      cluster.time().runUntil(cluster::healthy, 60_000);
+      ask(Request.start("visa", "later" + i, Json.write("plain"), 0));
+    }
+    cluster.nodes().forEach(Node::crash);
+    cluster.node(0).start();
+
+    assertThat(reportsAfter(1000, 0)).anyMatch(at -> at <= ended).doesNotContain(0L);
+  }
+
+  @Test
+  void aReplicaThatIsCutOffForLongMayHaveMissedADeletionOfAnyAge() {
+    startAndEndSagas(INDEXED, 3);
+    cluster.time().runFor(10_000);
+    Network.Trap parcels = cluster.network().trap(frame -> frame.kind() == Frames.Kind.PARCEL);
+    long purged = purge();
+    cluster.time().runFor(30_000);
+    Runnable mend = cluster.network().isolate(List.of(0));
+    parcels.open();
+
+    assertThat(reportsAfter(SETTINGS.eraseWithin().toMillis() / 4, 0)).anyMatch(at -> at <= purged);
+    mend.run();
+    assertThat(reportsAfter(20_000, 0)).isEmpty();
+  }
+
   private void assertThatLateMessagesAreDated() {
     cluster.time().runFor(10_000);
     Network.Trap parcels = cluster.network().trap(frame -> frame.kind() == Frames.Kind.PARCEL);
@@ -96,7 +133,7 @@ class LateRemovalsTest {
   }
 
   private void startAndEndSagas(App app, int shards) {
-    cluster = new Cluster(app, new Layout(3, 1, shards, Settings.DEFAULT), 1, null);
+    cluster = new Cluster(app, new Layout(3, 1, shards, SETTINGS), 1, null);
     cluster.skipReplayChecks(); // Their records hold no data, and need no image.
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(10_000);

@@ -68,6 +68,35 @@ class BackupFolderTest {
   }
 
   @Test
+  void theLastBackupWithCodeStaysUntilALaterOneHasSome(@TempDir Path dir) throws IOException {
+    try (BackupFolder folder = BackupFolder.forWriting(dir)) {
+      String jar = folder.add(Files.writeString(dir.resolve("app.jar"), "classes"));
+      BackupStore.Contents whole = withCode(Map.of("app.jar", jar));
+      folder.write(Instant.EPOCH, whole);
+      String last = folder.write(Instant.EPOCH, whole);
+      folder.write(Instant.EPOCH, withCode(Map.of()));
+      String bare = folder.write(Instant.EPOCH, withCode(Map.of()));
+
+      folder.prune(1, warnings::add);
+
+      assertThat(folder.names()).containsExactly(last, bare);
+      assertThat(folder.file(jar)).exists();
+
+      String next = folder.write(Instant.EPOCH, whole);
+      folder.prune(1, warnings::add);
+
+      assertThat(folder.names()).containsExactly(next);
+      assertThat(warnings).singleElement().asString().contains(last);
+    }
+  }
+
+  private static BackupStore.Contents withCode(Map<String, String> code) {
+    List<String> classpath = List.copyOf(code.keySet());
+    var origin = new BackupStore.Origin("c", 3, 6, Map.of(), Map.of(), "Shop", classpath, code);
+    return new BackupStore.Contents(2, origin, List.of());
+  }
+
+  @Test
   void aListThatCannotBeReadStopsPruning(@TempDir Path dir) throws IOException {
     try (BackupFolder folder = BackupFolder.forWriting(dir)) {
       String file = folder.add(Files.writeString(dir.resolve("table"), "rows"));

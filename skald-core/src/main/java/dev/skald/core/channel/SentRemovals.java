@@ -4,36 +4,52 @@ import dev.skald.core.state.Resident;
 import dev.skald.core.state.StoredRows;
 import dev.skald.core.state.Table;
 import dev.skald.model.wire.Input;
-import java.util.function.Predicate;
 
 /**
  * Finds the unconfirmed parcels that will remove data: entries of indexes, and a split's copies.
  */
 public final class SentRemovals {
+  private static final long NO_REMOVAL = Long.MAX_VALUE;
+
+  /** Takes the parcels that are found. */
+  public interface Visitor {
+    /**
+     * Says whether it wants more.
+     *
+     * @param name the key of the row that the parcel has once it spills
+     * @param deletedAt its earliest deletion, or 0 if one has no date
+     */
+    boolean visit(byte[] name, long deletedAt);
+  }
+
   private SentRemovals() {}
 
-  /** Names each by the row that it has once it spills, for as long as {@code found} wants more. */
-  public static void find(StoredRows rows, Predicate<byte[]> found) {
+  public static void find(StoredRows rows, Visitor found) {
     // The resident ones come first, since a checkpoint between the scans may spill them.
     for (Backlog backlog : rows.replay(Resident.Kind.CHANNELS, new Backlogs()).all()) {
       for (int i = 0; i < backlog.resident.count(); i++) {
-        if (removes(backlog.resident.get(i))
-            && !found.test(backlog.spec.rowOf(backlog.firstResident() + i).bytes())) {
+        byte[] name = backlog.spec.rowOf(backlog.firstResident() + i).bytes();
+        if (!offer(name, backlog.resident.get(i), found)) {
           return;
         }
       }
     }
-    rows.scan(Table.OUTBOX.key(), (key, parcel) -> !removes(new Input(parcel)) || found.test(key));
+    rows.scan(Table.OUTBOX.key(), (key, parcel) -> offer(key, new Input(parcel), found));
   }
 
-  private static boolean removes(Input parcel) {
+  private static boolean offer(byte[] name, Input parcel, Visitor found) {
+    long earliest = NO_REMOVAL;
     while (parcel.remaining() > 0) {
-      Envelope message = Envelope.read(parcel);
-      if (message instanceof Envelope.PurgeCopy
-          || (message instanceof Envelope.IndexEntry entry && !entry.present())) {
-        return true;
-      }
+      earliest = Math.min(earliest, deletionIn(Envelope.read(parcel)));
     }
-    return false;
+    return earliest == NO_REMOVAL || found.visit(name, earliest);
+  }
+
+  private static long deletionIn(Envelope message) {
+    return switch (message) {
+      case Envelope.PurgeCopy purge -> purge.purgedAt();
+      case Envelope.IndexEntry entry when !entry.present() -> entry.deletedAt();
+      default -> NO_REMOVAL;
+    };
   }
 }

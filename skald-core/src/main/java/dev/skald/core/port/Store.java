@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #NEVER}. After a crash, these tables may be ahead of the {@link #position}.
  */
 public interface Store {
+  /** Stands for the time of a deletion that may be of any age. */
+  long UNDATED = 0;
+
   /**
    * Keys: this byte, four bytes of retention, and eight that only grow. Seldom read or replaced.
    */
@@ -145,7 +148,7 @@ public interface Store {
 
   /**
    * Says that the replica has held until now, or may still hold, data that was deleted at that
-   * time.
+   * time, which may be {@link #UNDATED}.
    */
   default void removesLate(long deletedAt) {}
 

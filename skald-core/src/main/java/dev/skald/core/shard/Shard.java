@@ -107,7 +107,7 @@ final class Shard implements Replica.Owner {
     this.leaderStarts = leaderStarts;
     placement = new LeaderPlacement(env, loop);
     stoppages = new Stoppages(spec.id(), loop, env.observer());
-    deletions = new MissedDeletions(loop, store);
+    deletions = new MissedDeletions(loop, store, env.settings().eraseWithin());
     retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env, loop, log, store);

@@ -56,7 +56,7 @@ public final class CommittedState {
       last = BatchFormat.Header.read(in);
       membership = in.raw(in.remaining());
     }
-    streams = new RecordStreams(store, last.time());
+    streams = new RecordStreams(store);
   }
 
   /** Applies one of Raft's own entries, which is saved with each checkpoint until the next. */
@@ -85,8 +85,11 @@ public final class CommittedState {
       }
       last = header;
       active.add(parts);
-      streams.add(parts.sections(), header.time());
-      if (parts.deletedAt() != BatchFormat.NO_DELETION) {
+      boolean dated = header.format() >= Rows.DATED_REMOVALS_FORMAT;
+      streams.add(parts.sections(), dated ? header.time() : Store.UNDATED);
+      if (!dated) {
+        store.removesLate(Store.UNDATED);
+      } else if (parts.deletedAt() != BatchFormat.NO_DELETION) {
         store.removesLate(parts.deletedAt());
       }
       batches.release();

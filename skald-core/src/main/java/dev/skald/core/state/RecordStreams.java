@@ -26,8 +26,13 @@ final class RecordStreams {
 
   private static final int FIRST_FORMAT_IN_PARTS = 5;
 
+  /** In place of a kind, it names the row that has {@link #recordedFrom}, if any has a date. */
+  private static final int DATES = 127;
+
   /** A larger buffer is given up once it is mostly unused. */
   private static final int KEPT_BYTES = 1 << 20;
+
+  private record Change(byte[] bytes, int keyLength, int valueLength) {}
 
   /** For each kind, its row's key and then its value: the image's length, and the records. */
   private final Output[] rows = new Output[KINDS.length];
@@ -40,8 +45,9 @@ final class RecordStreams {
   /** For each kind, a time that all the records since its image came after, if there are any. */
   private final long[] recordedFrom = new long[KINDS.length];
 
-  /** {@code time} is that of the store's last batch. */
-  RecordStreams(Store store, long time) {
+  RecordStreams(Store store) {
+    byte[] dated = store.get(keyOf(DATES, 0).toBytes());
+    Input dates = new Input(dated == null ? new byte[0] : dated);
     for (int kind = 0; kind < rows.length; kind++) {
       Output row = Table.META.key().u8(kind);
       rows[kind] = row;
@@ -59,8 +65,8 @@ final class RecordStreams {
         parts++;
       }
       savedParts[kind] = parts;
-      recordedFrom[kind] =
-          isOnlyImage(KINDS[kind]) ? NO_RECORD : time - Recorder.OLDEST_RECORD_MILLIS;
+      long date = dates.remaining() > 0 ? dates.varlong() : Store.UNDATED;
+      recordedFrom[kind] = isOnlyImage(KINDS[kind]) ? NO_RECORD : date;
     }
   }
 
@@ -140,7 +146,6 @@ final class RecordStreams {
 
   /** Copies the streams that have changed since the last call, as rows of that format. */
   Store.Changes takeChanges(int format) {
-    record Change(byte[] bytes, int keyLength, int valueLength) {}
     int most = format < FIRST_FORMAT_IN_PARTS ? Integer.MAX_VALUE : ROW_BYTES;
     List<Change> changed = new ArrayList<>();
     for (int kind = 0; kind < rows.length; kind++) {
@@ -163,9 +168,23 @@ final class RecordStreams {
       }
       savedParts[kind] = parts;
     }
+    if (!changed.isEmpty() && format >= Rows.DATED_REMOVALS_FORMAT) {
+      changed.add(dates());
+    }
     return visitor ->
         changed.forEach(
             row -> visitor.visit(row.bytes, 0, row.keyLength, row.keyLength, row.valueLength));
+  }
+
+  private Change dates() {
+    Output row = keyOf(DATES, 0);
+    boolean any = false;
+    for (long time : recordedFrom) {
+      long date = time == NO_RECORD ? Store.UNDATED : time;
+      row.varint(date);
+      any |= date != Store.UNDATED;
+    }
+    return new Change(row.array(), KEY_BYTES, any ? row.size() - KEY_BYTES : -1);
   }
 
   private static Output keyOf(int kind, int part) {

@@ -14,7 +14,7 @@ public final class Recorder<T extends Resident> {
   private static final int RECORDS_FOR_AN_IMAGE = 4;
 
   /** Records hold users' data, so those of work that has ended are kept no longer than this. */
-  static final long OLDEST_RECORD_MILLIS = 4000;
+  private static final long OLDEST_RECORD_MILLIS = 4000;
 
   /** A check is due after this part of an image's size in records. */
   private static final int CHECKS_FOR_AN_IMAGE = 32;

@@ -251,7 +251,7 @@ public final class Rows {
    * message of an earlier format has none, and gives 0.
    */
   public void removesLate(long deletedAt) {
-    if (deletedAt > 0 && format() >= DATED_REMOVALS_FORMAT) {
+    if (format() >= DATED_REMOVALS_FORMAT) {
       earliestDeletion = Math.min(earliestDeletion, deletedAt);
     }
   }

@@ -80,6 +80,11 @@ public abstract class BackupStore implements AutoCloseable {
       return shards.stream().mapToLong(shard -> shard.cut().time()).max().orElse(0);
     }
 
+    /** The built-in example's is in every release. */
+    private boolean hasCode() {
+      return origin.mainClass() == null || !origin.classpath().isEmpty();
+    }
+
     Set<String> files() {
       Set<String> files = new HashSet<>(origin.code().values());
       shards.forEach(shard -> files.addAll(shard.files()));
@@ -379,23 +384,39 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   /**
-   * Chooses all but the latest {@code keep} backups. A list that is damaged or {@code uncounted} is
-   * not one of those, and keeps whichever files it may name. Throws if a list can't be read at all.
+   * Chooses all but the latest {@code keep} backups, and the latest with code. A list that is
+   * damaged or {@code uncounted} is not one of those, and keeps whichever files it may name. Throws
+   * if a list can't be read at all.
    */
   protected Unneeded unneeded(int keep, Set<String> uncounted, Consumer<String> warn)
       throws IOException {
     List<String> old = new ArrayList<>();
     Set<String> needed = new HashSet<>();
     int kept = 0;
+    boolean hasCode = false;
     for (String name : lists().reversed()) {
       if (isOwn(name) && kept == keep) {
-        old.add(name);
+        Optional<Contents> spared =
+            hasCode || uncounted.contains(name) || !isFile(pathOfList(name))
+                ? Optional.empty()
+                : readIfIntact(name).filter(Contents::hasCode);
+        if (spared.isPresent()) {
+          warn.accept("Backup " + name + " is kept too, since no later one holds the code.");
+          needed.addAll(spared.get().files());
+          hasCode = true;
+        } else {
+          old.add(name);
+        }
         continue;
       }
       byte[] json = bytesOfList(name);
       try {
-        needed.addAll(parse(name, json).files());
-        kept += isOwn(name) && !uncounted.contains(name) ? 1 : 0;
+        Contents contents = parse(name, json);
+        needed.addAll(contents.files());
+        if (isOwn(name) && !uncounted.contains(name)) {
+          kept++;
+          hasCode |= contents.hasCode();
+        }
       } catch (IOException damaged) {
         warn.accept(damaged.getMessage() + ". It can't be restored; delete it or move it away.");
         needed.addAll(filesNamedIn(json));

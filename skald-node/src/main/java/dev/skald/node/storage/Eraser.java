@@ -65,6 +65,9 @@ final class Eraser {
   /** How far the log and the open stores have been erased. */
   private long reached;
 
+  /** The same, but for the dated messages that they have yet to deliver. */
+  private long reachedHere;
+
   private volatile long erasedBefore;
 
   /** {@code stores} is a live view. */
@@ -96,7 +99,12 @@ final class Eraser {
 
   /** What was deleted or had expired by then has left the disk. 0 until a pass has shown that. */
   long erasedBefore() {
-    return Math.min(erasedBefore, late.earliestDeletion());
+    long dated = Math.min(erasedBefore, late.earliestDeletion());
+    if (!late.anyUndated()) {
+      return dated;
+    }
+    boolean overdue = System.currentTimeMillis() - dated > settings.limits.eraseWithin().toMillis();
+    return overdue ? Math.min(dated, NOTHING_ERASED) : 0;
   }
 
   private void run() {
@@ -140,16 +148,18 @@ final class Eraser {
               + " that remove them. Look for a shard that is down or overloaded.");
     }
     if (complete && !sweeping && !inherited) {
-      reached =
+      reachedHere =
           stores.stream()
               .mapToLong(store -> store.upkeep.oldestKeptUntil())
-              .reduce(Math.min(before.time(), removalFrom), Math::min);
+              .reduce(before.time(), Math::min);
+      reached = Math.min(reachedHere, removalFrom);
+      removals.forEach(kind -> reachedHere = Math.min(reachedHere, kind.undatedSince()));
     }
     lookedAt = complete && !inherited ? before.time() : lookedAt;
     inherited = false;
     erasedBefore =
         strayFrom == 0 ? Math.min(reached, NOTHING_ERASED) : Math.min(reached, strayFrom);
-    late.erasedBefore(erasedBefore);
+    late.erasedBefore(Math.min(reachedHere, strayFrom));
     if (!complete || (sweeping && wasSweeping) || System.currentTimeMillis() - began > period) {
       LOG.warn("Erasure is behind, so deleted data may stay on the disk beyond \"eraseWithin\".");
     }

@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.channel.SentRemovals;
+import dev.skald.core.port.Store;
 import dev.skald.core.state.StoredRows;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
@@ -10,17 +11,13 @@ import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
  * Follows one kind of work that deletions leave for later, from each pass of the {@link Eraser} to
- * the next. The work is stored with no time, so each piece is dated by the pass that first finds
- * it.
+ * the next. A piece that is stored with no time is dated by the pass that first finds it.
  */
 final class PendingRemovals {
   private static final int MOST_FOLLOWED = 20_000;
@@ -35,24 +32,29 @@ final class PendingRemovals {
     /** Its deletion came after this time, which is 0 if that is unknown. */
     final long since;
 
+    /** Whether that time is stored with it. */
+    final boolean dated;
+
     /** Whether more than one pass has found it. */
     boolean late;
 
     /** How many more passes it counts for once it is done. */
     int passesLeft;
 
-    Piece(long since) {
-      this.since = since;
+    Piece(long stored, long otherwise) {
+      dated = stored != Store.UNDATED;
+      since = dated ? stored : otherwise;
     }
   }
 
-  private final BiConsumer<StoredRows, Predicate<byte[]>> finder;
+  private final BiConsumer<StoredRows, SentRemovals.Visitor> finder;
   private final int mostPassesAfter;
 
   /** By the hash of its name, which a split or a snapshot does not change. */
   private final Map<Long, Piece> pieces = new HashMap<>();
 
-  private PendingRemovals(BiConsumer<StoredRows, Predicate<byte[]>> finder, int mostPassesAfter) {
+  private PendingRemovals(
+      BiConsumer<StoredRows, SentRemovals.Visitor> finder, int mostPassesAfter) {
     this.finder = finder;
     this.mostPassesAfter = mostPassesAfter;
   }
@@ -67,13 +69,15 @@ final class PendingRemovals {
     return new PendingRemovals(SentRemovals::find, PASSES_OF_RECEIVER);
   }
 
-  private static void findQueued(StoredRows rows, Predicate<byte[]> found) {
+  private static void findQueued(StoredRows rows, SentRemovals.Visitor found) {
     for (Table queue : Table.REMOVALS) {
       Output due = queue.key().i64(0);
       // A redaction's key changes with each entry that it blanks.
       rows.scan(
           due,
-          (key, value) -> found.test(queue == Table.REDACTION ? upToOwner(key, due.size()) : key));
+          (key, value) ->
+              found.visit(
+                  queue == Table.REDACTION ? upToOwner(key, due.size()) : key, Store.UNDATED));
     }
   }
 
@@ -85,14 +89,14 @@ final class PendingRemovals {
 
   /** At the last search, the stores held every deletion from before {@code searchedTo}. */
   void search(Collection<RocksStore> stores, long searchedTo) {
-    Set<Long> found = namesIn(stores);
+    Map<Long, Long> found = datesIn(stores);
     Piece unseen = pieces.get(UNSEEN);
     long since = unseen == null ? searchedTo : unseen.since;
     pieces
         .entrySet()
-        .removeIf(each -> !found.contains(each.getKey()) && each.getValue().passesLeft-- == 0);
-    for (long name : found) {
-      Piece known = pieces.putIfAbsent(name, new Piece(since));
+        .removeIf(each -> !found.containsKey(each.getKey()) && each.getValue().passesLeft-- == 0);
+    for (Map.Entry<Long, Long> each : found.entrySet()) {
+      Piece known = pieces.putIfAbsent(each.getKey(), new Piece(each.getValue(), since));
       if (known != null) {
         known.late = true;
         known.passesLeft = Math.min(known.passesLeft + 1, mostPassesAfter);
@@ -100,20 +104,28 @@ final class PendingRemovals {
     }
   }
 
-  private Set<Long> namesIn(Collection<RocksStore> stores) {
-    Set<Long> found = new HashSet<>();
-    Predicate<byte[]> note =
-        name -> {
+  private Map<Long, Long> datesIn(Collection<RocksStore> stores) {
+    Map<Long, Long> found = new HashMap<>();
+    SentRemovals.Visitor note =
+        (name, date) -> {
           boolean room = found.size() < MOST_FOLLOWED;
-          found.add(room ? Bytes.hash(name, 0, name.length) : UNSEEN);
+          found.put(room ? Bytes.hash(name, 0, name.length) : UNSEEN, room ? date : Store.UNDATED);
           return room;
         };
     for (RocksStore store : stores) {
       if (!store.upkeep.read(rows -> finder.accept(rows, note))) {
-        found.add(UNSEEN);
+        found.put(UNSEEN, Store.UNDATED);
       }
     }
     return found;
+  }
+
+  /** A time that all the pieces with no date of their own reached this node after. */
+  long undatedSince() {
+    return pieces.values().stream()
+        .filter(piece -> !piece.dated)
+        .mapToLong(piece -> piece.since)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** For each piece a time that its deletion came after, or 0 if a later pass has yet to tell. */

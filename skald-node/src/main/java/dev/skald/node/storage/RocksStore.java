@@ -377,6 +377,7 @@ final class RocksStore implements Store {
     public void append(int part, byte[] bytes, Consumer<Boolean> done) {
       worker.execute(
           () -> {
+            removesLate(UNDATED); // Nothing says how far its sender had erased.
             boolean well = attempt(() -> files.append(part, bytes));
             loop.execute(() -> done.accept(well));
           });
@@ -391,6 +392,7 @@ final class RocksStore implements Store {
                 attempt(() -> position[0] = files.verify(settings))
                     && replaceWith(files.folder, position[0]);
             files.end();
+            removesLate(UNDATED);
             report(() -> done.accept(installed));
           });
     }

@@ -315,9 +315,74 @@ class ErasureTest {
     assertThat(erasedAfterTwoPasses()).isGreaterThan(purged);
   }
 
+  @Test
+  void aDatedMessageCountsFromNoEarlierThanItsDeletion() {
+    erasedAfterTwoPasses();
+    applyRemoval(aMomentAgo());
+    long deleted = aMomentAgo();
+    saveUnconfirmed(new Envelope.IndexEntry(1, new Term(1, 2, 3), "bob", false, 0, deleted), false);
+
+    assertThat(erasedAfterTwoPasses()).isEqualTo(deleted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void nothingIsKnownUntilAnUndatedRemovalIsErased(int format) {
+    erasedAfterTwoPasses();
+    applyRemoval(0, format);
+
+    assertThatNothingIsKnownForTwoPasses();
+  }
+
+  @Test
+  void norUntilASnapshotIs() {
+    save(new Rows().put(key(4, 1), secret(0)));
+    save(new Rows().put(key(4, 1), null));
+    Store.Export export = loop.await(store::export);
+    List<byte[]> files = new ArrayList<>();
+    while (files.size() < export.parts().size()) {
+      files.add(loop.await(done -> export.read(files.size(), 0, Integer.MAX_VALUE, done)));
+    }
+    export.close();
+    long deleted = aMomentAgo();
+    await(() -> erasedAfterTwoPasses() > deleted && filesWithSecret().isEmpty());
+
+    Store.Import arriving = store.beginImport(export.parts());
+    for (int part = 0; part < files.size(); part++) {
+      arriving.append(part, files.get(part), taken -> {});
+    }
+    assertThat(loop.<Boolean>await(arriving::install)).isTrue();
+
+    assertThat(filesWithSecret()).isNotEmpty();
+    assertThatNothingIsKnownForTwoPasses();
+    await(() -> filesWithSecret().isEmpty());
+  }
+
+  @Test
+  void anUndatedRemovalDoesNotSilenceTheAlertForAnOverdueOne() {
+    erasedAfterTwoPasses();
+    applyRemoval(LATER);
+    applyRemoval(0);
+
+    assertThat(storage.erasedBefore()).isEqualTo(Eraser.NOTHING_ERASED);
+  }
+
+  private void assertThatNothingIsKnownForTwoPasses() {
+    long arrived = aMomentAgo();
+    for (int pass = 0; pass < 2; pass++) {
+      assertThat(storage.erasedBefore()).isZero();
+      storage.eraser.pass();
+    }
+    assertThat(storage.erasedBefore()).isGreaterThan(arrived);
+  }
+
   private void applyRemoval(long deletedAt) {
+    applyRemoval(deletedAt, 5);
+  }
+
+  private void applyRemoval(long deletedAt, int format) {
     CommittedState state = new CommittedState(store);
-    var batch = new dev.skald.core.state.Rows(state, () -> 5);
+    var batch = new dev.skald.core.state.Rows(state, () -> format);
     batch.removesLate(deletedAt);
     state.apply(new Position(1, ++index), batch.seal(aMomentAgo()));
   }
