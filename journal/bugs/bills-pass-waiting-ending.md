@@ -10,6 +10,6 @@
 
 **Cost.** One more search for such a firing. The ending shows in `skald stalled` while it waits.
 
-**What is left.** The list is not searched if it has over 32 of the object's schedules. A firing that drops nothing can still pass earlier ones: `anInvoiceSeesEarlierTicksAmongManySchedules` shows it. To order any number would take an index of each object's occurrences, which we have not tried.
+**What was left.** A firing that dropped nothing could still pass earlier ones. [A later fix](many-schedules-fire-out-of-order.md) replaced this one.
 
 **Tests.** `LateSchedulesTest.noBillPassesAnEndingThatWaitsAmongManySchedules` and `anEndingWaitsForEarlierOccurrencesAmongManySchedules`.

@@ -14,8 +14,8 @@ An occurrence whose handler has thrown holds nothing up, or [it could not be men
 
 A firing acts at its due time. If it sets the same cron with another event, the later occurrences get that event, so a loan's instalments all fire after an outage.
 
-**Cost.** Such a handler runs twice. Its client gets 429 while the cron's handler is paused or slow, if the object has over 32 schedules, or in the moment before a second clock passes the occurrence.
+**Cost.** Such a handler runs twice. Its client gets 429 while the cron's handler is paused or slow, while hundreds of the object's schedules are searched, or in the moment before a second clock passes the occurrence.
 
-**What is left.** A client that sets an interval or a single time again still drops what is late. Programs do that to put a time-out off, and a short interval always has an occurrence due, so it could never be replaced.
+**What was left.** Intervals and single times were [mended later](interval-set-again-drops-late-bills.md).
 
 **Tests.** `LateSchedulesTest`. Its former open case made the bill late by having it throw, and wanted it to fire after the replacement. Skald sees the same in `aLateBillThatAClientPaysAndReplacesIsNotMadeAgain`, which wants the opposite, so no fix could pass both. The cases that replace it make the bill late by a backlog and by a pause. The check now allows a 429 during the pause, and demands 200 after it.

@@ -6,6 +6,6 @@
 
 **Fix.** On such an object they wait only for one that has itself given way, as an ending does.
 
-**Still open.** Over 32 single times behind such an ending can be reordered in the same way. That needs an index of an object's schedules by time.
+**What was left.** Over 32 single times behind such an ending could be reordered in the same way. [A later fix](many-schedules-fire-out-of-order.md) replaced this one.
 
 **Test.** `LateSchedulesTest.aPauseReordersNone*`.

@@ -18,12 +18,15 @@ public interface Turn<S> extends View {
    */
   void send(Event<?> event, String key);
 
-  /** Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. */
+  /**
+   * Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name,
+   * whose late occurrences still fire, unless it is cancelled first.
+   */
   void schedule(String name, Instant at, Event<S> event);
 
   /**
-   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name. A
-   * cron's late occurrences still fire, unless it is cancelled first. An interval starts afresh.
+   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name, whose
+   * late occurrences still fire, unless it is cancelled first. An interval starts afresh.
    */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 

@@ -1,11 +1,14 @@
 package dev.skald.testkit;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Recurrence;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -20,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -173,6 +177,47 @@ class LateSchedulesTest {
       }
     }
 
+    /** A bill each second, and 200 marks between every two, whose names are in no order. */
+    @Exposed
+    record Scatter() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("tick", Recurrence.every(Duration.ofSeconds(1)), new Bill("a"));
+        for (int i = 0; i < 2000; i++) {
+          turn.schedule("m" + i * 761 % 2000, turn.now().plusMillis(2 + 5L * i), new Mark(i / 200));
+        }
+        return plan;
+      }
+    }
+
+    /** Its undo replaces both the bills and their ending. */
+    record Hold() implements Step<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        return plan;
+      }
+
+      @Override
+      public Plan undo(Plan plan, Turn<Plan> turn) {
+        turn.schedule("often", EACH_MINUTE, new Bill("b"));
+        turn.schedule("termination", turn.now().plusSeconds(70), new Close());
+        return new Plan(plan.bills + "-", false);
+      }
+    }
+
+    record Reprice() implements Step<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("often", EACH_MINUTE, new Bill("b"));
+        return new Plan(plan.bills + "+", false);
+      }
+
+      @Override
+      public Plan undo(Plan plan, Turn<Plan> turn) {
+        return plan;
+      }
+    }
+
     record Idle() implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
@@ -191,9 +236,19 @@ class LateSchedulesTest {
     }
   }
 
+  private static final Saga<String, Void> VISIT =
+      Saga.of(
+          "visit",
+          String.class,
+          plan -> {
+            plan.step("hold", (key, done) -> new Plan.Hold().to(key));
+            plan.awaitSignal("over", Boolean.class, Duration.ofDays(1));
+            return plan.step("reprice", (key, done) -> new Plan.Reprice().to(key));
+          });
+
   private final Cluster cluster =
       new Cluster(
-          App.named("plans").object("plan", new Plan("", false)),
+          App.named("plans").object("plan", new Plan("", false)).saga(VISIT),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -335,11 +390,7 @@ class LateSchedulesTest {
     send("meter", new Plan.Meter());
     stopFor(10_000);
 
-    String bills = billsAfter(5000);
-    OpenBug.expect(
-        "Over 32 schedules of an object fire out of order",
-        () -> assertThat(bills).startsWith("aaaaa."),
-        () -> assertThat(bills).startsWith("a."));
+    assertThat(billsAfter(5000)).startsWith("aaaaa.");
   }
 
   @Test
@@ -347,14 +398,73 @@ class LateSchedulesTest {
     send("meter", new Plan.Meter());
     bills(Request.Pause.Verb.PAUSE);
     cluster.time().runFor(5700);
-    send("meter", new Plan.Meter());
-    bills(Request.Pause.Verb.RESUME);
+    assertThat(ask(Request.call("plan", "p", "meter", Json.write(new Plan.Meter()), "")).status())
+        .isEqualTo(429);
 
-    String bills = billsAfter(5700);
-    OpenBug.expect(
-        "Setting an interval or a single time again drops its late occurrences",
-        () -> assertThat(bills).isEqualTo("aaaaa.aaaaa."),
-        () -> assertThat(bills).isEqualTo("aaaaa."));
+    bills(Request.Pause.Verb.RESUME);
+    send("meter", new Plan.Meter());
+
+    assertThat(billsAfter(5700)).isEqualTo("aaaaa.aaaaa.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "40"})
+  void aShortIntervalCanAlwaysBeSetAgain(int idleSchedules) {
+    send("term", new Plan.Term(idleSchedules, "cancel"));
+    for (int i = 0; i < 50; i++) {
+      send("overload", new Plan.Overload());
+      cluster.time().runFor(i % 7);
+    }
+
+    assertThat(billsAfter(0)).startsWith("aaa");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"outage", "pause"})
+  void thousandsOfSchedulesKeepTheirOrderBesideAnInterval(String fault) {
+    send("scatter", new Plan.Scatter());
+    if (fault.equals("pause")) {
+      bills(Request.Pause.Verb.PAUSE);
+      cluster.time().runFor(12_000);
+      bills(Request.Pause.Verb.RESUME);
+    } else {
+      stopFor(12_000);
+    }
+
+    assertThat(billsAfter(20_000))
+        .startsWith(
+            IntStream.range(0, 10)
+                .mapToObj(second -> String.valueOf(second).repeat(200))
+                .collect(joining("a")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "40"})
+  void noBillPassesADeletionThatASagaPutsOff(int idleSchedules) {
+    putEndingOff(idleSchedules);
+    stopFor(60_000);
+    assertThat(billsAfter(20_000)).isEqualTo("aaa");
+    assertThat(stalled()).contains("waits for the schedule termination");
+
+    ask(Request.signal("visit", "v", "over", Json.write(true)));
+
+    assertThat(billsAfter(30_000)).isEqualTo("aaa+x");
+    assertThat(stalled()).doesNotContain("termination");
+  }
+
+  @Test
+  void anUndoDoesNotWaitForTheDeletionThatWaitsForIt() {
+    putEndingOff(0);
+    ask(Request.cancel("visit", "v"));
+
+    assertThat(billsAfter(100_000)).isEqualTo("aaa-bx");
+  }
+
+  private void putEndingOff(int idleSchedules) {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(idleSchedules, "delete"));
+    ask(Request.start("visit", "v", Json.write("p"), 0));
+    cluster.time().runFor(300_000);
   }
 
   @Test

@@ -108,10 +108,12 @@ final class Alarms {
       return;
     }
     ScheduleBook.Due due = new ScheduleBook.Due(timer, schedule);
-    ScheduleBook.Due earlier = order.before(due);
+    ScheduleBook.Due first = order.firstToFire(due);
     CodeName code = due.code();
-    if (earlier != null) {
-      giveWay(due, earlier.schedule().failures() > 0 && order.isOwed(due), earlier, place);
+    if (first == null) {
+      schedules.replace(timer, schedule, schedule.dueAt(context.passed() + 1, schedule.failures()));
+    } else if (!first.timer().equals(timer)) {
+      giveWay(due, first, place);
     } else if (slow.mustQueue(timer.object(), code)) {
       Runnable attempt = () -> fireIfTaken(timer);
       if (schedule.isRequeued()
@@ -134,7 +136,8 @@ final class Alarms {
     ScheduleBook.Due first = order.firstOfItsObject(awaited);
     if (first == null
         || first.schedule().occurrence() > context.passed()
-        || schedules.getTaken(first.timer()) != null
+        || (schedules.getTaken(first.timer()) != null
+            && slow.mustQueue(object.address, first.code()))
         || context.slowCode.isSlow(first.code(), object.address)
         || isBarred(first)) {
       return false;
@@ -143,7 +146,7 @@ final class Alarms {
     Schedule left = schedules.get(first.timer());
     return left == null
         || left.occurrence() > first.schedule().occurrence()
-        || !order.isOwed(new ScheduleBook.Due(first.timer(), left));
+        || !order.holdsUpTurns(new ScheduleBook.Due(first.timer(), left));
   }
 
   /** Whether a pause or a quarantine keeps its handler from running. */
@@ -161,6 +164,7 @@ final class Alarms {
     Schedule schedule = due.schedule();
     Recurrence recurrence = null;
     long occurrence = schedule.occurrence();
+    Stall stall = Stall.FAILED;
     try {
       recurrence = schedule.recurrence();
       if (recurrence != null) {
@@ -183,11 +187,8 @@ final class Alarms {
               turns.handler(timer.object(), schedule.handler()),
               schedule.body(),
               turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
-      ScheduleBook.Due dropped = order.droppedByFiring(due, done.turn());
-      if (dropped != null) {
-        giveWay(due, true, dropped, place);
-        return;
-      }
+      stall = Stall.WAITS_TO_DELETE;
+      turns.checkDeletion(object, done);
       if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
         schedules.setAside(timer, schedule);
         return;
@@ -204,7 +205,7 @@ final class Alarms {
       boolean untried =
           (failure.code() == ResultCode.BUSY && failure.needsAnotherBuild()) || isBarred(due);
       putOff(timer, schedule, due.code(), failures);
-      report(timer, failure.reason(), failures, untried ? Stall.UNTRIED : Stall.FAILED);
+      report(timer, failure.reason(), failures, untried ? Stall.UNTRIED : stall);
     }
   }
 
@@ -215,15 +216,15 @@ final class Alarms {
 
   /**
    * Puts a schedule behind an earlier one of its object, which gets its turn if it can take it. If
-   * it {@code stalls}, it is listed for the operator, and for the schedules after it.
+   * that is stalled, this is listed too.
    */
-  private void giveWay(
-      ScheduleBook.Due due, boolean stalls, ScheduleBook.Due earlier, Place place) {
+  private void giveWay(ScheduleBook.Due due, ScheduleBook.Due earlier, Place place) {
     if (schedules.getTaken(earlier.timer()) != null) {
       schedules.follow(due, earlier.timer());
       return;
     }
     Schedule schedule = due.schedule();
+    boolean stalls = earlier.schedule().failures() > 0 && order.isOwed(due);
     int failures = Math.max(schedule.failures(), stalls ? 1 : 0);
     if (stalls) {
       report(

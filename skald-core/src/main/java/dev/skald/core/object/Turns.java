@@ -129,14 +129,21 @@ final class Turns {
         });
   }
 
-  /** Fails a turn that would delete the object from under a saga's undo. */
+  /** Runs a turn, and {@link #checkDeletion} unless it is a firing, whose caller does that. */
   Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     Done done = runUnguarded(object, handler, body, invocation);
+    if (!done.turn().isFiring()) {
+      checkDeletion(object, done);
+    }
+    return done;
+  }
+
+  /** Fails a turn that would delete the object from under a saga's undo. */
+  void checkDeletion(ObjectRow object, Done done) throws Failure {
     if (done.turn().deletes() && stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
       throw deletionMustWait();
     }
-    return done;
   }
 
   static Failure deletionMustWait() {
@@ -153,7 +160,8 @@ final class Turns {
     if (owed == null) {
       return done;
     }
-    // The cron that it replaces fires first, so the handler must see the state that this leaves.
+    // The schedule that it replaces fires first, so the handler must see the state that this
+    // leaves.
     for (boolean room = true; owed != null; room = context.hasRoom()) {
       if (!room || !hasten.test(object, owed)) {
         throw mustFollow(owed);
@@ -170,7 +178,7 @@ final class Turns {
 
   private static Failure mustFollow(ScheduleBook.Due owed) {
     return Failure.notNow(
-        "it replaces a cron that is due, whose handler %s must run first"
+        "it replaces a schedule that is due, whose handler %s must run first, unless the turn cancels it before it sets it"
             .formatted(owed.schedule().handler()));
   }
 

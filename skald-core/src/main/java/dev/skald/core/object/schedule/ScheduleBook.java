@@ -13,12 +13,14 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' schedules in order of due time, and a row for each that gives that time by its name. */
@@ -61,9 +63,12 @@ public final class ScheduleBook {
   /** No schedule has been put off to a later time than this. */
   private long putOffUntil;
 
-  /** For a schedule that is taken, the keys of those that are taken until it has had its turn. */
-  private final Map<Timer, List<Key>> followers = new HashMap<>();
+  private record Follower(Timer timer, long occurrence) {}
 
+  /** For a schedule, those that are taken until it has had its turn. None of them is earlier. */
+  private final Map<Timer, PriorityQueue<Follower>> followers = new HashMap<>();
+
+  private final EarliestSchedules earliest;
   private final TurnContext context;
   private final DueQueue timers;
   private final SetAside aside;
@@ -73,6 +78,7 @@ public final class ScheduleBook {
     putOffUntil = context.now() + PUT_OFF_MILLIS;
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
     aside = new SetAside(timers, context.settings.queueWindow());
+    earliest = new EarliestSchedules(context, this);
   }
 
   public @Nullable Schedule get(Timer timer) {
@@ -85,13 +91,14 @@ public final class ScheduleBook {
    */
   public void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
     Key row = rowKey(timer);
+    earliest.replace(timer, before, after);
     if (before != null) {
       noteIfPutOff(before);
       timers.remove(timerKey(timer, before.due()));
       context.rows.delete(row);
-      List<Key> waiting = followers.isEmpty() ? null : followers.remove(timer);
+      PriorityQueue<Follower> waiting = followers.isEmpty() ? null : followers.remove(timer);
       if (waiting != null) {
-        waiting.forEach(timers::giveBack);
+        releaseFirst(waiting);
       }
       if (before.failures() > 0 && (after == null || after.failures() == 0)) {
         context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
@@ -109,6 +116,30 @@ public final class ScheduleBook {
                 lag.millis > old.millis || lag.at - old.at > LAG_RENEWED_MILLIS ? lag : old);
       }
     }
+  }
+
+  /** Gives back the earliest. The rest would only give way to it, so they follow it at once. */
+  private void releaseFirst(PriorityQueue<Follower> waiting) {
+    for (Follower first; (first = waiting.poll()) != null; ) {
+      Schedule schedule = getTaken(first.timer);
+      if (schedule != null && schedule.occurrence() == first.occurrence) {
+        timers.giveBack(timerKey(first.timer, schedule.due()));
+        if (!waiting.isEmpty()) {
+          followers.merge(first.timer, waiting, ScheduleBook::joined);
+        }
+        return;
+      }
+    }
+  }
+
+  private static PriorityQueue<Follower> joined(
+      PriorityQueue<Follower> some, PriorityQueue<Follower> others) {
+    if (some.size() < others.size()) {
+      others.addAll(some);
+      return others;
+    }
+    some.addAll(others);
+    return some;
   }
 
   private void noteIfPutOff(Schedule schedule) {
@@ -138,7 +169,7 @@ public final class ScheduleBook {
 
   /** The rows of up to {@code limit} other schedules of the same object. */
   public List<Key> beside(Timer timer, int limit) {
-    Key all = Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()));
+    Key all = firstRowKey(timer);
     Key own = rowKey(timer);
     return context.rows.keys(all, all.endOfPrefix(), limit + 1).stream()
         .filter(row -> !row.equals(own))
@@ -146,11 +177,22 @@ public final class ScheduleBook {
         .toList();
   }
 
+  /**
+   * Its object's earliest occurrence that {@code counts}, or itself if none is earlier. It reads a
+   * page or two of rows, and gives null if it must be asked again. A schedule must be replaced
+   * whenever it begins to count.
+   */
+  public @Nullable Due earliestOfMany(Due due, Predicate<Due> counts) {
+    return earliest.search(due, counts);
+  }
+
   /** Passes over a schedule until {@code taken} is replaced. Nothing is written. */
   public void follow(Due due, Timer taken) {
-    Key key = timerKey(due.timer, due.schedule.due());
-    timers.take(key);
-    followers.computeIfAbsent(taken, unused -> new ArrayList<>()).add(key);
+    take(due.timer, due.schedule);
+    followers
+        .computeIfAbsent(
+            taken, unused -> new PriorityQueue<>(Comparator.comparingLong(Follower::occurrence)))
+        .add(new Follower(due.timer, due.schedule.occurrence()));
   }
 
   /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
@@ -204,7 +246,10 @@ public final class ScheduleBook {
 
   /** The schedule whose row has this key. */
   public Due at(Key row) {
-    Timer timer = readTimer(row.from(1));
+    return require(readTimer(row.from(1)));
+  }
+
+  Due require(Timer timer) {
     return new Due(timer, requireNonNull(get(timer)));
   }
 
@@ -233,6 +278,11 @@ public final class ScheduleBook {
   public static Timer readTimer(Input in) {
     in.skip(Integer.BYTES);
     return new Timer(Address.read(in), in.i64(), in.string());
+  }
+
+  /** What the rows of all its object's schedules begin with. */
+  static Key firstRowKey(Timer timer) {
+    return Key.of(Table.SCHEDULE.key(timer.object()).i64(timer.life()));
   }
 
   private static Key rowKey(Timer timer) {
