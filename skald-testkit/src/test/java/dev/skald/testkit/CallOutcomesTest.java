@@ -36,6 +36,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -463,6 +465,49 @@ class CallOutcomesTest {
         .doesNotContain("not charged");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false,true,completed",
+    "true,true,completed",
+    "false,false,running",
+    "true,false,running"
+  })
+  void aRequestThatWasPolledCountsOnceTheActionHasReadItsStage(
+      boolean derived, boolean reads, String status) {
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> own = post(attempt, "/charge").toCompletableFuture();
+          CompletableFuture<String> charge = derived ? own.thenApply(String::strip) : own;
+          String early = poll(charge);
+          return after(500).thenApply(later -> reads ? poll(charge) : early);
+        };
+
+    assertThat(sell(true)).isEqualTo(status);
+    assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  @Test
+  void nothingNewBeginsWhileAPolledStageIsUnread() {
+    bank.run =
+        attempt -> {
+          poll(post(attempt, "/charge").toCompletableFuture());
+          return after(500).thenCompose(later -> post(attempt, "/spare"));
+        };
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  private static String poll(CompletableFuture<String> stage) {
+    try {
+      return stage.get(0, TimeUnit.SECONDS);
+    } catch (TimeoutException notYet) {
+      return "not charged";
+    } catch (InterruptedException | ExecutionException failed) {
+      throw new IllegalStateException(failed);
+    }
+  }
+
   @Test
   void chainsOfRequestsRunSideBySide() {
     answers("/slow", SLOW);
@@ -706,6 +751,20 @@ class CallOutcomesTest {
                             .thenCompose(logged -> CompletableFuture.failedStage(no)));
 
     assertThat(sell(true)).isEqualTo("compensated");
+  }
+
+  @Test
+  void anAnswerThatWasAcceptedDoesNotExcuseTheFailureOfItsResend() {
+    answers("/charge", 401, 503, 401, 200);
+    bank.run =
+        attempt ->
+            attempt
+                .http(request(attempt, "/charge"), answer -> "expired")
+                .thenCompose(expired -> attempt.http(request(attempt, "/charge")))
+                .thenApply(ignored -> "paid");
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge");
   }
 
   private static String outcome(Http.Response answer) throws Refusal {

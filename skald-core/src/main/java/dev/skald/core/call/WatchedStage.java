@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stage that an attempt gives its action, or one that the action has derived from that. It notes
  * when the action stops waiting for it, as by {@code orTimeout}, {@code cancel} or a timed {@code
- * get}, and does so before the action's next code runs.
+ * get}, and does so before the action's next code runs. A later {@code get} or {@code join} that
+ * has the outcome takes a timed one back.
  */
 final class WatchedStage<T> extends CompletableFuture<T> {
   private final Requests requests;
@@ -20,6 +21,7 @@ final class WatchedStage<T> extends CompletableFuture<T> {
   private final @Nullable Fate fate;
 
   private final boolean derived;
+  private volatile boolean timedOut;
 
   WatchedStage(Requests requests, @Nullable Fate fate) {
     this(requests, fate, false);
@@ -71,20 +73,47 @@ final class WatchedStage<T> extends CompletableFuture<T> {
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
     try {
-      return super.get(timeout, unit);
+      T result = super.get(timeout, unit);
+      noteRead();
+      return result;
     } catch (TimeoutException late) {
-      abandon();
+      timedOut = true;
+      requests.abandonUntilRead(this, fate, derived);
       throw late;
+    } catch (ExecutionException failed) {
+      noteRead();
+      throw failed;
+    }
+  }
+
+  @Override
+  public T get() throws InterruptedException, ExecutionException {
+    try {
+      return super.get();
+    } finally {
+      noteRead();
+    }
+  }
+
+  @Override
+  public T join() {
+    try {
+      return super.join();
+    } finally {
+      noteRead();
+    }
+  }
+
+  private void noteRead() {
+    if (timedOut && isDone()) {
+      requests.stageRead(this);
     }
   }
 
   private void abandonUnlessDone() {
-    if (!isDone()) {
-      abandon();
+    if (isDone()) {
+      return;
     }
-  }
-
-  private void abandon() {
     if (fate != null) {
       fate.abandon(); // Its answer may be on the way to this stage.
     }

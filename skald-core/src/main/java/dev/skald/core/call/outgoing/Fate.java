@@ -3,6 +3,8 @@ package dev.skald.core.call.outgoing;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,12 @@ public final class Fate {
   /** Whether a reader has made a result of its answer, as of a 400 for "already refunded". */
   private boolean accepted;
 
+  /** The same, and the action has not sent it again since. */
+  private boolean acceptedLast;
+
+  /** The stages on which a timed wait for it has run out, and which the action has yet to read. */
+  private final List<Object> unreadStages = new ArrayList<>(0);
+
   /**
    * @param inDoubt whether an earlier attempt may have had this effect
    */
@@ -43,6 +51,7 @@ public final class Fate {
   /** It is on its way. An action may send one request several times. */
   synchronized void begun() {
     open++;
+    acceptedLast = false;
   }
 
   /**
@@ -75,7 +84,8 @@ public final class Fate {
 
   /** The action's own reader has returned a result for an answer with that status. */
   public synchronized void read(int status) {
-    accepted |= !asksForRetry(status);
+    acceptedLast = !asksForRetry(status);
+    accepted |= acceptedLast;
   }
 
   /** The action has declared that the call's outcome does not depend on it. */
@@ -86,6 +96,17 @@ public final class Fate {
   /** The action has stopped waiting for it, so nothing that it does next rests on the answer. */
   public synchronized void abandon() {
     abandoned = true;
+  }
+
+  /** A timed wait on that stage has run out. It is abandoned until the action reads that stage. */
+  synchronized void abandonUntilRead(Object stage) {
+    if (!unreadStages.contains(stage)) {
+      unreadStages.add(stage);
+    }
+  }
+
+  synchronized void stageRead(Object stage) {
+    unreadStages.remove(stage);
   }
 
   /** Why it was not applied, or is not known to be; or null if it was, or has yet to end. */
@@ -116,7 +137,7 @@ public final class Fate {
   }
 
   synchronized boolean isAbandoned() {
-    return abandoned && !harmless;
+    return (abandoned || !unreadStages.isEmpty()) && !harmless;
   }
 
   /** Whether the action has yet to hear of it, and must. */
@@ -131,7 +152,7 @@ public final class Fate {
 
   /** An action may make a result of a refusal, but an undo that was refused has undone nothing. */
   synchronized boolean allowsResult(boolean ofUndo) {
-    return harmless || (!abandoned && (applied || accepted || (!ofUndo && settled())));
+    return harmless || (!isAbandoned() && (applied || acceptedLast || (!ofUndo && settled())));
   }
 
   /** Whether it has had an effect that a refusal of the call would leave behind. */

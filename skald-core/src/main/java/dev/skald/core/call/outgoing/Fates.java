@@ -73,6 +73,16 @@ final class Fates {
     all().filter(Fate::isAwaited).forEach(Fate::abandon);
   }
 
+  void abandonUntilRead(Object stage, @Nullable Fate source, boolean derived) {
+    all()
+        .filter(fate -> fate.equals(source) || (derived && fate.isAwaited()))
+        .forEach(fate -> fate.abandonUntilRead(stage));
+  }
+
+  void stageRead(Object stage) {
+    all().forEach(fate -> fate.stageRead(stage));
+  }
+
   void passOpen() {
     passed = passed != null ? passed : awaitedRequest();
   }

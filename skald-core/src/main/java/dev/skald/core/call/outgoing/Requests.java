@@ -247,6 +247,21 @@ public final class Requests {
     fates.abandonOpen();
   }
 
+  /**
+   * A timed wait on one of the action's stages has run out.
+   *
+   * @param source that of the request or work from which the stage stems
+   * @param derived whether the stage may also depend on anything else that is open
+   */
+  public synchronized void abandonUntilRead(Object stage, @Nullable Fate source, boolean derived) {
+    fates.abandonUntilRead(stage, source, derived);
+  }
+
+  /** The action has read that stage's outcome after all. */
+  public synchronized void stageRead(Object stage) {
+    fates.stageRead(stage);
+  }
+
   /** The action has gone on from elsewhere, as from a timer, though requests may be open. */
   public synchronized void passOpen() {
     fates.passOpen();
