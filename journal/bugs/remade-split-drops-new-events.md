@@ -12,6 +12,7 @@ Here they had done so already. The whole shard took one of the lower half's parc
 `Stage.trap` also caught no frame of a later history.
 
 **Not covered.** A leader that learns of the lost split only after it has taken parcels. From format 5 on, that needs a split that none of the told nodes knew.
+The leader could tell if a parcel named the end of the range that it is for, as it does the start. We have not tried that.
 
 **Cost.** Those parcels wait for their next repeat.
 

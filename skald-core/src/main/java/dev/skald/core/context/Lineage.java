@@ -64,6 +64,11 @@ public final class Lineage {
     return wentBack;
   }
 
+  /** Whether any election since the shard was founded or last restored may have. */
+  public boolean hasGoneBack() {
+    return state.era > state.restoredEra;
+  }
+
   /** For a leader that is serving, at each tick. */
   public void servesIn(History history) {
     if (history.depth() > state.depth) {

@@ -46,12 +46,20 @@ final class LostWrites {
     this.torn = torn;
     this.surveys = surveys;
     if (context.lineage.wentBack()) {
-      long since = context.restores.doubtedSince(context.restores.latest() - 1);
-      record(new Loss(context.shard.id(), context.shard.end(), since, context.now()));
+      record(latestLoss());
+    } else if (context.rows.committedFormat() < SEARCH_FORMAT
+        && context.lineage.hasGoneBack()
+        && context.restores.recovering()) {
+      list(latestLoss(), NO_SEARCH); // A leader of 0.4.0 would not have.
     }
     if (context.lineage.era() > 0) {
       noteWhetherStepsAreAwaited();
     }
+  }
+
+  private Loss latestLoss() {
+    long since = context.restores.doubtedSince(context.restores.latest() - 1);
+    return new Loss(context.shard.id(), context.shard.end(), since, context.now());
   }
 
   private void record(Loss loss) {

@@ -103,6 +103,11 @@ public final class Rows {
     return Math.max(format.getAsInt(), committed.format());
   }
 
+  /** The format version of the last committed batch. */
+  public int committedFormat() {
+    return committed.format();
+  }
+
   /** The open batch's number. */
   public long batch() {
     return batch;
