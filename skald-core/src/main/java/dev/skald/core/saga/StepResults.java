@@ -5,9 +5,7 @@ import dev.skald.model.value.Immutability;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.RandomAccess;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,7 @@ final class StepResults {
   synchronized @Nullable Object decode(int index) {
     Object value = user.<@Nullable Object>readLazily(sources.get(index));
     if (value == null || Immutability.holds(value)) {
-      sources.set(index, () -> value);
+      sources.set(index, new Decoded(value));
     }
     return value;
   }
@@ -56,15 +54,39 @@ final class StepResults {
     return Collections.unmodifiableList(new Copies());
   }
 
-  private final class Copies extends AbstractList<@Nullable Object> implements RandomAccess {
-    private final Map<Integer, @Nullable Object> seen = new HashMap<>();
-
+  private record Decoded(@Nullable Object value) implements Supplier<@Nullable Object> {
     @Override
-    public synchronized @Nullable Object get(int index) {
-      if (!seen.containsKey(index)) {
-        seen.put(index, decode(index));
+    public @Nullable Object get() {
+      return value;
+    }
+  }
+
+  private final class Copies extends AbstractList<@Nullable Object> implements RandomAccess {
+    /** The results that could be changed, and have been looked at. Null until there is one. */
+    private @Nullable Decoded @Nullable [] own;
+
+    /** It takes no lock for a decoded result, so a search costs what it does in a plain list. */
+    @Override
+    public @Nullable Object get(int index) {
+      if (sources.get(index) instanceof Decoded shared) {
+        return shared.value;
       }
-      return seen.get(index);
+      @Nullable Decoded[] known = own;
+      Decoded copy = known == null ? null : known[index];
+      return copy != null ? copy.value : decodeOnce(index);
+    }
+
+    private synchronized @Nullable Object decodeOnce(int index) {
+      Decoded copy = own == null ? null : own[index];
+      if (copy != null) {
+        return copy.value;
+      }
+      Object value = decode(index);
+      if (!(sources.get(index) instanceof Decoded)) {
+        own = own != null ? own : new @Nullable Decoded[size()];
+        own[index] = new Decoded(value);
+      }
+      return value;
     }
 
     @Override
