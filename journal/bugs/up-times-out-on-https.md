@@ -8,6 +8,6 @@
 
 **Fix.** `up` gives a stopped node's loopback address the scheme that its configuration serves on that port. The probe also trusts the cluster's authority, or else the node's own certificate, and a refused certificate ends the wait with its reason.
 
-**Cost.** None. `restart` does not follow such a change, since its clients keep their addresses through the roll.
+**Cost.** None. Other commands were [mended later](restart-times-out-on-https.md).
 
 **Test.** `FoldersTest.upStartsANodeWhoseHttpsWasSwitchedOnByHand`. Its steps time out on 0.4.0.

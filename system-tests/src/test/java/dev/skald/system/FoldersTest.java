@@ -59,6 +59,21 @@ class FoldersTest {
   }
 
   @Test
+  void restartAndAddNodeFollowHttpsThatWasSwitchedOnByHand() throws Exception {
+    try (RealCluster cluster = RealCluster.up(temp.resolve("rolled"), "--nodes=3")) {
+      for (String node : List.of("n1", "n2", "n3")) {
+        Path config = cluster.dir().resolve(node).resolve("node.toml");
+        String text = Files.readString(config).replace("http = \"http:", "http = \"https:");
+        Files.writeString(config, text.replace("[http]", "[http]\ntls = true"));
+      }
+
+      Cli.succeed("restart", "--dir", cluster.dir(), "--timeout", "60");
+      Cli.succeed("status", "--dir", cluster.dir());
+      assertThat(Cli.succeed("add-node", "--dir", cluster.dir()).out()).contains("https://");
+    }
+  }
+
+  @Test
   void downStopsTheNodesOfAFolderThatHasBeenRenamedButNotThoseOfItsOriginal() throws Exception {
     Path copy = temp.resolve("copy");
     Path renamed = temp.resolve("renamed");

@@ -67,7 +67,7 @@ public record ClusterFile(
      * With the scheme that its configuration has it serve, if its address is that port on loopback.
      * Any other may be a proxy's.
      */
-    Node asConfigured() {
+    public Node asConfigured() {
       return loadConfig()
           .map(NodeConfig::http)
           .filter(

@@ -57,13 +57,15 @@ public final class UpCommand extends FolderCommand {
     }
   }
 
-  /** The folder may have moved, and a stopped node's HTTPS may have been switched on or off. */
+  /** The folder may have moved, and a node's HTTPS may have been switched on or off. */
   private void followChanges() throws IOException {
     try (LocalCluster local = LocalCluster.lock(dir)) {
       ClusterFile file = local.file();
       for (ClusterFile.Node node : local.file().nodes()) {
         ClusterFile.Node configured = node.asConfigured();
-        if (!file.separateHosts() && !configured.equals(node) && !Probe.listens(node)) {
+        if (!file.separateHosts()
+            && !configured.equals(node)
+            && (!Probe.listens(node) || Probe.healthy(configured))) {
           file = file.withNode(configured);
         }
       }

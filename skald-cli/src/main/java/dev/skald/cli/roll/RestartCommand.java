@@ -55,9 +55,22 @@ public final class RestartCommand extends RollingCommand {
       throws IOException, InterruptedException {
     if (words.isEmpty()) {
       local.stop(List.of(node));
-      local.start(List.of(node), timeout());
+      local.start(List.of(followScheme(node)), timeout());
     } else {
       runWordsFor(node);
+      followScheme(node);
     }
+  }
+
+  /** Notes in the cluster's file whether the node's next process serves HTTPS. */
+  private synchronized ClusterFile.Node followScheme(ClusterFile.Node node) throws IOException {
+    ClusterFile file = ClusterFile.read(dir);
+    ClusterFile.Node configured = file.separateHosts() ? node : node.asConfigured();
+    if (!configured.equals(node)) {
+      ClusterFile changed = file.withNode(configured);
+      changed.write();
+      readdressed.set(changed);
+    }
+    return configured;
   }
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +47,9 @@ abstract class RollingCommand extends FolderCommand {
   @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
   @Mixin PlainHttp plainHttp = new PlainHttp();
 
+  /** The cluster's file, if a restart has changed an address since the roll last asked. */
+  final AtomicReference<@Nullable ClusterFile> readdressed = new AtomicReference<>();
+
   abstract void run(LocalCluster local) throws IOException, InterruptedException;
 
   @Override
@@ -74,8 +78,7 @@ abstract class RollingCommand extends FolderCommand {
         largestWave != null
             ? largestWave
             : Math.max(1, cluster.nodes().size() / DEFAULT_WAVE_DIVISOR);
-    try (DirectoryClient client = new DirectoryClient(cluster, plainHttp)) {
-      RealSite site = new RealSite(client);
+    try (RealSite site = new RealSite(new DirectoryClient(cluster, plainHttp))) {
       List<String> down =
           new Roll(site, progress, most, timeout(), this::say)
               .run(nodes.stream().map(ClusterFile.Node::name).toList(), restarter);
@@ -110,8 +113,8 @@ abstract class RollingCommand extends FolderCommand {
     }
   }
 
-  private static final class RealSite implements Roll.Site {
-    private final DirectoryClient client;
+  private final class RealSite implements Roll.Site, AutoCloseable {
+    private DirectoryClient client;
 
     /** As of the last survey of all. */
     private Set<String> members = new LinkedHashSet<>();
@@ -120,23 +123,37 @@ abstract class RollingCommand extends FolderCommand {
       this.client = client;
     }
 
+    private DirectoryClient client() {
+      ClusterFile changed = readdressed.getAndSet(null);
+      if (changed != null) {
+        client.close();
+        client = new DirectoryClient(changed, plainHttp);
+      }
+      return client;
+    }
+
+    @Override
+    public void close() {
+      client.close();
+    }
+
     @Override
     public Survey surveyAll() throws IOException {
-      Survey survey = client.survey();
+      Survey survey = client().survey();
       members = new LinkedHashSet<>(survey.nodes().keySet());
       return survey;
     }
 
     @Override
     public Survey survey(List<String> nodes) throws IOException {
-      return Survey.of(client.views(nodes), MissingNode.getInstance());
+      return Survey.of(client().views(nodes), MissingNode.getInstance());
     }
 
     /** Its view has all that its check has, but for the test of that link. */
     @Override
     public boolean bridges(String node) throws IOException {
-      return client.failsCheck(node, "/health/safe-to-stop")
-          && client.views(List.of(node)).at("/nodes/0/safeToStop").asBoolean(false);
+      return client().failsCheck(node, "/health/safe-to-stop")
+          && client().views(List.of(node)).at("/nodes/0/safeToStop").asBoolean(false);
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class NodeSetup {
 
   /** The URL of a node that listens for clients at {@code endpoint}. */
   public URI url(Endpoint endpoint) {
-    boolean plain = byProxy() || endpoint.loopback();
+    boolean plain = byProxy() || (endpoint.loopback() && model.http().tls() == null);
     return URI.create((plain ? "http://" : "https://") + endpoint);
   }
 
