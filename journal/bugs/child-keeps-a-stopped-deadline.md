@@ -8,8 +8,6 @@
 
 **After a restore,** a parent in doubt waited for all its children without limit, in case one had a listed call, so those timed out by their copy. It now waits only for a child that has reported being held up, as one with a listed call does. `RestoredChildTimeTest` shows it.
 
-A child that had once been held up still timed out by its copy. From format 5, when its copy runs out and it is no longer held up, it takes back its report, and the root's own deadline decides.
-Taking it back as soon as the child goes on was rejected: a root could then run out of time just after an operator had freed its child.
-The cost: such a tree is undone up to five minutes later for each level, and one whose child is stalled waits for the operator.
+**What remains.** A child in doubt that was once held up still times out by its copy. That includes the waits beside it, but not a later rest.
 
 **Test.** `PlanTimeTest.aChildRunsOnWhileItsRootsDeadlineStandsStill`.

@@ -388,9 +388,7 @@ public sealed interface Envelope {
       UNDO_WAITS,
       ENDED,
       /** One of its steps waits for an upgrade. {@code detail} is the time of its next attempt. */
-      AWAITS_UPGRADE,
-      /** It takes back {@link #HELD_UP}. */
-      RESUMED
+      AWAITS_UPGRADE
     }
 
     @Override
