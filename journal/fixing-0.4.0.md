@@ -55,15 +55,16 @@ The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-
 
 - A webhook's own untaken round may hide another route's taken one, after a rollback. An id that two former webhooks have had gets 409 for good, even if nobody took it.
 - In format 4, `harmless` may be forgotten when a successor is read back, so plain declines could stall in mid-roll. PayPal's partial capture is `harmless`, so resolving its refund needs no `--undone`.
-- With over 10,000 other undoable steps on its object, an undo that deletes may wait for good.
-- `--keep` may prune backups that hold code behind one that has none. Shards that 0.4.0 leads may go unlisted after `assume-lost` in mid-roll.
+- With over 10,000 other undoable steps on its object, an undo that deletes may wait for good. The test kit did not show it with 36,000 steps of nine sagas.
+- Nobody has tried `--keep` on a bucket whose later backups have no code. A backup of 0.4.0's nodes may save an abandoned build that changed only methods' bodies.
 - `--repeat` on a failed Adyen reversal may send no new reversal. A node that goes silent just before its long time-out is logged may pass a limit in flight.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
-- Under steady changes of an index, the metric of erasure now lags by 0.8 of `eraseWithin`, where it was 0.53. On three busy nodes it passed the alert's threshold 8% of the time.
-- Two parallel requests that each get a 401, and then a plain decline, stall where 0.4.0 undid them. An action that accepts a 401 and ignores its resend's 503 completes unpaid.
-- `skald restart`, `status` and `add-node` do not follow HTTPS that was switched on by hand. A `-0` before `@type` loses its sign.
+- An undo that accepts a 202, and swallows a final 402 to its resend, ends `compensated`, as on 0.4.0. Only the later of two losses that 0.4.0 recorded may be listed.
+- Two parallel requests that each get a 401, and then a plain decline, stall where 0.4.0 undid them.
+- `skald upgrade` does not follow HTTPS that was switched on by hand. A `-0` before `@type` loses its sign.
 - The constructors of `App` and `StepOptions` have gained parameters, and an unknown charset now throws, with no upgrade step.
 - Calls of 2 MB to three slow services finished 40 in 20 s with [their new bound](bugs/large-calls-fill-the-heap.md), against 144. That was one run.
 - The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
-- A lost parent that has only children is not held, and only its child is listed.
+- `slow3` and `newsplits3` (seed 311, on four cores, at 53ce1624) broke rules of timing, with timers up to 82 s late, and none of safety. Nobody has compared that with 0.4.0.
+- The Java client may throw on an absent `@JsonUnwrapped` record whose parameter lacks JSpecify's `@Nullable`.
 - A payment for a sale that has expired gets 410, and never its fallback. A parked callback of `turn.signal` may hold up that saga's steps on the same object.

@@ -111,6 +111,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A call was refused while a request that got 303 stood](refusal-ignores-accepted-request.md)
 - [A call was refused beside a charge that was still processing](refusal-passes-pending-request.md)
 - [A retry's charge stood beside the blocking work that had replaced it](result-forgets-blocking-fallback.md)
+- [A saga completed unpaid after a 401 and a 503](accepted-answer-excuses-failed-resend.md)
+- [An action that polled its request never had its result accepted](polled-request-stalls-saga.md)
 
 ## Limits and pacing
 
@@ -318,6 +320,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A stalled piece held up the later pages](stalled-piece-holds-up-pages.md)
 - [A saga from 0.4.0 refused a signal that it had yet to wait for](upgrade-refuses-wide-stages-signal.md)
 - [A wait for `void.class` stalled on its signal](void-signal-stalls-saga.md)
+- [A plan got null for a step that 0.4.0 had applied](old-step-gains-result.md)
+- [A plan that searched a step's results was undone](searched-results-undo-saga.md)
 
 ## Schedules and time
 
@@ -349,6 +353,9 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A schedule that cancels a lagging interval is late by its lag](lagging-interval-outlives-its-cancel.md)
 - [A paused reminder reordered its object's other schedules](pause-reverses-many-schedules.md)
 - [A paused handler holds its object's later schedules](paused-handler-holds-other-schedules.md)
+- [Bills ran on past an ending that a saga put off](bills-pass-put-off-ending.md)
+- [An interval or a single time that was set again lost its late occurrences](interval-set-again-drops-late-bills.md)
+- [Over 32 schedules of an object fired out of order](many-schedules-fire-out-of-order.md)
 
 ## Backups
 
@@ -386,6 +393,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A bucket's backup took half a deploy for a whole one](bucket-backup-misses-half-deploy.md)
 - [A cut could expire before its copying began](cut-expires-before-copying.md)
 - [A late upload could hide a bucket's only backup](late-mark-hides-backup.md)
+- [`--keep` deleted the last backup that held the code](keep-prunes-last-code.md)
 
 ## Restores
 
@@ -457,6 +465,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A shard that had lost a split fired its upper half's schedule again](remade-split-fires-schedule-twice.md)
 - [After a restore, a handler's call could be made twice with nothing listed](restored-calls-go-unlisted.md)
 - [A restore after a rollback charged twice](rolled-back-deploy-charges-twice.md)
+- [The repeat of a lost parent was undone while its children stood](lost-parent-is-not-held.md)
+- [A shard that 0.4.0 led went unlisted after `assume-lost`](old-leader-lists-no-loss.md)
 
 ## Repeats and order
 
@@ -646,6 +656,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The metric of erasure passed deletions that reached a replica late](late-deletions-reported-erased.md)
 - [A backup of a cluster of format 4 showed its secrets](old-format-backup-shows-secrets.md)
 - [The metric of erasure was too low under steady deletions, and too high behind messages](steady-deletions-hold-erasure-metric.md)
+- [The metric of erasure guessed the dates that it lacked](undated-deletions-reported-erased.md)
 
 ## Halts and memory
 
@@ -700,6 +711,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One answer that went silent near its end made a service's other large answers time out](answer-stalled-near-its-end-stops-others.md)
 - [A busy node answered no new connection after a pause](busy-node-takes-no-new-connections.md)
 - [Deleting an object that had once refused millions of messages stopped its shard](delete-scans-erased-refusals.md)
+- [A parked callback undid the saga that had sent it](parked-callback-undoes-its-saga.md)
 
 ## Handlers and quarantine
 
@@ -795,6 +807,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A slow node stopped `restart` and `upgrade`](slow-node-stops-restart.md)
 - [An audit blamed the cluster for reads that it sent to a dead node](audit-gives-up-on-dead-node.md)
 - [`skald up` timed out if HTTPS had been switched on by hand](up-times-out-on-https.md)
+- [`restart`, `status` and `add-node` ignored HTTPS that was switched on by hand](restart-times-out-on-https.md)
 
 ## The test kit and the simulation
 

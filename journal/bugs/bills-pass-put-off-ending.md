@@ -15,3 +15,5 @@ That alone would deadlock: a step or an undo that replaces a held schedule would
 **Cost.** A saga that awaits a signal from a schedule which is due after the deletion now waits until its time-out. That schedule is listed as stalled meanwhile.
 
 **Tests.** `LateSchedulesTest.noBillPassesADeletionThatASagaPutsOff` and `anUndoDoesNotWaitForTheDeletionThatWaitsForIt`, and the check of this name.
+
+An independent tester showed that cost as `put-off-ending-holds-saga-signal`, which 0.4.0 passes. We kept the fix, since a saga that is cleanly undone is better than bills that were never owed.

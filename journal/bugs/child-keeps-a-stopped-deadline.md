@@ -11,3 +11,6 @@
 **What remains.** A child in doubt that was once held up still times out by its copy. That includes the waits beside it, but not a later rest.
 
 **Test.** `PlanTimeTest.aChildRunsOnWhileItsRootsDeadlineStandsStill`.
+
+**Tried and taken back.** In b5ff7795, a child that was no longer held up took back its report, so that its root's deadline decided. `RestoredChildTimeTest` then passed.
+But `LedgerTest` no longer caught the planted bug `child-misses-restore-grace`, and we had no time to write a test as strict. That commit is the place to start again.

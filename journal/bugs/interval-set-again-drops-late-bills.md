@@ -11,3 +11,6 @@
 **Cost.** Such a turn waits, and its client gets 429, while the late occurrence's handler is paused or slow. An interval that can't keep up can be replaced only by cancelling it first. A time-out that is late now fires before the call that would have put it off, as a punctual one does.
 
 **Tests.** `LateSchedulesTest.schedulesThatAClientSetsAgainKeepTheirLateOccurrences` and `aShortIntervalCanAlwaysBeSetAgain`. While the bug was open, the first wanted 200 during the pause, with the old events firing after their replacement. That design [made bills twice](late-cron-repeats-replaced-event.md). It now wants 429, then 200 after the pause, and the same bills.
+
+An independent tester showed that cost as `paused-time-out-cannot-slide` and `lagging-interval-cannot-be-slowed`, which 0.4.0 passes. A debounce with a flush of 60 ms got 429 for 4 of 69 calls.
+We kept the fix, since a refusal is better than a lost bill.

@@ -11,3 +11,5 @@ The runtime sees the same events if the look-up is a timer, and the second reque
 So letting the first through lets the second through, and charges two cards. The changelog has the upgrade step.
 
 **Test.** `CallOutcomesTest.aRequestThatWasPolledCountsOnceTheActionHasReadItsStage`. `nothingNewBeginsWhileAPolledStageIsUnread` guards the other side.
+
+**Still open.** Another tester showed `slow-warning-stalls-saga`: the action reads the stage by `thenCompose`, `getNow` or `resultNow`, which take nothing back.
