@@ -8,9 +8,13 @@
 
 **After a restore,** a parent in doubt waited for all its children without limit, in case one had a listed call, so those timed out by their copy. It now waits only for a child that has reported being held up, as one with a listed call does. `RestoredChildTimeTest` shows it.
 
-**What remains.** A child in doubt that was once held up still times out by its copy. That includes the waits beside it, but not a later rest.
+A child that had once been held up still timed out by its copy. From format 5, when its copy runs out and it is no longer held up, it takes back its report, and the root's own deadline decides.
+Taking it back as soon as the child goes on was rejected: a root could then run out of time just after an operator had freed its child.
+The cost: such a tree is undone up to five minutes later for each level, and one whose child is stalled waits for the operator.
 
 **Test.** `PlanTimeTest.aChildRunsOnWhileItsRootsDeadlineStandsStill`.
 
 **Tried and taken back.** In b5ff7795, a child that was no longer held up took back its report, so that its root's deadline decided. `RestoredChildTimeTest` then passed.
 But `LedgerTest` no longer caught the planted bug `child-misses-restore-grace`, and we had no time to write a test as strict. That commit is the place to start again.
+
+That change left the planted bug `child-misses-restore-grace` uncaught, since the line that it breaks now decides only in format 4. We first took the change back. `LedgerTest` now also restores a cluster that stays in format 4, which catches it.

@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -284,17 +285,22 @@ class LedgerTest {
 
   @Test
   void aChildThatStartsAfterARestoreSharesItsRootsExtraTime() throws IOException {
-    assertRestoredLoanCompletes(0);
-    assertRestoredLoanCompletes(6); // Only a child that has been held up judges its own deadline.
+    assertRestoredLoanCompletes(0, LedgerTest::start);
+    assertRestoredLoanCompletes(6, LedgerTest::start);
+    // Only in format 4 does a child that has been held up judge its own deadline.
+    assertRestoredLoanCompletes(6, LedgerTest::startInFormat4);
   }
 
-  private static void assertRestoredLoanCompletes(int failuresOfChild) throws IOException {
-    Cluster old = start(1, null);
+  private static void assertRestoredLoanCompletes(
+      int failuresOfChild, BiFunction<Long, Snapshot, Cluster> starter) throws IOException {
+    Cluster old = starter.apply(1L, null);
     Provider oldProvider = new Provider(old);
     oldProvider.setMoods(() -> Provider.Mood.DROP_REPLY);
     new Client(old).askOk(Request.start("loan", "l", Json.write("ada"), 0));
 
-    Cluster cluster = start(2, new Snapshot.Taker(old).take());
+    boolean whole = old.nodes().stream().allMatch(Node::up);
+    Cluster cluster =
+        starter.apply(2L, whole ? new Snapshot.Taker(old).take() : Snapshot.ofCopy(old));
     Client client = new Client(cluster);
     AtomicInteger requests = new AtomicInteger();
     cluster
@@ -326,13 +332,26 @@ class LedgerTest {
   }
 
   private static Cluster start(long seed, @Nullable Snapshot backup) {
+    Cluster cluster = found(seed, backup);
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.time().runFor(3000); // It agrees on its format.
+    return cluster;
+  }
+
+  private static Cluster startInFormat4(long seed, @Nullable Snapshot backup) {
+    Cluster cluster = found(seed, backup);
+    cluster.time().runUntil(() -> !cluster.leaders().isEmpty(), 60_000);
+    cluster.node(2).crash(); // Before it has reported the formats that it knows.
+    cluster.time().runFor(10_000);
+    return cluster;
+  }
+
+  private static Cluster found(long seed, @Nullable Snapshot backup) {
     Layout layout = new Layout(3, 1, 2, Settings.DEFAULT);
     Cluster cluster = new Cluster(app(BUILDS.getFirst()), layout, seed, null, backup);
     cluster
         .outside()
         .serve("mail.test", any -> CompletableFuture.completedStage(FakeResponse.status(200)));
-    cluster.time().runUntil(cluster::healthy, 60_000);
-    cluster.time().runFor(3000); // It agrees on its format.
     return cluster;
   }
 

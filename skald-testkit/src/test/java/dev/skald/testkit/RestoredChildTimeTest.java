@@ -19,7 +19,6 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Snapshot;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -105,16 +104,23 @@ class RestoredChildTimeTest {
   @Test
   void soDoesOneThatHasWaited() throws IOException {
     assertThat(travel(WAITING_PART, false).path("status").asString()).isEqualTo("completed");
+    assertThat(travel(WAITING_PART, true).path("status").asString()).isEqualTo("completed");
+  }
 
-    String status = travel(WAITING_PART, true).path("status").asString();
+  @Test
+  void theRootStillRunsOutOfTimeOnceItsChildIsNoLongerHeldUp() throws IOException {
+    JsonNode trip = travel(WAITING_PART, true, 400_000);
 
-    OpenBug.expect(
-        "A child in doubt that was once held up goes by its copy of the deadline",
-        () -> assertThat(status).isEqualTo("completed"),
-        () -> assertThat(status).isEqualTo("compensated"));
+    assertThat(trip.path("status").asString()).isEqualTo("compensated");
+    assertThat(trip.path("reason").asString()).isEqualTo("it was not decided within 4000 ms");
   }
 
   private static JsonNode travel(Saga<String, String> part, boolean restored) throws IOException {
+    return travel(part, restored, 0);
+  }
+
+  private static JsonNode travel(Saga<String, String> part, boolean restored, long bankLagMillis)
+      throws IOException {
     Bank bank = new Bank();
     App app =
         App.named("travel")
@@ -134,8 +140,9 @@ class RestoredChildTimeTest {
     cluster.time().runFor(600_000); // A release gives sagas some minutes more.
     ask(cluster, Request.start("trip", "t", Json.write("g"), 0));
     cluster.time().runFor(8000);
-    bank.answer.complete("ok");
     ask(cluster, Request.call("gate", "g", "open", Json.write(new Gate.Open()), ""));
+    cluster.time().runFor(bankLagMillis);
+    bank.answer.complete("ok");
     cluster.time().runFor(30_000);
     return ask(cluster, Request.inspect("trip", "t"));
   }

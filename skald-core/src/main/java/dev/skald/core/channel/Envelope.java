@@ -388,7 +388,9 @@ public sealed interface Envelope {
       UNDO_WAITS,
       ENDED,
       /** One of its steps waits for an upgrade. {@code detail} is the time of its next attempt. */
-      AWAITS_UPGRADE
+      AWAITS_UPGRADE,
+      /** It takes back {@link #HELD_UP}. */
+      RESUMED
     }
 
     @Override

@@ -22,6 +22,9 @@ import dev.skald.model.wire.Input;
  * FamilyInbox} takes them in. See journal/child-sagas.md.
  */
 record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWindow window) {
+  /** The first format that has {@link ChildReport.News#RESUMED}. */
+  static final int RESUMING_FORMAT = 5;
+
   ChildRows childrenOf(SagaRow saga, int branch) {
     return new ChildRows(context.rows, saga, branch);
   }
@@ -136,6 +139,14 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
         && (awaitsOperator || isHeldUp(saga))) {
       saga.parent = parent.heldUp(true);
       report(saga, ChildReport.News.HELD_UP, Bytes.EMPTY);
+    }
+  }
+
+  void reportIfResumed(SagaRow saga) {
+    ParentLink parent = saga.parent;
+    if (parent != null && !isHeldUp(saga)) {
+      saga.parent = parent.heldUp(false);
+      report(saga, ChildReport.News.RESUMED, Bytes.EMPTY);
     }
   }
 

@@ -94,6 +94,11 @@ record FamilyInbox(
           children.set(number, State.TOLD_AND_HELD_UP);
         }
       }
+      case RESUMED -> {
+        if (child.state() == State.HELD_UP) {
+          children.set(number, State.STARTED);
+        }
+      }
       case PREPARED -> {
         if (saga.status == SagaRow.Status.RUNNING) {
           children.set(number, State.PREPARED, report.detail());

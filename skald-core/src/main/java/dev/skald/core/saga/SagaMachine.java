@@ -387,11 +387,13 @@ final class SagaMachine {
 
   /**
    * A child's deadline is only a forecast of its root's, which may have moved, so the root alone
-   * undoes a tree for time. But a parent that a restore has left in doubt waits for a child that
-   * was held up, whose call may be listed.
+   * undoes a tree for time. A parent that a restore has left in doubt waits for a child that was
+   * held up, whose call may be listed, until that child has had its time and is no longer held up.
    */
   private void reachDeadline(SagaRow saga) {
-    if (saga.parent == null || (saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch))) {
+    boolean awaited =
+        saga.parent != null && saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch);
+    if (saga.parent == null || (awaited && context.rows.format() < Family.RESUMING_FORMAT)) {
       decideToUndo(
           saga,
           currentStep(saga),
@@ -399,6 +401,9 @@ final class SagaMachine {
     } else {
       long age = Math.max(0, context.now() - saga.startedAt);
       saga.restartDeadline(context.now() + age); // So that it wakes ever more rarely.
+      if (awaited) {
+        family.reportIfResumed(saga);
+      }
     }
   }
 
