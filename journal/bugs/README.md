@@ -493,6 +493,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A retry whose leader died half-way was never finished](cut-retry-never-finished.md)
 - [A handler's start that waited for the directory stalled and reordered other messages](waiting-start-stalls-other-work.md)
 - [A sender's later events passed its retried ones](later-event-passes-retried-one.md)
+- [A paused handler holds up other senders' retried events](paused-retry-holds-other-senders.md)
 - [A node that was paused through a raise of the retention forgot keys](paused-node-misses-retention-raise.md)
 - [A cut of the retention took back an earlier raise](retention-cut-forgets-extended-keys.md)
 - [A retry delivered parked events in their senders' order](slow-handler-reorders-retried-events.md)
