@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -104,6 +105,11 @@ public final class Tls {
     } catch (CertificateException e) {
       throw new ConfigException(file + " is not a PEM certificate: " + e.getMessage(), e);
     }
+  }
+
+  /** Throws {@link ConfigException} unless the key is that of the certificate. */
+  public static PrivateKey key(Identity identity) {
+    return read(identity).key();
   }
 
   static KeyedCertificate read(Identity identity) {

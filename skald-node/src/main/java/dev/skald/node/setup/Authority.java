@@ -1,6 +1,7 @@
 package dev.skald.node.setup;
 
 import dev.skald.node.config.ConfigException;
+import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.NodeConfig.Identity;
 import dev.skald.node.config.TextFiles;
 import dev.skald.node.security.NodeName;
@@ -9,7 +10,6 @@ import dev.skald.node.security.Tls;
 import dev.skald.node.storage.folder.Folders;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -36,8 +35,6 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -75,16 +72,19 @@ final class Authority {
     return authority;
   }
 
-  static Authority load(Path dir) throws IOException {
+  static Authority load(Path dir) {
     X509Certificate own = Tls.certificate(dir.resolve(CERTIFICATE));
-    try (PEMParser parser =
-        new PEMParser(new StringReader(TextFiles.readSecret(dir.resolve(KEY))))) {
-      if (!(parser.readObject() instanceof PrivateKeyInfo key)) {
-        throw new ConfigException(dir.resolve(KEY) + " is not a PKCS #8 private key");
-      }
-      return new Authority(
-          own.getSubjectX500Principal(),
-          new KeyPair(own.getPublicKey(), new JcaPEMKeyConverter().getPrivateKey(key)));
+    PrivateKey key = Tls.key(new Identity(dir.resolve(CERTIFICATE), dir.resolve(KEY)));
+    return new Authority(own.getSubjectX500Principal(), new KeyPair(own.getPublicKey(), key));
+  }
+
+  /** Throws {@link ConfigException} if that node would refuse the certificates that this issues. */
+  void requireTrustedBy(NodeConfig node) {
+    Path trusted = node.peer().authority();
+    if (!Tls.certificate(trusted).getPublicKey().equals(keys.getPublic())) {
+      throw new ConfigException(
+          "%s is of another authority than the cluster's folder holds. Put this cluster's own %s and %s there"
+              .formatted(trusted, CERTIFICATE, KEY));
     }
   }
 

@@ -251,6 +251,7 @@ public final class ClusterSetup {
         if (!NodeName.of(Tls.certificate(files.certificate())).equals(NodeName.of(config))) {
           throw new ConfigException(file + " describes another node than " + files.certificate());
         }
+        authority.requireTrustedBy(config);
         issue(authority, config);
         changed.addAll(List.of(files.certificate(), files.key()));
       }

@@ -58,6 +58,7 @@ public final class NodeSetup {
     modelFolder = modelFile.resolveSibling(".").toRealPath();
     authority = Authority.load(root.resolve(ClusterSetup.AUTHORITY));
     model = NodeConfig.load(modelFile);
+    authority.requireTrustedBy(model);
     settings = (ObjectNode) TomlMapper.shared().readTree(TextFiles.read(modelFile));
   }
 

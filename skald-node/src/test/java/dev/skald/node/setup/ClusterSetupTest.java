@@ -142,6 +142,22 @@ class ClusterSetupTest {
   }
 
   @Test
+  void anotherClustersAuthorityChangesNothing(@TempDir Path other) throws IOException {
+    Path file = ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config();
+    ClusterSetup.onLoopback(3, 9000).write(other);
+    String certificate = Files.readString(dir.resolve("n1/node.crt"));
+
+    for (String name : List.of("authority/authority.key", "authority/authority.crt")) {
+      Files.writeString(dir.resolve(name), Files.readString(other.resolve(name)));
+
+      assertThatThrownBy(() -> ClusterSetup.renewCertificates(dir, List.of("n1")))
+          .hasMessageContaining("another");
+      assertThatThrownBy(() -> new NodeSetup(dir, file)).hasMessageContaining("another");
+    }
+    assertThat(dir.resolve("n1/node.crt")).hasContent(certificate);
+  }
+
+  @Test
   void aRenewalNeverCutsTheCertificateThatANodeIsReading() throws IOException {
     Path file = ClusterSetup.onLoopback(1, 9000).write(dir).nodes().getFirst().config();
     Path certificate = NodeConfig.load(file).peer().identity().certificate();
