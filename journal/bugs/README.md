@@ -101,6 +101,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A refused successor left its predecessor's charge standing](refused-successor-leaves-card-charged.md)
 - [A slow action could never hand over after a failure](slow-action-never-hands-over.md)
 - [A split or a planned hand-over threw away the answers to calls](split-discards-answers-of-calls.md)
+- [One slow call held up a quick service's others during a split](slow-call-undoes-others-in-split.md)
 - [A finding from before a hand-over was recorded after it](stale-finding-passes-hand-over.md)
 - [A callback heard twice that its call's outcome was unknown](unknown-callback-runs-twice.md)
 - [An upgrade took away an action's undo](upgrade-accepts-action-without-undo.md)
@@ -635,6 +636,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An embedded node could not start after five years](embedded-node-cannot-be-renewed.md)
 - [Nothing said that the certificate for clients had ended](expired-https-certificate-goes-unseen.md)
 - [A renewal that was killed left a key and a certificate that did not match](killed-renew-cuts-node-off.md)
+- [`renew` signed with another cluster's key](renew-takes-wrong-authority.md)
 - [A node started with the key of another certificate](mismatched-key-passes-start-up.md)
 - [A PKCS#8 key with a traditional label stopped a start](mislabelled-key-stops-start.md)
 

@@ -13,6 +13,6 @@ failed check of the time now keeps its attempts, as it does after a hung turn.
 
 **Not covered.** An attempt that outlasts the wait: 11 s, or 2 s on a node that is stopping.
 
-**Cost.** Each such change is later, and the shard's new calls wait, by the time that its slowest call in flight still takes.
+**Cost.** Each such change is later, and the shard's new calls wait, by [about as long as their service usually takes](slow-call-undoes-others-in-split.md).
 
 **Test.** `PlannedChangesTest`.

@@ -22,7 +22,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A planned change of a shard loses no call's answer, so a plain decline needs no operator. */
@@ -93,14 +95,32 @@ class PlannedChangesTest {
     sellThrough(4000, first::start, () -> first.host().leading() > 0);
   }
 
+  @Test
+  void oneSlowAnswerOfAQuickServiceHoldsUpNoOtherCall() {
+    AtomicInteger asked = new AtomicInteger();
+    serveDeclines(() -> asked.incrementAndGet() == 20 ? 9000 : 10);
+
+    int sales = 0;
+    for (; sales <= 20 || first.host().leading() > 0; sales++) {
+      assertThat(sales).as("the sales before the change ends").isLessThan(300);
+      if (sales == 20) {
+        operator.tell("lead-nothing", first);
+      }
+      assertThat(sales - asked.get()).as("the charges that wait").isLessThan(8);
+      gateway.submit(List.of(start("s" + sales)), answers -> {});
+      cluster.time().runFor(200);
+    }
+
+    assertDeclined("s", sales);
+  }
+
   private Node settledLeader() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     operator.settle(60_000);
     return cluster.node(cluster.topology().shards().getFirst().nodes().getFirst());
   }
 
-  /** Starts sales, which the bank declines after that long, from before a change until its end. */
-  private void sellThrough(long bankMillis, Runnable change, BooleanSupplier changed) {
+  private void serveDeclines(LongSupplier bankMillis) {
     cluster
         .outside()
         .serve(
@@ -109,9 +129,15 @@ class PlannedChangesTest {
               CompletableFuture<Http.Response> answer = new CompletableFuture<>();
               cluster
                   .time()
-                  .afterMillis(bankMillis, () -> answer.complete(FakeResponse.status(402)));
+                  .afterMillis(
+                      bankMillis.getAsLong(), () -> answer.complete(FakeResponse.status(402)));
               return answer;
             });
+  }
+
+  /** Starts sales, which the bank declines after that long, from before a change until its end. */
+  private void sellThrough(long bankMillis, Runnable change, BooleanSupplier changed) {
+    serveDeclines(() -> bankMillis);
     String prefix = cluster.time().micros() + "-";
     int sales = 0;
     for (; sales <= 5 || !changed.getAsBoolean(); sales++) {
@@ -122,8 +148,11 @@ class PlannedChangesTest {
       gateway.submit(List.of(start(prefix + sales)), answers -> {});
       cluster.time().runFor(200);
     }
-    cluster.time().runFor(40_000);
+    assertDeclined(prefix, sales);
+  }
 
+  private void assertDeclined(String prefix, int sales) {
+    cluster.time().runFor(40_000);
     for (int sale = 0; sale < sales; sale++) {
       var saga = Json.tree(cluster.ask(gateway, Request.inspect("sale", prefix + sale)).body());
       assertThat(saga.path("status").asString()).as("%s", saga).isEqualTo("compensated");

@@ -12,11 +12,13 @@ final class WindDown {
   /** It ends once it has not been asked for in this time, as when the change is called off. */
   private static final long LAPSE_MILLIS = 1500;
 
-  /** The other services go on while one is awaited whose attempts take longer than this. */
+  /** Other calls go on while an attempt is awaited that takes longer than this. */
   private static final long SLOW_MILLIS = 1000;
 
+  /** Those whose new attempts would be slow too. One late answer does not make a service so. */
   private final Set<String> slowServices = new HashSet<>();
-  private boolean awaitsSlowService;
+
+  private boolean awaitsSlowAttempt;
   private long since;
   private long lapsesAt = Long.MIN_VALUE;
 
@@ -27,20 +29,20 @@ final class WindDown {
       slowServices.clear();
     }
     lapsesAt = now + LAPSE_MILLIS;
+    boolean anySlow = false;
     for (InFlightCall flight : flights) {
-      if (now - flight.markedAt > SLOW_MILLIS) {
+      boolean late = now - flight.markedAt > SLOW_MILLIS;
+      if (late && 2 * flight.window.usualMillis() > SLOW_MILLIS) {
         slowServices.add(flight.throttle.service());
       }
+      anySlow |= late || slowServices.contains(flight.throttle.service());
     }
     long left = since + mostMillis - now;
-    awaitsSlowService =
-        left > SLOW_MILLIS
-            && flights.stream()
-                .anyMatch(flight -> slowServices.contains(flight.throttle.service()));
+    awaitsSlowAttempt = anySlow && left > SLOW_MILLIS;
     return flights.isEmpty() || left <= 0;
   }
 
   boolean holds(String service, long now) {
-    return now < lapsesAt && (!awaitsSlowService || slowServices.contains(service));
+    return now < lapsesAt && (!awaitsSlowAttempt || slowServices.contains(service));
   }
 }
