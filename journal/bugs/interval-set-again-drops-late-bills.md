@@ -13,4 +13,4 @@
 **Tests.** `LateSchedulesTest.schedulesThatAClientSetsAgainKeepTheirLateOccurrences` and `aShortIntervalCanAlwaysBeSetAgain`. While the bug was open, the first wanted 200 during the pause, with the old events firing after their replacement. That design [made bills twice](late-cron-repeats-replaced-event.md). It now wants 429, then 200 after the pause, and the same bills.
 
 An independent tester showed that cost as `paused-time-out-cannot-slide` and `lagging-interval-cannot-be-slowed`, which 0.4.0 passes. A debounce with a flush of 60 ms got 429 for 4 of 69 calls.
-We kept the fix, since a refusal is better than a lost bill.
+A turn that sets the same event [no longer waits](late-schedule-refuses-its-own-event.md).

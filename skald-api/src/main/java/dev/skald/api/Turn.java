@@ -19,8 +19,9 @@ public interface Turn<S> extends View {
   void send(Event<?> event, String key);
 
   /**
-   * Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name,
-   * whose late occurrences still fire, unless it is cancelled first.
+   * Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. A
+   * late one fires first, unless it is cancelled first, or has the same event and can't fire at
+   * once: then it only moves.
    */
   void schedule(String name, Instant at, Event<S> event);
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Late occurrences keep their order, and none fires once its schedule has been replaced. */
+/** Late occurrences keep their order, and no event fires once another has replaced it. */
 class LateSchedulesTest {
   private static final Recurrence EACH_MINUTE = Recurrence.cron("* * * * *", ZoneOffset.UTC);
 
@@ -215,6 +215,25 @@ class LateSchedulesTest {
       @Override
       public Plan undo(Plan plan, Turn<Plan> turn) {
         return plan;
+      }
+    }
+
+    @Exposed
+    record Pace(int seconds, boolean failing) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("often", Recurrence.every(Duration.ofSeconds(seconds)), new Bill("a"));
+        return new Plan(plan.bills + "/", failing);
+      }
+    }
+
+    /** Sets a time-out. */
+    @Exposed
+    record Use(String price) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("idle", turn.now().plusSeconds(30), new Bill(price));
+        return new Plan(plan.bills + "/", false);
       }
     }
 
@@ -408,6 +427,107 @@ class LateSchedulesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anIntervalThatIsSetAgainDuringAPauseKeepsEachPeriodsBills(boolean restart) {
+    runToTenPastTheMinute();
+    send("pace", new Plan.Pace(10, false));
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(35_000);
+    send("pace", new Plan.Pace(10, false));
+    cluster.time().runFor(8000);
+    send("pace", new Plan.Pace(4, false));
+    cluster.time().runFor(9000);
+    send("pace", new Plan.Pace(100, false));
+    if (restart) {
+      stopFor(0);
+    }
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(80_000)).isEqualTo("////aaaaa");
+    assertThat(billsAfter(30_000)).isEqualTo("////aaaaaa");
+    assertThat(stalled()).doesNotContain("often");
+  }
+
+  @Test
+  void aLateCronThatIsGivenOtherTimesKeepsItsBills() {
+    leavePaused("* * * * *", 120_000);
+    send("reset", new Plan.Reset("*/2 * * * *", "a", false));
+    cluster.time().runFor(240_000);
+    send("reset", new Plan.Reset("*/2 * * * *", "a", false));
+    stopFor(0);
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(30_000)).isEqualTo("///aaaa");
+    assertThat(billsAfter(120_000)).isEqualTo("///aaaaa");
+  }
+
+  @Test
+  void occurrencesThatThrewFireThoughTheirIntervalIsSetAgain() {
+    runToTenPastTheMinute();
+    send("pace", new Plan.Pace(10, true));
+    cluster.time().runFor(35_000);
+    send("pace", new Plan.Pace(100, false));
+
+    assertThat(billsAfter(60_000)).isEqualTo("//aaa");
+  }
+
+  @Test
+  void aCancelDropsWhatWasKept() {
+    runToTenPastTheMinute();
+    send("pace", new Plan.Pace(10, false));
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(35_000);
+    send("pace", new Plan.Pace(5, false));
+    send("end", new Plan.End());
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(60_000)).isEqualTo("//.");
+  }
+
+  @Test
+  void aScheduleWhoseRowIsFullOfChangesMakesTheTurnWait() {
+    runToTenPastTheMinute();
+    bills(Request.Pause.Verb.PAUSE);
+    for (int i = 0; i <= 256; i++) {
+      send("pace", new Plan.Pace(1, false));
+      cluster.time().runFor(1300);
+    }
+    byte[] slower = Json.write(new Plan.Pace(1000, false));
+    assertThat(ask(Request.call("plan", "p", "pace", slower, "")).status()).isEqualTo(429);
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(30_000).replace("/", "")).hasSize(256 + 31);
+  }
+
+  @Test
+  void aTimeOutSlidesDuringAPauseAndFiresOnlyAtItsNewTime() {
+    leaveTimeOutPaused();
+    send("use", new Plan.Use("x"));
+    bills(Request.Pause.Verb.RESUME);
+
+    assertThat(billsAfter(29_000)).isEqualTo("//");
+    assertThat(billsAfter(60_000)).isEqualTo("//x");
+  }
+
+  @Test
+  void aLateSingleTimeIsNotLostToAnotherEvent() {
+    leaveTimeOutPaused();
+    Plan.Use other = new Plan.Use("y");
+    assertThat(ask(Request.call("plan", "p", "use", Json.write(other), "")).status())
+        .isEqualTo(429);
+    bills(Request.Pause.Verb.RESUME);
+    send("use", other);
+
+    assertThat(billsAfter(60_000)).isEqualTo("/x/y");
+  }
+
+  private void leaveTimeOutPaused() {
+    send("use", new Plan.Use("x"));
+    bills(Request.Pause.Verb.PAUSE);
+    cluster.time().runFor(40_000);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0", "40"})
   void aShortIntervalCanAlwaysBeSetAgain(int idleSchedules) {
     send("term", new Plan.Term(idleSchedules, "cancel"));
@@ -474,7 +594,7 @@ class LateSchedulesTest {
 
     String bills = billsAfter(120_000);
     OpenBug.expect(
-        "Replacing a schedule drops the occurrences behind a handler that throws",
+        "Giving a schedule another event drops the occurrences behind a handler that throws",
         () -> assertThat(bills).isEqualTo("abb"),
         () -> assertThat(bills).isEqualTo("bb"));
   }

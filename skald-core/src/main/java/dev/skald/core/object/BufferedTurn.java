@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private @Nullable Instant dueAt;
   private boolean dueAtMayDiffer;
+  private Set<String> lateKept = Set.of();
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
   private final Leftovers leftovers = new Leftovers();
@@ -144,6 +146,15 @@ final class BufferedTurn implements Turn<Object> {
   /** Occurrences before this time would have preceded the turn, had nothing been late. */
   long actsFrom() {
     return dueAt == null ? now + 1 : dueAt.toEpochMilli();
+  }
+
+  /** Names the schedules that it sets again, and whose late occurrences will fire after it. */
+  void keepLate(Set<String> schedules) {
+    lateKept = schedules;
+  }
+
+  boolean keepsLate(String schedule) {
+    return lateKept.contains(schedule);
   }
 
   /** Marks the turn as a saga's step, whose result must be fit to read back. */

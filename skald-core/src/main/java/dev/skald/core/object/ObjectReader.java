@@ -191,7 +191,7 @@ public final class ObjectReader implements Owners {
       json.number("failures", schedule.failures());
     }
     try {
-      return switch (schedule.recurrence()) {
+      return switch (schedule.latest().recurrence()) {
         case null -> json;
         case Recurrence.Every every -> json.number("everyMillis", every.period().toMillis());
         case Recurrence.Cron cron ->

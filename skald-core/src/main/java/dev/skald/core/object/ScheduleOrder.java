@@ -6,8 +6,10 @@ import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.object.schedule.ScheduleBook.Due;
 import dev.skald.core.object.schedule.ScheduleBook.Timer;
 import dev.skald.core.state.Key;
+import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -38,6 +40,9 @@ final class ScheduleOrder {
     }
   }
 
+  /** A schedule that a turn sets while the stored one is late. */
+  record Reset(Timer timer, Schedule given, long from) {}
+
   private final TurnContext context;
   private final ScheduleBook schedules;
 
@@ -62,13 +67,12 @@ final class ScheduleOrder {
         : schedules.earliestOfMany(due, this::isOwed);
   }
 
-  /**
-   * A due occurrence that a turn other than a firing would replace, and has not cancelled first.
-   */
-  @Nullable Due droppedByTurn(ObjectRow object, BufferedTurn turn) {
-    if (object.life == 0 || turn.deletes() || turn.effects().isEmpty()) {
-      return null;
+  /** The late schedules that a turn other than a firing sets, and has not cancelled first. */
+  List<Reset> resetsBy(ObjectRow object, BufferedTurn turn) {
+    if (object.life == 0 || turn.isFiring() || turn.deletes() || turn.effects().isEmpty()) {
+      return List.of();
     }
+    List<Reset> resets = new ArrayList<>(0);
     Set<String> cancelled = new HashSet<>(0);
     for (Effect effect : turn.effects()) {
       if (effect instanceof Effect.SetSchedule set && !cancelled.contains(set.name())) {
@@ -76,37 +80,76 @@ final class ScheduleOrder {
           cancelled.add(set.name());
           continue;
         }
-        Due dropped = droppedBy(set, new Timer(object.address, object.life, set.name()), turn);
-        if (dropped != null) {
-          return dropped;
+        Timer timer = new Timer(object.address, object.life, set.name());
+        Reset reset = new Reset(timer, set.schedule(), turn.actsFrom());
+        if (lateOf(reset) != null) {
+          resets.add(reset);
         }
       }
     }
-    return null;
+    return List.copyOf(resets);
   }
 
-  private @Nullable Due droppedBy(Effect.SetSchedule set, Timer timer, BufferedTurn turn) {
-    Schedule stored = schedules.get(timer);
-    if (stored == null
-        || stored.occurrence() >= turn.actsFrom()
-        || (set.schedule() != null && set.schedule().repeats(stored))) {
+  private @Nullable Due lateOf(Reset reset) {
+    Schedule stored = schedules.get(reset.timer);
+    if (stored == null || stored.occurrence() >= reset.from || reset.given.repeats(stored)) {
       return null;
     }
     // A short interval always has an occurrence that only the leader's clock has passed.
     if (!stored.isCron() && stored.occurrence() > context.passed()) {
       return null;
     }
-    Due due = new Due(timer, stored);
-    return holdsUpTurns(due) ? due : null;
+    return new Due(reset.timer, stored);
+  }
+
+  /** Its next late occurrence, if that should fire before the turn. */
+  @Nullable Due toPrecede(Reset reset) {
+    Due late = lateOf(reset);
+    return late != null && holdsUpTurns(late) ? late : null;
+  }
+
+  /**
+   * Settles what becomes of the late occurrences that could not fire before a turn. An event that
+   * the turn replaces must never follow it, so the turn fails for now. One that it sets again may.
+   */
+  void settle(List<Reset> resets, BufferedTurn turn) throws Failure {
+    Set<String> kept = new HashSet<>();
+    for (Reset reset : resets) {
+      Due late = lateOf(reset);
+      if (late == null || isBehindDeletion(late)) {
+        continue;
+      }
+      if (late.schedule().canChangeTo(reset.given, context.rows.format())) {
+        kept.add(reset.timer.name());
+      } else if (isOwed(late) && !onlyMoves(late, reset.given)) {
+        throw Failure.notNow(
+            "it replaces a schedule that is due, whose handler %s must run first, unless the turn cancels it before it sets it"
+                .formatted(late.schedule().handler()));
+      }
+    }
+    turn.keepLate(kept);
+  }
+
+  /** One that waits for earlier occurrences may be their ending, so it stays until they fire. */
+  private boolean onlyMoves(Due late, Schedule given) {
+    if (!late.schedule().isSingle() || !given.isSingle() || !given.hasEventOf(late.schedule())) {
+      return false;
+    }
+    Due first = firstOfItsObject(late);
+    return first != null && first.timer().equals(late.timer());
+  }
+
+  boolean holdsUpTurns(Due due) {
+    return isOwed(due) && !isBehindDeletion(due);
   }
 
   /** No turn waits for a deletion, or for what is behind one, since that may wait for the turn. */
-  boolean holdsUpTurns(Due due) {
-    if (!isOwed(due) || waitsToDelete(due)) {
-      return false;
+  private boolean isBehindDeletion(Due due) {
+    if (waitsToDelete(due)) {
+      return true;
     }
     Due first = firstToFire(due);
-    return first == null || !waitsToDelete(first);
+    return first != null && waitsToDelete(first);
   }
 
   private boolean waitsToDelete(Due due) {

@@ -18,6 +18,7 @@ import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
+import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
@@ -155,31 +156,30 @@ final class Turns {
   Done runUnguarded(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     Done done = runOnce(object, handler, body, invocation);
-    ScheduleBook.Due owed =
-        done.turn().isFiring() ? null : order.droppedByTurn(object, done.turn());
-    if (owed == null) {
+    List<ScheduleOrder.Reset> resets = order.resetsBy(object, done.turn());
+    if (resets.isEmpty()) {
       return done;
     }
-    // The schedule that it replaces fires first, so the handler must see the state that this
-    // leaves.
-    for (boolean room = true; owed != null; room = context.hasRoom()) {
-      if (!room || !hasten.test(object, owed)) {
-        throw mustFollow(owed);
-      }
-      owed = order.droppedByTurn(object, done.turn());
+    if (fireLate(object, resets)) { // The handler must see the state that this leaves.
+      done = runOnce(object, handler, body, invocation);
+      resets = order.resetsBy(object, done.turn());
     }
-    done = runOnce(object, handler, body, invocation);
-    owed = order.droppedByTurn(object, done.turn());
-    if (owed != null) {
-      throw mustFollow(owed);
-    }
+    order.settle(resets, done.turn());
     return done;
   }
 
-  private static Failure mustFollow(ScheduleBook.Due owed) {
-    return Failure.notNow(
-        "it replaces a schedule that is due, whose handler %s must run first, unless the turn cancels it before it sets it"
-            .formatted(owed.schedule().handler()));
+  /** Fires those schedules' late occurrences until one can't. Returns whether any did. */
+  private boolean fireLate(ObjectRow object, List<ScheduleOrder.Reset> resets) {
+    boolean fired = false;
+    long life = object.life;
+    for (ScheduleOrder.Reset reset : resets) {
+      for (ScheduleBook.Due late; (late = order.toPrecede(reset)) != null; fired = true) {
+        if (object.life != life || (fired && !context.hasRoom()) || !hasten.test(object, late)) {
+          return fired;
+        }
+      }
+    }
+    return fired;
   }
 
   private Done runOnce(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
@@ -259,7 +259,7 @@ final class Turns {
     boolean fansOut = fansOut(done);
     for (Effect effect : done.turn().effects()) {
       if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {
-        carryOut(object, effect, trace, fansOut, done.turn().actsFrom());
+        carryOut(object, effect, trace, fansOut, done.turn());
       }
     }
     if (deletes) {
@@ -284,7 +284,7 @@ final class Turns {
   }
 
   private void carryOut(
-      ObjectRow object, Effect effect, String trace, boolean fansOut, long actsFrom) {
+      ObjectRow object, Effect effect, String trace, boolean fansOut, BufferedTurn turn) {
     switch (effect) {
       case Effect.Post post -> outbox.post(post.envelope(), Lane.EVENTS, fansOut);
       case Effect.Invoke invoke ->
@@ -292,7 +292,12 @@ final class Turns {
       case Effect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
-        schedules.set(timer, hadAny ? schedules.get(timer) : null, set.schedule(), actsFrom);
+        Schedule stored = hadAny ? schedules.get(timer) : null;
+        if (turn.keepsLate(set.name())) {
+          schedules.setKeepingLate(timer, stored, set.schedule(), turn.actsFrom());
+        } else {
+          schedules.set(timer, stored, set.schedule(), turn.actsFrom());
+        }
       }
       case Effect.SetEntry set -> {
         beginLife(object);

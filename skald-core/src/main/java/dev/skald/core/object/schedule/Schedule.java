@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param due when to try it, which is later after a failure or behind another occurrence
  * @param offset a cron's offset from UTC at that occurrence, from format 3 on
  * @param epoch that of its firings, or null if each goes by the time at which it was due
+ * @param changes the recurrences that it was given while it was late, from format 5 on
  */
 public record Schedule(
     String handler,
@@ -33,14 +35,47 @@ public record Schedule(
     long due,
     int failures,
     @Nullable ZoneOffset offset,
-    @Nullable Integer epoch)
+    @Nullable Integer epoch,
+    List<Change> changes)
     implements Row {
+  /** A recurrence that takes over once all the occurrences before {@code from} have fired. */
+  record Change(
+      long from, byte[] rule, long first, @Nullable ZoneOffset offset, @Nullable Integer epoch) {
+    static Change read(Input in) {
+      return new Change(
+          in.varlong(),
+          readRule(in),
+          in.varlong(),
+          in.bool() ? readOffset(in) : null,
+          in.bool() ? Integer.valueOf((int) in.varlong()) : null);
+    }
+
+    void writeTo(Output out) {
+      out.varint(from).raw(rule).varint(first).bool(offset != null);
+      if (offset != null) {
+        out.i32(offset.getTotalSeconds());
+      }
+      out.bool(epoch != null);
+      if (epoch != null) {
+        out.varint(epoch);
+      }
+    }
+  }
+
   private static final int ONCE = 0;
   private static final int EVERY = 1;
   private static final int CRON = 3;
 
   /** A cron with random ranges: its expression as drawn, its zone, and its expression as given. */
   private static final int DRAWN_CRON = 4;
+
+  /** It stands for a list of changes, which the recurrence in force follows. */
+  private static final int HAS_CHANGES = 5;
+
+  private static final int CHANGES_FORMAT = 5;
+
+  /** The row is written at each firing, so it must stay small. */
+  private static final int MOST_CHANGES = 256;
 
   /** The first format that has {@link #drawnFrom}. */
   public static final int DRAWS_FORMAT = 5;
@@ -65,7 +100,8 @@ public record Schedule(
         first,
         0,
         Occurrences.offsetAt(recurrence, first),
-        null);
+        null,
+        List.of());
   }
 
   public static Schedule read(Input in) {
@@ -74,16 +110,24 @@ public record Schedule(
       in.skip(1);
       epoch = (int) in.varlong();
     }
+    String handler = in.string();
+    byte[] body = in.bytes();
+    List<Change> changes = List.of();
+    if (in.duplicate().u8() == HAS_CHANGES) {
+      in.skip(1);
+      changes = in.list(Change::read);
+    }
     Schedule schedule =
         new Schedule(
-            in.string(),
-            in.bytes(),
+            handler,
+            body,
             readRule(in),
             in.varlong(),
             in.varlong(),
             in.varint(),
             in.remaining() > 0 && in.bool() ? readOffset(in) : null,
-            epoch);
+            epoch,
+            changes);
     if (in.remaining() > 0) { // Formats 3 and 4 may add the start and end of an outage.
       in.varlong();
       in.varlong();
@@ -152,7 +196,12 @@ public record Schedule(
     if (epoch != null) {
       out.u8(HAS_EPOCH).varint(epoch);
     }
-    out.string(handler).bytes(body).raw(rule).varint(occurrence).varint(due).varint(failures);
+    out.string(handler).bytes(body);
+    if (!changes.isEmpty()) {
+      out.u8(HAS_CHANGES).varint(changes.size());
+      changes.forEach(change -> change.writeTo(out));
+    }
+    out.raw(rule).varint(occurrence).varint(due).varint(failures);
     if (offset != null) {
       out.bool(true).i32(offset.getTotalSeconds());
     }
@@ -162,16 +211,27 @@ public record Schedule(
   public Schedule drawnFrom(String expression) {
     byte[] noted = new Output(64).raw(rule).string(expression).toBytes();
     noted[0] = DRAWN_CRON;
-    return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch);
+    return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch, changes);
   }
 
   public boolean isCron() {
     return rule[0] == CRON || rule[0] == DRAWN_CRON;
   }
 
-  /** Whether both are crons, and were given the same expression and zone. */
+  public boolean isSingle() {
+    return rule[0] == ONCE;
+  }
+
+  /** The schedule as it was last set. */
+  public Schedule latest() {
+    return changes.isEmpty() ? this : takingOver(changes.size() - 1, 0);
+  }
+
+  /** Whether both were last set as crons, with the same expression and zone. */
   boolean isSameCron(Schedule other) {
-    return isCron() && other.isCron() && cronAsGiven().equals(other.cronAsGiven());
+    Schedule one = latest();
+    Schedule two = other.latest();
+    return one.isCron() && two.isCron() && one.cronAsGiven().equals(two.cronAsGiven());
   }
 
   private List<String> cronAsGiven() {
@@ -184,22 +244,59 @@ public record Schedule(
 
   /** Whether it is the same cron, with the same event. */
   public boolean repeats(Schedule other) {
-    return isSameCron(other) && handler.equals(other.handler) && Arrays.equals(body, other.body);
+    return isSameCron(other) && hasEventOf(other);
+  }
+
+  public boolean hasEventOf(Schedule other) {
+    return handler.equals(other.handler) && Arrays.equals(body, other.body);
+  }
+
+  /** Whether both recur with the same event, and that format's row can hold both. */
+  public boolean canChangeTo(Schedule next, int format) {
+    return format >= CHANGES_FORMAT
+        && changes.size() < MOST_CHANGES
+        && !isSingle()
+        && !next.isSingle()
+        && hasEventOf(next);
+  }
+
+  /** Its occurrences before {@code from}, and then those of {@code next}. */
+  Schedule changingTo(Schedule next, long from) {
+    List<Change> all = new ArrayList<>(changes);
+    long since = !all.isEmpty() && all.getLast().first >= from ? all.removeLast().from : from;
+    all.add(new Change(since, next.rule, next.occurrence, next.offset, next.epoch));
+    return new Schedule(handler, body, rule, occurrence, due, failures, offset, epoch, all);
+  }
+
+  private Schedule takingOver(int index, long passed) {
+    Change change = changes.get(index);
+    return new Schedule(
+        handler,
+        body,
+        change.rule,
+        change.first,
+        Math.max(change.first, passed),
+        0,
+        change.offset,
+        change.epoch,
+        List.copyOf(changes.subList(index + 1, changes.size())));
   }
 
   /** This event, for the occurrences that {@code old} has left. */
   Schedule continuing(Schedule old) {
     long next = old.failures == 0 ? old.due : old.occurrence;
-    return new Schedule(handler, body, old.rule, old.occurrence, next, 0, old.offset, epoch);
+    return new Schedule(
+        handler, body, old.rule, old.occurrence, next, 0, old.offset, epoch, old.changes);
   }
 
   public Schedule inEpoch(int ofItsSetter) {
-    return new Schedule(handler, body, rule, occurrence, due, failures, offset, ofItsSetter);
+    return new Schedule(
+        handler, body, rule, occurrence, due, failures, offset, ofItsSetter, changes);
   }
 
   /** The same occurrence, to be tried at another time. */
   public Schedule dueAt(long time, int failures) {
-    return new Schedule(handler, body, rule, occurrence, time, failures, offset, epoch);
+    return new Schedule(handler, body, rule, occurrence, time, failures, offset, epoch, changes);
   }
 
   /** Whether it has been put behind other schedules, though it has not failed. */
@@ -210,6 +307,9 @@ public record Schedule(
   /** What is left once that occurrence has fired, if anything. */
   public @Nullable Schedule after(Recurrence recurrence, long fired, long passed) {
     long next = Occurrences.next(recurrence, fired);
+    if (!changes.isEmpty() && (next == Occurrences.NEVER || next >= changes.getFirst().from)) {
+      return takingOver(0, passed);
+    }
     return next == Occurrences.NEVER ? null : forOccurrence(recurrence, next, passed);
   }
 
@@ -223,6 +323,7 @@ public record Schedule(
         Math.max(next, passed),
         0,
         Occurrences.offsetAt(recurrence, next),
-        epoch);
+        epoch,
+        changes);
   }
 }

@@ -162,6 +162,21 @@ public final class ScheduleBook {
     }
   }
 
+  /** As {@link #set}, but the occurrences before {@code from} stay, if the row can hold them. */
+  public void setKeepingLate(
+      Timer timer, @Nullable Schedule stored, @Nullable Schedule given, long from) {
+    if (stored == null
+        || given == null
+        || stored.occurrence() >= from
+        || given.repeats(stored)
+        || !stored.canChangeTo(given, context.rows.format())) {
+      set(timer, stored, given, from);
+    } else {
+      // It keeps its place, also in a slow handler's line.
+      context.rows.put(timerKey(timer, stored.due()), stored.changingTo(given, from));
+    }
+  }
+
   /** Whether an earlier occurrence may be behind it, or out of the queue. */
   public boolean mayOvertake(Schedule schedule) {
     return schedule.occurrence() <= putOffUntil || timers.anyTaken();
