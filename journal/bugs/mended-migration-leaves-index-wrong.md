@@ -13,7 +13,6 @@ An unreadable owner used to stop the filling of all indexes. With a check at eve
 **Rejected.** Hashing only the records' classes misses helpers. Answering during the check would leave out matches without saying so.
 
 **Cost.** Every deploy takes indexes away for one pass over the indexed objects and sagas, which reads the journal of each ended saga whose input is indexed. In a roll, a shard begins again whenever it moves between builds.
-A look-up decodes each state once more. Neither was timed at scale. An ended saga whose input has gone keeps the terms that a faulty build gave it, until it expires, which `IndexTest` shows as an open bug.
-Nothing is left to file it by, and nothing tells a mended build from any other. Refusing would take an index of long sagas away for a retention after every deploy. The cure is to keep each input for as long as its saga, in a new format. That would not help one whose plan and input class have gone.
+A look-up decodes each state once more. Neither was timed at scale. An ended saga whose input has gone kept the terms that a faulty build gave it, until [a later fix](ended-saga-keeps-wrong-terms.md).
 
 **Test.** `IndexPropertyTest`, `CodeDigestTest` and `IndexTest.aRowThatNoLongerMatchesIsNotGivenAndHasItsShardGoneThrough`.

@@ -7,4 +7,4 @@ So a saga that had run for long could not be entered again. The manual stated th
 
 **Fix.** An ended saga's entries can't be out of date. It keeps those of the indexes that are still declared, and posts them again as they are.
 
-**Test.** `IndexFaultsTest.itThenKeepsAnEndedSagaWhoseInputHasExpired`, with the planted bug `index-drops-ended-saga`.
+**Test.** `IndexFaultsTest.itThenKeepsAnEndedSagaWhoseInputHasExpired`, and `itThenLeavesEndedSagasAsTheyWereIfTheirInputsCannotBeRead` with the planted bug `index-drops-ended-saga`.

@@ -10,7 +10,7 @@
 
 **Cost.** A hash and 24 bytes for each index on the input, when an indexed saga ends.
 
-**Still open.** A saga keeps its terms if its input has gone, its class was renamed, or it has no mark. It has none if it was last filed in format 4, or was then unmigrated and in no index.
+**Since replaced.** The marks missed a saga that was in no index, or whose input had gone. [Its row now keeps the input and its class](ended-saga-keeps-wrong-terms.md).
 
 **Not fixed.** In 0.4.0, the id of an index on a migrated input counted the migrations, so the upgrade makes it a new index. Its old terms can't be carried over, since each is a hash of the id and the values. It gives 409 while any ended saga has lost its input.
 

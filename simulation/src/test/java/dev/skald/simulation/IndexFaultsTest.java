@@ -178,6 +178,30 @@ class IndexFaultsTest {
     assertThat(Json.tree(page.body()).findValuesAsString("id")).containsExactly("in");
   }
 
+  public record Guest(String name) {}
+
+  @Test
+  void itThenLeavesEndedSagasAsTheyWereIfTheirInputsCannotBeRead() {
+    record Visitor(String name) {}
+    Duration wait = Duration.ofMinutes(1);
+    Saga<Guest, String> saga =
+        Saga.of("wait", Guest.class, plan -> plan.awaitSignal("go", String.class, wait));
+    App app = PLAIN.saga(saga).index(Index.of(saga, "it").where("input.name", "ada"));
+    start(app, 3, 1);
+    client.askOk(Request.start("wait", "in", Json.write(new Guest("ada")), 0));
+    client.askOk(Request.start("wait", "out", Json.write(new Guest("bob")), 0));
+    new Pace(cluster).advance(wait.multipliedBy(2));
+    deploy(app.migration(Guest.class, Visitor.class, old -> new Guest(old.name.substring(9))));
+
+    cluster.node(1).crash();
+    giveUpTheFirstNode();
+
+    Response page =
+        lookUp(new Catalog(app), new Lookup.Question("wait", "it", List.of(), false, "", 10));
+    assertThat(page.status()).isEqualTo(200);
+    assertThat(Json.tree(page.body()).findValuesAsString("id")).containsExactly("in");
+  }
+
   /** The second node must be down. */
   private void giveUpTheFirstNode() {
     cluster.node(0).losePower();

@@ -30,6 +30,39 @@ class EndedSagaTermsTest {
     assertThat(sim.find(index, 250)).isEmpty();
   }
 
+  @Test
+  void oneThatWasInNoIndexEntersItThoughItsPlanGoesAsItsMigrationComes() {
+    Saga<Cents, Boolean> first = sale(1, Cents.class);
+    Saga<Cents, Boolean> second = sale(2, Cents.class);
+    Index<Void> large = Index.of(second, "large").whereAbove("input.amount", 100);
+    Sim sim = Sim.of(App.named("shop").saga(first).index(large));
+    SagaRun<Boolean> run = sim.start(first, "s", new Cents(25));
+    run.signal("go", true);
+    run.await();
+
+    sim.upgrade(inCents(2, 100).index(large));
+
+    assertThat(sim.find(large)).containsExactly("s");
+  }
+
+  @Test
+  void oneThatEndedBeforeItsIndexCameIsRefiledOnceItsJournalHasLostItsStart() {
+    Saga<Euros, Boolean> first = sale(1, Euros.class);
+    Sim sim = Sim.of(App.named("shop").saga(first));
+    SagaRun<Boolean> run = sim.start(first, "s", new Euros(25));
+    sim.advance(Duration.ofHours(20));
+    run.signal("go", true);
+    run.await();
+    sim.upgrade(inCents(1, 10));
+    Index<Void> index = byAmount(sale(1, Cents.class));
+    assertThat(sim.find(index, 250)).containsExactly("s");
+    sim.advance(Duration.ofHours(20));
+
+    sim.upgrade(inCents(1, 100));
+
+    assertThat(sim.find(index, 2500)).containsExactly("s");
+  }
+
   private static <I> Saga<I, Boolean> sale(int version, Class<I> input) {
     return Saga.of(
         "sale", version, input, plan -> plan.awaitSignal("go", Boolean.class, Duration.ofDays(1)));

@@ -14,7 +14,6 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.testkit.cluster.Hang;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -247,8 +246,34 @@ class IndexTest {
   @Test
   void anIndexThatNeedsALostInputSaysSoAndHoldsUpNoOther() {
     Saga<Payment, ?> slow = waiting(1, Payment.class, Duration.ofDays(3));
-    Index<Void> older = Index.of(slow, "older").by("input.order");
+    Index<Void> ended = Index.of(slow, "ended").where("status", "completed");
     Index<Void> byStatus = Index.of(slow, "byStatus").by("status");
+    Index<Void> ofA = Index.of(slow, "ofA").where("input.order", "a");
+    App app = PLAIN.saga(slow).index(byStatus);
+    Sim sim = Sim.of(app);
+    sim.start(slow, "first", new Payment("a"));
+    sim.advance(Duration.ofHours(20));
+    sim.start(slow, "kept", new Payment("a"));
+    sim.start(slow, "other", new Payment("b"));
+    sim.advance(Duration.ofHours(53));
+
+    sim.upgrade(app.index(ended).index(ofA));
+
+    assertThat(sim.find(byStatus, "running")).containsExactly("kept", "other");
+    assertThat(sim.find(ended)).containsExactly("first");
+    assertThatThrownBy(() -> sim.find(ofA)).hasMessageContaining("still being filled");
+    assertThat(sim.stalled()).singleElement().asString().contains("bill/first", "ofA");
+
+    sim.advance(Duration.ofHours(26));
+
+    assertThat(sim.find(ofA)).containsExactly("kept");
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  @Test
+  void noInputIsLostWhileAnIndexReadsIt() {
+    Saga<Payment, ?> slow = waiting(1, Payment.class, Duration.ofDays(3));
+    Index<Void> older = Index.of(slow, "older").by("input.order");
     Index<Void> ofA = Index.of(slow, "ofA").where("input.order", "a");
     App app = PLAIN.saga(slow).index(older);
     Sim sim = Sim.of(app);
@@ -258,16 +283,10 @@ class IndexTest {
     sim.start(slow, "other", new Payment("b"));
     sim.advance(Duration.ofHours(53));
 
-    sim.upgrade(app.index(byStatus).index(ofA));
+    sim.upgrade(app.index(ofA));
 
     assertThat(sim.find(older, "a")).containsExactly("first", "kept");
-    assertThat(sim.find(byStatus, "completed")).containsExactly("first");
-    assertThatThrownBy(() -> sim.find(ofA)).hasMessageContaining("still being filled");
-    assertThat(sim.stalled()).singleElement().asString().contains("bill/first", "ofA");
-
-    sim.advance(Duration.ofHours(26));
-
-    assertThat(sim.find(ofA)).containsExactly("kept");
+    assertThat(sim.find(ofA)).containsExactly("first", "kept");
     assertThat(sim.stalled()).isEmpty();
   }
 
@@ -283,10 +302,8 @@ class IndexTest {
 
     sim.upgrade(app.migration(Payment.class, OldPayment.class, old -> new Payment(old.order())));
 
-    OpenBug.expect(
-        "Nothing is left from which to work out its terms",
-        () -> assertThat(sim.find(byOrder, "a")).containsExactly("s"),
-        () -> assertThat(sim.find(byOrder, "wrong")).containsExactly("s"));
+    assertThat(sim.find(byOrder, "a")).containsExactly("s");
+    assertThat(sim.find(byOrder, "wrong")).isEmpty();
   }
 
   @Test

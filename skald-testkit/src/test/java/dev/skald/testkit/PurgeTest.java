@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
+import dev.skald.api.Index;
 import dev.skald.api.Saga;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Settings;
@@ -60,6 +61,19 @@ class PurgeTest {
   }
 
   @Test
+  void norOneThatASagaHasKeptForAnIndex() {
+    App indexed = App.named("visas").saga(VISA).index(Index.of(VISA, "it").by("input"));
+    cluster.nodes().forEach(node -> node.install(indexed));
+    restartWith(Settings.DEFAULT);
+    cluster.time().runFor(10_000);
+
+    purgeAcrossSplits();
+    ask(purge("ann"));
+
+    assertThat(storedText()).doesNotContain("ann's");
+  }
+
+  @Test
   void repeatsAreStillKnownAsRepeats() {
     ask(purge("ann"));
     for (Request repeat : List.of(start("ann", "ann's input"), stamp("ann"), purge("ann"))) {
@@ -94,6 +108,10 @@ class PurgeTest {
 
   @Test
   void norDoesOneThatEndedBeforeOrBetweenSeveralSplits() {
+    purgeAcrossSplits();
+  }
+
+  private void purgeAcrossSplits() {
     List<String> ids = new ArrayList<>();
     for (int hash : List.of(0, 0, Topology.HASHES - 1)) {
       for (int i = 0; i < 6; i++) {

@@ -110,7 +110,7 @@ public final class IndexEngine {
     if (!posted.terms().contains(term)) {
       return false;
     }
-    // An ended saga's row shows nothing of its input, which only its journal has.
+    // An ended saga's row shows nothing of its input, which may be gone.
     if (posted.isFinal() || readsAs(owner, term)) {
       return true;
     }

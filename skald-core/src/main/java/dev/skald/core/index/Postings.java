@@ -1,6 +1,5 @@
 package dev.skald.core.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.channel.Envelope;
@@ -20,7 +19,6 @@ import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
-import dev.skald.model.wire.Sha256;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -109,17 +107,6 @@ public final class Postings {
    */
   public static Term unfiledIn(IndexModel index) {
     return new Term(index.id(), 0, 1);
-  }
-
-  /**
-   * Says that an ended saga was filed by reading its input as that class, after so many migrations.
-   * It has no entry.
-   */
-  public static Term readAs(IndexModel index, Class<?> input, int version) {
-    return new Term(
-        index.id(),
-        0,
-        Bytes.getLong(Sha256.of((input.getName() + " " + version).getBytes(UTF_8)), 0) | 2);
   }
 
   /** Whether some build has filed every owner of this shard in the index. */

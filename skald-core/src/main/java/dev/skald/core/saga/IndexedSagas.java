@@ -33,7 +33,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** Works out sagas' terms, and posts them as the sagas go on. */
 final class IndexedSagas implements Owners {
   private static final int MOST_REMEMBERED = 1024;
-  private static final int MARKS_FORMAT = 5;
 
   /** All that an index sees of a saga and that can change. */
   private record Phase(String status, List<String> signals) {}
@@ -93,7 +92,8 @@ final class IndexedSagas implements Owners {
       postings.set(saga.address, termsOf(saga), NEVER);
       return;
     }
-    List<Term> terms = finalTermsOf(saga, planOf(saga), store.origin(saga).input());
+    keepInput(saga, planOf(saga), store.origin(saga).input());
+    List<Term> terms = new ArrayList<>(termsOf(saga));
     for (IndexModel index : context.catalog.indexesOf(saga.address.type())) {
       // The filling may come to it only once its input has gone.
       if (!postings.isWhole(index)
@@ -105,8 +105,22 @@ final class IndexedSagas implements Owners {
     postings.set(saga.address, terms, context.expiry());
   }
 
-  void purged(Address saga) {
-    postings.set(saga, List.of(), NEVER);
+  /** Gives whether the ended saga's row has changed. */
+  private boolean keepInput(SagaRow saga, SagaModel plan, byte[] input) {
+    if (context.rows.format() < KeptInput.FORMAT
+        || (saga.keptInput != null && saga.keptInput.isTakenBy(plan))
+        || context.catalog.indexesOf(saga.address.type()).stream()
+            .noneMatch(IndexModel::readsInput)) {
+      return false;
+    }
+    saga.keptInput = KeptInput.of(plan, input);
+    return true;
+  }
+
+  /** The caller saves the row. */
+  void purged(SagaRow saga) {
+    saga.keptInput = null;
+    postings.set(saga.address, List.of(), NEVER);
   }
 
   @Override
@@ -125,8 +139,11 @@ final class IndexedSagas implements Owners {
             ? requireNonNullElse(repeats.inputOf(saga), Bytes.EMPTY)
             : Bytes.EMPTY;
     if (plan != null && input.length > 0) {
+      if (keepInput(saga, plan, input)) {
+        store.saveProgress(saga);
+      }
       try {
-        return new Owners.Reading(finalTermsOf(saga, plan, input), saga.expiresAt);
+        return new Owners.Reading(termsOf(saga, plan, input), saga.expiresAt);
       } catch (Failure failure) {
         if (!failure.needsAnotherBuild() || failure.code() == ResultCode.BUSY) {
           throw failure;
@@ -135,49 +152,17 @@ final class IndexedSagas implements Owners {
       }
     }
     SagaModel newest = requireNonNull(context.catalog.saga(owner.type()));
-    if (input.length > 0 && wasReadAs(saga, newest, indexes)) {
+    if (input.length > 0
+        && newest.input().version() > 0
+        && saga.keptInput != null
+        && saga.keptInput.isTakenBy(newest)) {
       try {
-        return new Owners.Reading(finalTermsOf(saga, newest, input), saga.expiresAt);
+        return new Owners.Reading(termsOf(saga, newest, input), saga.expiresAt);
       } catch (Failure unreadable) {
         // A build need not be able to read a retired plan's inputs.
       }
     }
     return readWithoutCode(saga, indexes, input);
-  }
-
-  /**
-   * An ended saga's terms, with marks by which its input's migrations are found once its plan has
-   * gone. One that has neither a term nor a migrated input is spared a row.
-   */
-  private List<Term> finalTermsOf(SagaRow saga, SagaModel plan, byte[] input) throws Failure {
-    List<Term> terms = new ArrayList<>(termsOf(saga, plan, input));
-    if (context.agreement().format() < MARKS_FORMAT) {
-      return terms;
-    }
-    int version = plan.input().version();
-    if (!terms.isEmpty()
-        || (version > 0 && (!Stored.isVersioned(input) || Stored.version(input, 0) < version))) {
-      for (IndexModel index : context.catalog.indexesOf(saga.address.type())) {
-        if (index.readsInput()) {
-          terms.add(Postings.readAs(index, plan.saga().inputType(), version));
-        }
-      }
-    }
-    return terms;
-  }
-
-  /** Whether its input is of the plan's class, which has migrations, and all that it had then. */
-  private boolean wasReadAs(SagaRow saga, SagaModel plan, List<IndexModel> indexes) {
-    int newest = plan.input().version();
-    for (IndexModel index : indexes) {
-      List<Term> filed = postings.termsIn(index, saga.address);
-      for (int version = 0; newest > 0 && version <= newest; version++) {
-        if (filed.contains(Postings.readAs(index, plan.saga().inputType(), version))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   /**

@@ -420,7 +420,7 @@ public final class SagaEngine {
     }
     copies.purge(saga);
     refused.erase(saga.address);
-    indexed.purged(saga.address);
+    indexed.purged(saga);
     if (!saga.purged) {
       redactor.add(saga.address, saga.journal);
       saga.purged = true;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a start or a signal repeats the one that a saga has taken. A running saga has those
- * bodies in its rows, and an ended one only in its journal.
+ * bodies in its rows, and an ended one only in its journal, unless it has a {@link KeptInput}.
  */
 record SagaRepeats(SagaStore store, Journal journal) {
   boolean ofStart(RequestBody body, SagaRow saga, List<SagaModel> plans) throws Failure {
@@ -19,8 +19,11 @@ record SagaRepeats(SagaStore store, Journal journal) {
         saga.digest, plans.stream().map(SagaModel::input).toList(), () -> inputOf(saga));
   }
 
-  /** Null once the saga has ended, and its journal has lost the start. */
+  /** Null once the saga has ended, and neither it nor its journal has the input. */
   byte @Nullable [] inputOf(SagaRow saga) throws Failure {
+    if (saga.keptInput != null) {
+      return saga.keptInput.stored();
+    }
     return saga.ended()
         ? inJournal(
             saga, "", entry -> entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty())

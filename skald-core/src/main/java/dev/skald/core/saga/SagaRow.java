@@ -147,6 +147,9 @@ final class SagaRow implements Row {
   /** Its plan's version, which outlasts its terms if it ended in format 3, or else 0. */
   int endedVersion;
 
+  /** Null unless it has ended. It comes last in the row. */
+  @Nullable KeptInput keptInput;
+
   long startedAt;
 
   /** When its deadline last began anew, or 0 if that still runs from its start. */
@@ -413,6 +416,7 @@ final class SagaRow implements Row {
   SagaRow restore(Input in) {
     expiresAt = in.i64();
     readState(in);
+    keptInput = ended() && in.remaining() > 0 ? KeptInput.read(in) : null;
     return this;
   }
 
@@ -454,6 +458,9 @@ final class SagaRow implements Row {
   @Override
   public void writeTo(Output out) {
     writeState(out.i64(expiresAt));
+    if (keptInput != null) {
+      keptInput.writeTo(out);
+    }
   }
 
   private boolean hasOutcome() {
@@ -571,10 +578,11 @@ final class SagaRow implements Row {
    */
   @Override
   public int encodedSize(Output scratch) {
+    int kept = keptInput == null ? 0 : PART_NUMBER_BYTES + keptInput.stored().length;
     if (ended() && !hasOutcome()) {
-      return BARE_OUTCOME_BYTES;
+      return BARE_OUTCOME_BYTES + kept;
     }
-    return branches.size() < MANY_BRANCHES ? Row.super.encodedSize(scratch) : sizeBound();
+    return branches.size() < MANY_BRANCHES ? Row.super.encodedSize(scratch) : sizeBound() + kept;
   }
 
   private int sizeBound() {

@@ -10,6 +10,7 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.MapStore;
 import dev.skald.core.state.Rows;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,20 @@ class SagaRowTest {
     saga.writeTo(encoded);
 
     assertThat(rows.weight()).isGreaterThan(encoded.size());
+  }
+
+  @Test
+  void aKeptInputIsWeighedAndComesBack() {
+    SagaRow saga = new SagaRow(new Address("trip", "t"));
+    saga.status = SagaRow.Status.COMPLETED;
+    saga.keptInput = new KeptInput(new byte[5000], 7, 2);
+    Output encoded = new Output(64);
+    saga.writeTo(encoded);
+
+    assertThat(saga.encodedSize(new Output(64))).isGreaterThanOrEqualTo(encoded.size());
+    assertThat(new SagaRow(saga.address).restore(new Input(encoded.toBytes())).keptInput)
+        .usingRecursiveComparison()
+        .isEqualTo(saga.keptInput);
   }
 
   @Test
