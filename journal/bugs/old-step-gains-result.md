@@ -9,6 +9,6 @@ If all of that work now has a result, the saga waits and is listed as stalled.
 
 **Cost.** That function runs once more at each such read. Sagas that this release begins name their handlers, and never come to it.
 
-**Not covered.** A step of several pieces, of which only some gain a result, and a saga that gains an input.
+**Not covered.** A step of several pieces, of which only some gain a result.
 
-**Test.** The check `old-step-gains-result`, since only 0.4.0 writes such a saga.
+**Test.** `SagaEngineTest.aStepOfWhichFormat4StoredNothingStallsItsSagaIfItNowHasAResult`, and the check `old-step-gains-result` on 0.4.0's own rows.

@@ -23,6 +23,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Duty;
+import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.SagaRun.Status;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -349,6 +351,30 @@ class UpgradeCheckTest {
 
     assertThatThrownBy(() -> sim.upgrade(OLD.saga(approval(1, Amount.class))))
         .hasMessageContaining("the body of the signal go");
+  }
+
+  @Test
+  void twoManifestsShowAPlanThatGainsAnInput() {
+    BiFunction<Integer, Class<?>, Manifest> taking =
+        (version, input) ->
+            new Catalog(
+                    OLD.saga(
+                        Saga.of(
+                            "job",
+                            version,
+                            input,
+                            plan -> plan.awaitSignal("go", Void.class, Duration.ofDays(1)))))
+                .manifest();
+    Manifest bare = taking.apply(1, Void.class);
+
+    assertThat(bare.gainingInputIn(taking.apply(1, Amount.class)))
+        .singleElement()
+        .asString()
+        .startsWith("plan 1 of job");
+    assertThat(bare.gainingInputIn(taking.apply(2, Amount.class))).isEmpty();
+    assertThat(bare.gainingInputIn(bare)).isEmpty();
+    assertThat(taking.apply(1, Amount.class).gainingInputIn(taking.apply(1, Amount.class)))
+        .isEmpty();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +27,8 @@ public final class Preflight implements UpgradeCheck.Cluster {
 
   private static final String NEEDS_A_STOP =
       "These nodes run an earlier release of Skald, which can't run beside this one. Run skald down, then this command, then skald up";
+
+  private static final int BODIES_FORMAT = 5;
 
   private final DirectoryClient directory;
 
@@ -90,6 +93,29 @@ public final class Preflight implements UpgradeCheck.Cluster {
     }
     if (format < Format.oldestWritten()) {
       throw new IOException(NEEDS_A_STOP);
+    }
+  }
+
+  /**
+   * A directory of format 4 does not know which plans take no input, so the running build is asked.
+   * Throws {@link UpgradeCheck.Refused} if its sagas would get null.
+   */
+  public void requireNoGainedInput(ClusterFile running, Manifest next, Duration timeout)
+      throws IOException, InterruptedException {
+    if (directory.builds().format() >= BODIES_FORMAT) {
+      return;
+    }
+    Manifest old;
+    try {
+      old = manifestOf(running.byBuild().getFirst(), Path.of(running.dir()), timeout);
+    } catch (IOException doesNotStart) {
+      return; // That must not bar the build which replaces it.
+    }
+    List<String> plans = old.gainingInputIn(next);
+    if (!plans.isEmpty()) {
+      throw new UpgradeCheck.Refused(
+          "It gives an input to %s, whose sagas have none. Give the new plan another version."
+              .formatted(String.join(" and ", plans)));
     }
   }
 

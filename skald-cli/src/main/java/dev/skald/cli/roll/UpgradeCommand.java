@@ -142,7 +142,7 @@ public final class UpgradeCommand extends RollingCommand {
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
       preflight.requireRollable();
-      check(preflight, after);
+      check(preflight, local.file(), after);
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after, progress);
@@ -169,7 +169,7 @@ public final class UpgradeCommand extends RollingCommand {
     }
   }
 
-  private void check(Preflight preflight, ClusterFile after)
+  private void check(Preflight preflight, ClusterFile before, ClusterFile after)
       throws IOException, InterruptedException {
     Manifest build;
     try {
@@ -187,7 +187,7 @@ public final class UpgradeCommand extends RollingCommand {
         check.force();
       } else {
         say("Checking that the new code can finish all stored work.");
-
+        preflight.requireNoGainedInput(before, build, timeout());
         long millis = timeout().toMillis();
         check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
+import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
+import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
+import dev.skald.api.Work;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
@@ -70,6 +73,18 @@ public class SagaEngineTest {
       @Override
       public Seat undo(Seat seat, Turn<Seat> turn) {
         return new Seat(false);
+      }
+    }
+
+    public record Assign() implements StepWithResult<Seat, String> {
+      @Override
+      public Reply<Seat, String> apply(Seat seat, Turn<Seat> turn) {
+        return turn.reply(seat, "1A");
+      }
+
+      @Override
+      public Seat undo(Seat seat, String place, Turn<Seat> turn) {
+        return seat;
       }
     }
   }
@@ -133,6 +148,8 @@ public class SagaEngineTest {
                         plan.step("back", (booking, done) -> new Seat.Hold().to(booking.back()));
                         return plan.step("pay", (booking, done) -> new Bank.Pay());
                       }))
+              .saga(paidAfter("held", new Seat.Hold().to("1A")))
+              .saga(paidAfter("assigned", new Seat.Assign().to("1A")))
               .saga(
                   Saga.of(
                       "bill",
@@ -147,6 +164,17 @@ public class SagaEngineTest {
   private Outbox outbox;
   private Inbox inbox;
   private SagaEngine sagas;
+
+  private static <R> Saga<String, R> paidAfter(String name, Work<R> work) {
+    return Saga.of(
+        name,
+        String.class,
+        plan -> {
+          var seat = plan.step("seat", (input, done) -> work);
+          plan.pointOfNoReturn().finish("pay", (input, done) -> new Bank.Pay());
+          return seat;
+        });
+  }
 
   @BeforeEach
   void electLeader() {
@@ -369,6 +397,32 @@ public class SagaEngineTest {
     } else {
       assertThat(answer.path("result")).hasToString(shown);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"held, completed", "assigned, running"})
+  void aStepOfWhichFormat4StoredNothingStallsItsSagaIfItNowHasAResult(String type, String status)
+      throws Failure {
+    Request.Start start = Request.start(type, "s", Json.write(""), 0);
+    sagas.start(start.address(), start, 0, answer -> {});
+    StepKey step = only(Envelope.Step.class).key();
+    sagas.receive(new Envelope.StepReply(start.address(), step, Kind.APPLIED, "", new byte[0]));
+    context.prepareSplit(); // It spills to rows.
+    shard.commit(context);
+    electLeader();
+    SagaRow row = requireNonNull(SagaStore.stored(context.rows, start.address()));
+    row.branches.getFirst().hasDetail = false;
+    context.rows.put(row.key(), row);
+    shard.commit(context);
+    electLeader();
+
+    sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
+
+    List<Response> answers = new ArrayList<>();
+    sagas.status(start.address(), 0, 0, answers::add);
+    var saga = Json.tree(answers.getFirst().body());
+    assertThat(saga.path("status").asString()).isEqualTo(status);
+    assertThat(saga.toString().contains("none was stored")).isEqualTo(status.equals("running"));
   }
 
   private void start() throws Failure {

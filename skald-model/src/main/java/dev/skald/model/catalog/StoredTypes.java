@@ -43,8 +43,8 @@ record StoredTypes(Schema schema) {
   }
 
   void add(SagaModel plan) {
-    add("the input of " + plan.part(), Use.MESSAGE, plan.input());
-    schema.addBody("the input of " + plan.part(), !plan.input().type().hasRawClass(Void.class));
+    add(Schema.inputOf(plan.part()), Use.MESSAGE, plan.input());
+    schema.addBody(Schema.inputOf(plan.part()), !plan.input().type().hasRawClass(Void.class));
     for (int step = 0; step < plan.saga().steps().size(); step++) {
       String what = plan.step(step).kind().waits() ? "the signal " : "the results of step ";
       String signal = what + plan.step(step).name() + " of " + plan.part();

@@ -2,6 +2,7 @@ package dev.skald.model.deploy;
 
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
+import java.util.List;
 import java.util.SortedSet;
 
 /**
@@ -22,6 +23,15 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
   public boolean readsAllOf(Manifest next, boolean everywhere) {
     return (!everywhere || next.format <= format)
         && Schema.empty().union(schema).union(next.schema).unreadableBy(schema).isEmpty();
+  }
+
+  /** The plans that take no input in this build, and take one in {@code next}. */
+  public List<String> gainingInputIn(Manifest next) {
+    return parts.stream().filter(part -> !hasInput(part) && next.hasInput(part)).toList();
+  }
+
+  private boolean hasInput(String part) {
+    return schema.values().containsKey(Schema.inputOf(part));
   }
 
   /** Whether this build has what stored work has named. */

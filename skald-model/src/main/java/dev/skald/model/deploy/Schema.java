@@ -105,6 +105,10 @@ public record Schema(
     return new Placements(byPrefix);
   }
 
+  public static String inputOf(String plan) {
+    return "the input of " + plan;
+  }
+
   public static String messageOf(String handler) {
     return MESSAGE + handler;
   }
