@@ -9,6 +9,6 @@ At first that went for any answer with no field, which left `{}` unmigrated, and
 
 **Cost.** Eight bytes for each key, in an application that has migrations.
 
-**Still open.** The former result is still taken for the first version if the deploy that switches the class also adds some migration, or if the key is from format 4. That is how a renamed class looks.
+**Still open.** The former result is still taken for the first version if the key is from format 4, or its build [can't be worked out](repeat-meets-its-own-builds-migration.md). That is how a renamed class looks.
 
-**Tests.** `KeptResultsTest.aResultWithNoRecordInItHasMissedNoMigration` and the two after it. The last is expected to fail.
+**Tests.** `KeptResultsTest.aResultWithNoRecordInItHasMissedNoMigration` and the two after it.

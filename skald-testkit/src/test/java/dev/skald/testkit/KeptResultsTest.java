@@ -18,7 +18,6 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -200,10 +199,43 @@ class KeptResultsTest {
     byte[] repeat =
         askOn(MIGRATED.migration(Note.class, String.class, Note::new), call("pay", "k")).body();
 
-    OpenBug.expect(
-        "A handler's former result passes for the first version of its new one",
-        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(5))),
-        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(500))));
+    assertThat(repeat).isEqualTo(Json.write(new Receipt(5)));
+  }
+
+  @Test
+  void aFormerResultIsRefusedRatherThanGoThroughAMigrationThatItsBuildHad() {
+    record Cents(long amount) {}
+    askOn(
+        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
+        call("pay", "k"));
+    App next = MIGRATED.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount));
+
+    assertThat(askOn(next, call("pay", "k")).status()).isEqualTo(410);
+  }
+
+  @Test
+  void onlyMigrationsThatHaveComeSinceCountAgainstAnOpenResult() {
+    record Note(String text) {}
+    record Memo(String text) {}
+    record Cents(long amount) {}
+    App unrelated =
+        MIGRATED
+            .migration(Note.class, String.class, Memo::new)
+            .migration(Note.class, Memo.class, old -> new Note(old.text));
+    App related = unrelated.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount));
+    byte[] first = askOn(MIGRATED, call("any", "k")).body();
+
+    assertThat(askOn(unrelated, call("any", "k")).body()).isEqualTo(first);
+    assertThat(askOn(related, call("any", "k")).status()).isEqualTo(410);
+  }
+
+  @Test
+  void aRepeatGoesThroughJustTheMigrationThatItHasMissed() {
+    record Cents(long amount) {}
+    askOn(MIGRATED, call("pay", "k"));
+    App next = MIGRATED.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount + 1));
+
+    assertThat(askOn(next, call("pay", "k")).body()).isEqualTo(Json.write(new Receipt(6)));
   }
 
   @Test
@@ -232,6 +264,23 @@ class KeptResultsTest {
     assertThat(repeated(call("any", "old")).status()).isEqualTo(410);
     askOn(MIGRATED, call("any", "new"));
     assertThat(askOn(MIGRATED, call("any", "new")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void soDoesAnEntryOfAMap() {
+    Saga<String, Map.Entry<String, Receipt>> saga =
+        Saga.of(
+            "entry",
+            String.class,
+            plan ->
+                plan.pointOfNoReturn()
+                    .finish("pay", (key, done) -> new Till.Pay().to(key))
+                    .map(paid -> Map.entry("a", paid)));
+    assertThat(askOn(FIRST.saga(saga), start("entry", "old")).status()).isEqualTo(200);
+
+    assertThat(askOn(MIGRATED.saga(saga), start("entry", "old")).status()).isEqualTo(410);
+    assertThat(askOn(MIGRATED.saga(saga), start("entry", "new")).status()).isEqualTo(200);
+    assertThat(askOn(MIGRATED.saga(saga), start("entry", "new")).status()).isEqualTo(200);
   }
 
   @Test

@@ -27,8 +27,13 @@ import tools.jackson.databind.JavaType;
 public record FirstAnswers(TurnContext context) {
   private static final String MAY_HOLD = "a migrated record may lie inside it";
 
-  /** What to answer to a repeat of the call that got {@code first}. */
-  public Response ofCall(Address object, Handler handler, Response first) throws Failure {
+  /**
+   * What to answer to a repeat of the call that got {@code first}.
+   *
+   * @param build the hash of the migrations that its build had, or 0 if none are known
+   */
+  public Response ofCall(Address object, Handler handler, Response first, long build)
+      throws Failure {
     KeptResults kept = context.catalog.keptResults();
     JavaType type = handler.resultCodec().type();
     long hash = first.typeHash();
@@ -41,12 +46,16 @@ public record FirstAnswers(TurnContext context) {
         "the call was applied",
         first.body(),
         () -> {
-          if (kept.mayBeOutdated(type, first.body(), hash)) {
+          if (kept.hasGainedMigration(type, build)
+              && kept.mayBeOutdated(type, first.body(), hash)) {
+            if (kept.predatesItsBuild(type, hash, build)) {
+              throw new UnreadableException("its handler had a result of another type");
+            }
             return new Response(
                 ResultCode.OK,
                 kept.ofCall(type, first.body(), hash),
                 context.catalog.answerTypes().hashOf(type));
-          } else if (open && kept.fitsAnyOldType(first.body())) {
+          } else if (open && kept.fitsLaterOldType(first.body(), build)) {
             throw new UnreadableException(MAY_HOLD);
           }
           return first;
@@ -84,7 +93,7 @@ public record FirstAnswers(TurnContext context) {
               changed.stream()
                   .map(Json::type)
                   .anyMatch(type -> kept.mayBeOutdated(type, first.body(), hash));
-          if (!outdated && open && kept.fitsAnyOldType(stored)) {
+          if (!outdated && open && kept.fitsLaterOldType(stored, KeptResults.buildOf(classes))) {
             throw new UnreadableException(MAY_HOLD);
           }
           return outdated

@@ -128,7 +128,8 @@ final class ClientCalls {
       Handler handler = handlerOf(request);
       return handler == null || earlier.migrations() == migrationsHash()
           ? earlier.response()
-          : new FirstAnswers(context).ofCall(address, handler, earlier.response());
+          : new FirstAnswers(context)
+              .ofCall(address, handler, earlier.response(), earlier.migrations());
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
     Response response = runOrRefuse(object, request, body);

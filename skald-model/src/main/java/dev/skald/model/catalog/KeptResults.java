@@ -1,6 +1,5 @@
 package dev.skald.model.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.model.json.AnswerJson;
@@ -49,7 +48,7 @@ public final class KeptResults {
 
   private final OpenTypes open = new OpenTypes();
   private final AnswerTypes types;
-  private final long migrationsHash;
+  private final MigrationCounts counts;
   private final Set<Class<?>> oldTypes = new HashSet<>();
   private final Map<Class<?>, Codec<Object>> migrated = new HashMap<>();
   private final Map<String, Optional<Class<?>>> classes = new ConcurrentHashMap<>();
@@ -65,16 +64,12 @@ public final class KeptResults {
       }
     }
     oldTypes.removeAll(migrated.keySet());
-    migrationsHash =
-        migrated.values().stream()
-            .map(codec -> (codec.type().toCanonical() + " " + codec.version()).getBytes(UTF_8))
-            .mapToLong(text -> Bytes.hash(text, 0, text.length))
-            .sum();
+    counts = new MigrationCounts(migrated.values());
   }
 
   /** Equal for builds that have as many migrations of each record, and 0 with none. */
   public long migrationsHash() {
-    return migrationsHash;
+    return counts.hash();
   }
 
   /**
@@ -83,16 +78,20 @@ public final class KeptResults {
    */
   public List<String> namesIn(Object value) {
     Set<Class<?>> all = AnswerTypes.classesOf(value);
+    boolean container = !all.contains(value.getClass());
+    if (all.removeIf(
+        type -> type.getClassLoader() == null && Map.Entry.class.isAssignableFrom(type))) {
+      all.add(Map.Entry.class); // It has room for any record.
+    }
     List<String> names =
         all.stream()
-            .filter(type -> type.getClassLoader() != null)
+            .filter(type -> type.getClassLoader() != null || type == Map.Entry.class)
             .map(type -> oldTypes.contains(type) ? STILL_USED + type.getName() : type.getName())
             .sorted()
             .toList();
     if (!migrated.isEmpty() && all.stream().map(Json::type).anyMatch(open::contains)) {
-      return Stream.concat(names.stream(), Stream.of(MIGRATIONS + migrationsHash)).toList();
+      return Stream.concat(names.stream(), Stream.of(MIGRATIONS + counts.hash())).toList();
     }
-    boolean container = !all.contains(value.getClass());
     return names.isEmpty() && container ? List.of(Object.class.getName()) : names;
   }
 
@@ -125,10 +124,12 @@ public final class KeptResults {
     // A plain hash counts no migration, and the present one counts them all.
     return fitsOldType(
         stored,
+        codec -> 0,
         codec -> hash == PLAIN ? 1 : hash == types.hashOf(codec.type()) ? 0 : codec.version());
   }
 
-  private boolean fitsOldType(byte[] stored, ToIntFunction<Codec<Object>> versions) {
+  private boolean fitsOldType(
+      byte[] stored, ToIntFunction<Codec<Object>> first, ToIntFunction<Codec<Object>> versions) {
     // An old type need not have the annotations that shaped what clients were shown.
     ArrayNode forms = Json.mapper().createArrayNode().add(AnswerJson.tree(Stored.json(stored)));
     if (Stored.isVersioned(stored)) {
@@ -136,7 +137,7 @@ public final class KeptResults {
     }
     for (Codec<Object> codec : migrated.values()) {
       int count = Math.min(versions.applyAsInt(codec), codec.version());
-      for (int version = 0; version < count; version++) {
+      for (int version = first.applyAsInt(codec); version < count; version++) {
         JavaType old = codec.earlier(version).type();
         // A tree would read anything.
         if (old.isRecordType() && Resemblance.holds(forms, old, codec.type())) {
@@ -181,12 +182,37 @@ public final class KeptResults {
         && names.stream()
             .flatMap(name -> classes.computeIfAbsent(name, this::load).stream())
             .anyMatch(type -> type != Object.class && isOpen(Json.type(type)))
-        && !names.contains(MIGRATIONS + migrationsHash);
+        && buildOf(names) != counts.hash();
   }
 
-  /** Whether any part of a result, stored or shown, could be any migration's old record. */
-  public boolean fitsAnyOldType(byte[] result) {
-    return fitsOldType(result, Codec::version);
+  /** The {@link #migrationsHash} that is among those names, or else 0. */
+  public static long buildOf(List<String> names) {
+    return names.stream()
+        .filter(name -> name.startsWith(MIGRATIONS))
+        .mapToLong(name -> Long.parseLong(name.substring(MIGRATIONS.length())))
+        .sum();
+  }
+
+  /** Whether the type names a record that may have gained a migration since that build. */
+  public boolean hasGainedMigration(JavaType type, long build) {
+    return migrated.values().stream()
+        .anyMatch(part -> counts.in(build, part) < part.version() && holds(type, part));
+  }
+
+  private boolean holds(JavaType type, Codec<Object> part) {
+    return types.hashAt(type, part.type().getRawClass(), 0) != types.hashOf(type);
+  }
+
+  /** Whether a result with that hash would go through a migration that its own build had. */
+  public boolean predatesItsBuild(JavaType type, long hash, long build) {
+    Codec<Object> codec = migrated.get(itemOf(type).getRawClass());
+    return codec != null
+        && earlierVersion(codec, hash).stream().anyMatch(old -> old < counts.in(build, codec));
+  }
+
+  /** Whether any part of a result could be the old record of a migration that its build lacked. */
+  public boolean fitsLaterOldType(byte[] result, long build) {
+    return fitsOldType(result, codec -> counts.in(build, codec), Codec::version);
   }
 
   private Optional<Class<?>> load(String name) {
@@ -243,8 +269,8 @@ public final class KeptResults {
   /** Whether a result of that type may be from before the last migration of {@code part}. */
   private boolean mayPrecede(Codec<Object> part, JavaType type, byte[] json, long hash) {
     Class<?> raw = part.type().getRawClass();
-    if (types.hashAt(type, raw, 0) == types.hashOf(type)) {
-      return false; // The type does not hold it.
+    if (!holds(type, part)) {
+      return false;
     }
     JsonNode tree = requireNonNull(AnswerJson.tree(json));
     return IntStream.range(0, part.version())
