@@ -8,7 +8,9 @@
 
 **Rejected.** Allowing `errors.tolerance=all` only with converters that can't fail would bar Avro and JSON. A producer of the sink's own would need the brokers' settings a second time.
 
-**Not covered.** A worker without those MBeans, as when its producers have a `client.id`. The task logs that. From our knowledge of the producer, untested: a batch that it splits leaves its pool, so it can look idle between that batch's attempts.
+**Workers without those MBeans,** as when their producers have a `client.id`, at first got only a warning, and could still lose the record. A tolerant task now refuses to start there. `SkaldSinkTaskTest.aTolerantTaskDoesNotStartWhereItCannotFollowConnectsDeadLetters` shows it.
+
+**Not covered.** From our knowledge of the producer, untested: a batch that it splits leaves its pool, so it can look idle between that batch's attempts.
 
 **Cost.** A metric is read for each poll. After any failed dead letter, the restart replays from the last commit.
 

@@ -6,17 +6,13 @@ import javax.management.MBeanServer;
 import javax.management.ObjectName;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Follows the dead letters that Connect writes when a converter or a transform fails. Connect shows
  * a task neither those records nor their writes, and would commit past them at once. Only the
- * worker's metrics tell of them.
+ * worker's metrics tell of them, so no task starts without those.
  */
 final class DeadLetterWatch {
-  private static final Logger LOG = LoggerFactory.getLogger(DeadLetterWatch.class);
-
   private final MBeanServer metrics = ManagementFactory.getPlatformMBeanServer();
   private final @Nullable ObjectName task;
   private final @Nullable ObjectName producer;
@@ -49,15 +45,16 @@ final class DeadLetterWatch {
     }
   }
 
-  private @Nullable ObjectName find(String name) {
+  private ObjectName find(String name) {
     try {
       return metrics.getObjectInstance(new ObjectName(name)).getObjectName();
     } catch (JMException absent) {
-      LOG.warn(
-          "The worker has no MBean {}. A record that a converter or a transform fails on will be"
-              + " lost if its dead letter can't be written",
-          name);
-      return null;
+      throw new ConnectException(
+          "The worker has no MBean "
+              + name
+              + ", so a dead letter could be lost unseen. Keep JmxReporter in metric.reporters"
+              + " and give producers no client.id, or set errors.tolerance to none",
+          absent);
     }
   }
 

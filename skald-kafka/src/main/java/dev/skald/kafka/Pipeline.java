@@ -48,9 +48,13 @@ final class Pipeline implements AutoCloseable {
   private final int bufferBytes;
   private volatile @Nullable Throwable crash;
 
-  Pipeline(SinkConfig config, @Nullable ErrantRecordReporter deadLetters, InstantSource clock) {
+  Pipeline(
+      SinkConfig config,
+      @Nullable ErrantRecordReporter deadLetters,
+      DeadLetterWatch writes,
+      InstantSource clock) {
     this.deadLetters = deadLetters;
-    writes = new DeadLetterWatch(config, deadLetters != null);
+    this.writes = writes;
     bufferBytes = config.getInt(SinkConfig.BUFFER);
     ClientOptions options = config.options();
     transport = new Transport(options);

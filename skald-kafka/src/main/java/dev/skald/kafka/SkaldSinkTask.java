@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,12 @@ public final class SkaldSinkTask extends SinkTask {
 
   @Override
   public void start(Map<String, String> settings) {
+    SinkConfig config = new SinkConfig(settings);
     // Connect also has a reporter when it would only log a bad record, or fail at once.
-    pipeline =
-        new Pipeline(
-            new SinkConfig(settings),
-            ClusterConfig.toleratesErrors(settings) ? context.errantRecordReporter() : null,
-            InstantSource.system());
+    ErrantRecordReporter deadLetters =
+        ClusterConfig.toleratesErrors(settings) ? context.errantRecordReporter() : null;
+    DeadLetterWatch writes = new DeadLetterWatch(config, deadLetters != null);
+    pipeline = new Pipeline(config, deadLetters, writes, InstantSource.system());
   }
 
   /**

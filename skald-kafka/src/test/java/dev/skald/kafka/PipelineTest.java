@@ -63,7 +63,10 @@ class PipelineTest extends EmbeddedNode {
   private Pipeline pipeline(String... more) {
     pipelines.add(
         new Pipeline(
-            new SinkConfig(settings(more)), reporter, () -> Instant.ofEpochMilli(clock.get())));
+            new SinkConfig(settings(more)),
+            reporter,
+            new DeadLetterWatch(new SinkConfig(settings()), false),
+            () -> Instant.ofEpochMilli(clock.get())));
     return pipelines.getLast();
   }
 

@@ -2,13 +2,18 @@ package dev.skald.kafka;
 
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.junit.jupiter.api.Test;
@@ -28,6 +33,8 @@ class SkaldSinkTaskTest extends EmbeddedNode {
                   case "assignment" -> Set.of(PARTITION);
                   case "pause" -> paused.addAll(List.of((TopicPartition[]) args[0]));
                   case "resume" -> paused.removeAll(Set.of((TopicPartition[]) args[0]));
+                  case "errantRecordReporter" ->
+                      (ErrantRecordReporter) (record, why) -> new CompletableFuture<>();
                   default -> null;
                 });
   }
@@ -36,6 +43,21 @@ class SkaldSinkTaskTest extends EmbeddedNode {
     long now = System.currentTimeMillis();
     return List.of(
         new SinkRecord("topic", 0, null, "k", null, value, offset, now, TimestampType.CREATE_TIME));
+  }
+
+  @Test
+  void aTolerantTaskDoesNotStartWhereItCannotFollowConnectsDeadLetters() {
+    SkaldSinkTask task = new SkaldSinkTask();
+    task.initialize(context());
+    Map<String, String> tolerant =
+        settings("errors.tolerance=all", "errors.deadletterqueue.topic.name=dead");
+    try {
+      assertThatThrownBy(() -> task.start(tolerant))
+          .isInstanceOf(ConnectException.class)
+          .hasMessageContainingAll("metric.reporters", "client.id");
+    } finally {
+      task.stop();
+    }
   }
 
   @Test
