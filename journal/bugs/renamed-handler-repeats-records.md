@@ -13,7 +13,8 @@ A connector's own repeat gets the first outcome whatever its body, where a chang
 | Put the connector's name in its place. | A connector that is made again under another name would repeat everything. |
 | Take any of 0.4.0's keys for the sink's own. | They name no sink, so this too would swallow a second sink's calls. The task fails instead, until `skald.former.handlers` says whose they are. |
 
-**Not covered.** A changed `skald.object` or record key is another receiver, which would need a ledger, and a commit more for each record. So is a change of both the name and the handler, unless it is declared.
+**Not covered.** A changed `skald.object` or record key is another receiver, which would need a ledger, and a commit more for each record. So is a change of both the name and the handler, unless it is declared: it looks just like a second sink.
+Connect shows a task only the timestamp that transforms have left. Without it in the key, a topic that was made again would have its records taken for repeats, and lost.
 With a plugin of 0.4.0, or at format 4, a replay is stopped only if a new leader's build lacks the first handler.
 
 **Cost.** One short range scan for each of the sink's calls, which was not measured, and 23 bytes in each key. Other calls gain two comparisons of a prefix.

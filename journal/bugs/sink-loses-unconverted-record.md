@@ -8,7 +8,10 @@
 
 **Rejected.** Allowing `errors.tolerance=all` only with converters that can't fail would bar Avro and JSON. A producer of the sink's own would need the brokers' settings a second time.
 
-**Workers without those MBeans,** as when their producers have a `client.id`, at first got only a warning, and could still lose the record. A tolerant task now refuses to start there. `SkaldSinkTaskTest.aTolerantTaskDoesNotStartWhereItCannotFollowConnectsDeadLetters` shows it.
+**Workers without those MBeans,** as when their producers have a `client.id`, at first got only a warning, and could still lose the record. A tolerant task now refuses to start there. `SkaldSinkTaskTest.aTolerantTaskDoesNotStartWhereItCannotFollowConnectsDeadLetters` shows it, and so does `ConnectorsIT.aTolerantSinkRunsOnlyWhereItCanFollowConnectsDeadLetters` on a real worker.
+We refuse even with converters of bytes, since a task can't see the worker's converter of headers.
+
+That refusal at first also failed the tasks of a 0.4.0 connector on another worker, which gives them no numbers. Such a task now takes its number from the name that Connect gives its thread. We tried that on a real worker, with a connector that was patched to give none.
 
 **Not covered.** From our knowledge of the producer, untested: a batch that it splits leaves its pool, so it can look idle between that batch's attempts.
 

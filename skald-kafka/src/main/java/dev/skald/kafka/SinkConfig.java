@@ -67,7 +67,7 @@ final class SinkConfig extends ClusterConfig {
   SinkConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
     name = settings.getOrDefault("name", "unnamed");
-    task = settings.getOrDefault(TASK, "unknown");
+    task = settings.getOrDefault(TASK, numberOfThreadsTask());
     if (getString(OBJECT).isEmpty() != startsSagas()
         || getList(HANDLER).isEmpty() != startsSagas()) {
       throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));
@@ -92,6 +92,14 @@ final class SinkConfig extends ClusterConfig {
     } catch (DateTimeException e) {
       throw new ConfigException(REPLAY_UNTIL + " must be a time such as 2030-01-31T09:00:00Z");
     }
+  }
+
+  /** A connector of 0.4.0 numbers no task, and may run on another worker during an upgrade. */
+  private static String numberOfThreadsTask() {
+    String thread = Thread.currentThread().getName();
+    return thread.startsWith("task-thread-")
+        ? thread.substring(thread.lastIndexOf('-') + 1)
+        : "unknown";
   }
 
   boolean startsSagas() {

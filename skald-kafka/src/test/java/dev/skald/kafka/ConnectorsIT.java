@@ -152,6 +152,21 @@ class ConnectorsIT extends Rig {
   }
 
   @Test
+  void aTolerantSinkRunsOnlyWhereItCanFollowConnectsDeadLetters() throws Exception {
+    String name = "shop:eu,v=2-1"; // An MBean's name must quote it.
+    broker.create("unseen", "unseen-dead");
+    broker.send("unseen", "unseen", Tape.append(0));
+    worker.configure(name, appends("unseen", "producer.override.client.id=mine"));
+    eventually("an end", () -> !worker.failures(name).isEmpty() || broker.committed(name) > 0);
+    assertThat(worker.failures(name)).contains("client.id");
+    assertThat(broker.committed(name)).isZero();
+
+    worker.configure(name, appends("unseen"));
+    eventually("a commit", () -> broker.committed(name) == 1);
+    assertThat(nodes.tape("unseen")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
   void aSagaStartsOnceWithItsKeysFirstRecord() throws Exception {
     broker.create("sagas", "sagas-dead");
     String first = "{\"tape\":\"spliced\",\"by\":1}";

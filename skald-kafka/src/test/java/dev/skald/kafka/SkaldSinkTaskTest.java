@@ -61,6 +61,16 @@ class SkaldSinkTaskTest extends EmbeddedNode {
   }
 
   @Test
+  void aTaskKnowsItsNumberThoughAnOlderConnectorGaveItNone() {
+    CompletableFuture<String> number =
+        CompletableFuture.supplyAsync(
+            () -> new SinkConfig(settings()).task,
+            work -> new Thread(work, "task-thread-sink-2-13").start());
+
+    assertThat(number.join()).isEqualTo("13");
+  }
+
+  @Test
   void aFullTaskPausesItsPartitionsAndLeavesNoBatchWithConnect() throws Exception {
     SkaldSinkTask task = new SkaldSinkTask();
     task.initialize(context());
