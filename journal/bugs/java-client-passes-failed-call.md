@@ -11,6 +11,9 @@
 **Cost.** Unrelated callers of that object may get the 429.
 
 **Calls with the client's keys.** That first fix still passed over all of these, even one that ran out of time in an overload and never reached its object. Such a call now holds those behind it too.
-Only 403, 404 and 500 count as its verdict, as a refusal does. After a 500 the handler has run in its turn, so the object has seen the calls in send order. To hold there would let one bad event fail every call that is queued for its object, where 0.4.0 promised that they go on.
+So does one that gets 403 or 404, as from a node whose build lacks its handler.
 
-**Tests.** `CallsTest`: `noCallPassesOneThatFailedUnderItsOwnKey` and `noCallPassesOneThatRanOutOfTime`.
+**Still open.** A 500 counts as its verdict, as a refusal does. After a 500 the handler has run in its turn, so the object has seen the calls in send order. To hold there would let one bad event fail every call that is queued for its object, where 0.4.0 promised that they go on.
+We tried it again, and it failed two tests that 0.4.0 has: `everyCallTakesEffectOnceAndInOrderThroughFaults` and `callsTurnedAwayOnlyBecauseAnEarlierOneFailedGoAgainAtOnce`. No client can both go on and hold.
+
+**Tests.** `CallsTest`: `noCallPassesOneThatFailedUnderItsOwnKey`, `noCallPassesOneThatNeverReachedItsHandler` and `noCallPassesOneThatRanOutOfTime`.

@@ -14,8 +14,8 @@ final class Call {
   /** The errors that are due to the call itself. */
   private static final Set<Integer> VERDICTS = Set.of(400, 409, 410, 413, 422);
 
-  /** These end a call too, unless the caller has given it a key by which to repeat it. */
-  private static final Set<Integer> HANDLER_ERRORS = Set.of(403, 404, 500);
+  /** This ends a call too, unless the caller has given it a key by which to repeat it. */
+  private static final int HANDLER_THREW = 500;
 
   final Address address;
 
@@ -126,7 +126,7 @@ final class Call {
   boolean hasVerdict() {
     return last.succeeded()
         || VERDICTS.contains(last.status())
-        || (provesOrder && HANDLER_ERRORS.contains(last.status()));
+        || (provesOrder && last.status() == HANDLER_THREW);
   }
 
   /** Whether the caller can see its outcome. */

@@ -469,6 +469,31 @@ class CallsTest {
     assertThat(cluster.numbers("a")).containsExactly(6, 7, 8, 9, 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {403, 404})
+  void noCallPassesOneThatNeverReachedItsHandler(int status) {
+    CountDownLatch queued = new CountDownLatch(1);
+    AtomicBoolean failed = new AtomicBoolean();
+    cluster.handler =
+        request -> {
+          queued.await();
+          return request.body().get(0).has("after") || failed.getAndSet(true)
+              ? cluster.batch(request)
+              : new Reply(200, List.of(Reply.problem(status)));
+        };
+    try (SkaldClient client = connect()) {
+      var first = append(client, 1, false);
+      var second = append(client, 2, false);
+      queued.countDown();
+
+      assertThatThrownBy(first::join).hasMessageContaining(Integer.toString(status));
+      assertThatThrownBy(second::join).hasMessageContaining("held back");
+      append(client, 1, false).join();
+      append(client, 2, false).join();
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2);
+  }
+
   @Test
   void noCallPassesOneThatRanOutOfTime() throws InterruptedException {
     CountDownLatch queued = failFirstBatch(429);
