@@ -8,6 +8,9 @@
 
 Jackson's `USE_NULL_FOR_EMPTY_UNWRAPPED` does not look at `@Nullable`. Its `collectAllPropertyNamesTo` is missing from 3.1, which Spring Boot supplies.
 
+**What that left.** We found that an empty `Optional`, a component whose written-out constructor lacks `@Nullable`, and an undeclared null were still read as records of nulls, or refused. The first two now count as `@Nullable`.
+In an answer, so does a record that is not customized and has a field which is always shown. An undeclared null of any other record is still read as a record of nulls.
+
 **Cost.** A nullable unwrapped record that writes no field at all has the same JSON as null, and reads as null.
 
-**Test.** `WholeValuesTest.aNullableUnwrappedRecordIsNullWithoutItsFields`.
+**Tests.** `WholeValuesTest.aNullableUnwrappedRecordIsNullWithoutItsFields`, `soIsOneInAnOptionalOrBehindAConstructorThatIsWrittenOut` and `inAnAnswerSoIsAnyThatWouldHaveShownAField`.

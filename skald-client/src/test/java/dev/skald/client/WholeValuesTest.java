@@ -192,6 +192,58 @@ class WholeValuesTest {
   }
 
   @Test
+  void soIsOneInAnOptionalOrBehindAConstructorThatIsWrittenOut() {
+    record Gift(@JsonUnwrapped(prefix = "to_") Optional<Terms> terms) {}
+    record Loan(@JsonUnwrapped @Nullable Terms terms) {
+      Loan(Terms terms) {
+        this.terms = terms;
+      }
+    }
+
+    for (Object value :
+        List.of(
+            new Gift(Optional.empty()),
+            new Gift(Optional.of(new Terms("bob", 5))),
+            new Loan(null),
+            new Loan(new Terms("bob", 5)))) {
+      assertThat(answered(value)).isEqualTo(value);
+      assertThat(Codec.of(value.getClass()).fromClient(Json.writeRequest(value))).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void inAnAnswerSoIsAnyThatWouldHaveShownAField() {
+    record Note(String text) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Sparse(@Nullable String hint) {}
+    record Leg(@JsonUnwrapped(prefix = "s_") Seat seat, @JsonUnwrapped Note note) {}
+    record Tour(@JsonUnwrapped Leg leg, @JsonUnwrapped Sparse sparse) {}
+
+    for (Tour tour :
+        List.of(
+            new Tour(new Leg(new Seat(1, "A"), null), new Sparse(null)),
+            new Tour(new Leg(null, new Note("x")), new Sparse("y")))) {
+      assertThat(answered(tour)).isEqualTo(tour);
+    }
+    assertThatThrownBy(() -> Codec.of(Leg.class).fromClient("{}".getBytes(UTF_8)))
+        .hasMessageContaining("required");
+  }
+
+  @Test
+  void oneThatIsUnwrappedInsideAPrefixIsNotLost() {
+    record Street(String name) {}
+    record Place(@JsonUnwrapped Street street) {}
+    record Parcel(@JsonUnwrapped(prefix = "to_") Place to) {}
+    record Letter(@JsonUnwrapped(suffix = "_to") @Nullable Place to) {}
+    Place place = new Place(new Street("Storgata"));
+
+    assertThatThrownBy(() -> answered(new Parcel(place)))
+        .hasMessageContainingAll("Place", "prefix");
+    assertThatThrownBy(() -> answered(new Letter(place)))
+        .hasMessageContainingAll("Place", "suffix");
+  }
+
+  @Test
   void aZeroKeepsItsSignWithoutAFraction() {
     record Zeros(double wide, Float narrow, OptionalDouble maybe, double[] many, long whole) {}
     String json = "{\"wide\":-0,\"narrow\":-0,\"maybe\":-0,\"many\":[-0,0],\"whole\":-0}";

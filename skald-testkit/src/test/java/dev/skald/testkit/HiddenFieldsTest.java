@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Callback;
@@ -23,6 +24,7 @@ import dev.skald.model.value.Stored;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -122,10 +124,48 @@ class HiddenFieldsTest {
     record Payees(Map<Iban, Long> paid) {}
     Payees payees = new Payees(Map.of(new Iban("NO93"), 5L));
 
-    OpenBug.expect(
-        "The Java client takes a key's mask for its string",
-        () -> assertThatThrownBy(() -> answered(payees)).isInstanceOf(IllegalStateException.class),
-        () -> assertThat(answered(payees)).isEqualTo(new Payees(Map.of(new Iban("**93"), 5L))));
+    record Pan(String digits) {
+      @JsonKey
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      String shown() {
+        return digits.replaceAll("\\d(?=\\d{4})", "X");
+      }
+    }
+    record Cards(Map<Pan, Long> spent) {}
+
+    assertThatThrownBy(() -> answered(payees))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll("paid", "masked key");
+    assertThatThrownBy(() -> answered(new Cards(Map.of(new Pan("42424242"), 5L))))
+        .hasMessageContainingAll("spent", "masked key");
+  }
+
+  @Test
+  void aKeysOwnTextIsReadIfItHidesNothing() {
+    record Code(String text) {
+      Code {
+        if (!text.matches("[A-Za-z*]*")) {
+          throw new IllegalArgumentException(text);
+        }
+      }
+
+      @Override
+      public String toString() {
+        return text;
+      }
+    }
+    record Tag(String text) {
+      @JsonKey
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      String shown() {
+        return text.strip().toLowerCase(Locale.ROOT);
+      }
+    }
+    record Sums(Map<Code, Long> byCode, Map<Tag, Long> byTag) {}
+    Sums sums =
+        new Sums(Map.of(new Code("**NOK"), 1L, new Code(""), 2L), Map.of(new Tag("a 01"), 3L));
+
+    assertThat(answered(sums)).isEqualTo(sums);
   }
 
   @Test

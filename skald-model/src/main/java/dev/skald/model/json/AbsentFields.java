@@ -51,7 +51,8 @@ final class AbsentFields extends ValueDeserializerModifier {
   static JsonMapper.Builder addTo(JsonMapper.Builder mapper) {
     return mapper
         .annotationIntrospector(new SeeingEveryField())
-        .addModule(NullableUnwrapped.module())
+        .addModule(NestedUnwrapped.module())
+        .addModule(NullableUnwrapped.module(/* inAnswers= */ true))
         .addModule(new SimpleModule("absent").setDeserializerModifier(new AbsentFields()))
         .addHandler(new Renames());
   }

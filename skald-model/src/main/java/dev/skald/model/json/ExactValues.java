@@ -1,5 +1,6 @@
 package dev.skald.model.json;
 
+import dev.skald.model.json.AbsentFields.Hidden;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -115,18 +116,51 @@ final class ExactValues extends ValueDeserializerModifier {
       return checked;
     }
     boolean declared = KeyForm.declaresText(type.getRawClass());
+    boolean mayMask = !declared || Masks.mayBeInAnnotationsOf(type.getRawClass());
     return new KeyDeserializer() {
       @Override
       public Object deserializeKey(String text, DeserializationContext context) {
         Object key = checked.deserializeKey(text, context);
-        if ((declared || KeyForm.hasOwnText(key))
-            && !Json.tree(Json.writeAnswer(Map.of(key, 0))).has(text)) {
+        if (!declared && !KeyForm.hasOwnText(key)) {
+          return key;
+        } else if (!isWrittenAs(key, text)) {
           throw Problems.field(
               context.getParser(), "has a key that would not be written as it came");
+        } else if (mayMask
+            && context.getAttribute(Hidden.class) == Hidden.NULL
+            && sharesText(key, text, context)) {
+          throw Problems.field(
+              context.getParser(),
+              "has a masked key, which stands for more than one %s. Make the key a string"
+                  .formatted(type.getRawClass().getSimpleName()));
         }
         return key;
       }
+
+      // A mask is often its own mask. A second key with that text proves that it is one.
+      private boolean sharesText(Object key, String text, DeserializationContext context) {
+        StringBuilder changed = new StringBuilder(text);
+        for (int at = 0; at < text.length(); at++) {
+          changed.setCharAt(at, text.charAt(at) == '0' ? '1' : '0');
+          try {
+            Object other = standard.deserializeKey(changed.toString(), context);
+            if (other != null
+                && !other.equals(key)
+                && (declared ? isWrittenAs(other, text) : other.toString().equals(text))) {
+              return true;
+            }
+          } catch (RuntimeException noSuchKey) {
+            // It proves nothing.
+          }
+          changed.setCharAt(at, text.charAt(at));
+        }
+        return false;
+      }
     };
+  }
+
+  private static boolean isWrittenAs(Object key, String text) {
+    return Json.tree(Json.writeAnswer(Map.of(key, 0))).has(text);
   }
 
   private static final class Checked extends DelegatingDeserializer {

@@ -43,7 +43,7 @@ final class JsonMappers {
                       .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
-          .addModule(NullableUnwrapped.module())
+          .addModule(NullableUnwrapped.module(/* inAnswers= */ false))
           .addModule(new SimpleModule("items").setDeserializerModifier(new NullItems()))
           .addModule(new SimpleModule("records").setDeserializerModifier(new StrictRecords()))
           .addModule(CompositeKeys.module())

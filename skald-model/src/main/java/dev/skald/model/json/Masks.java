@@ -33,11 +33,13 @@ public final class Masks {
                   .distinct()
                   .count()
               < constants.names().size();
-      default ->
-          !TypeHash.isBuiltIn(type)
-              && Annotations.elements(type)
-                  .anyMatch(on -> Annotations.on(on).anyMatch(found -> mayMask(found, on, type)));
+      default -> !TypeHash.isBuiltIn(type) && mayBeInAnnotationsOf(type);
     };
+  }
+
+  static boolean mayBeInAnnotationsOf(Class<?> type) {
+    return Annotations.elements(type)
+        .anyMatch(on -> Annotations.on(on).anyMatch(found -> mayMask(found, on, type)));
   }
 
   private static boolean mayMask(Annotation annotation, AnnotatedElement on, Class<?> type) {

@@ -2,11 +2,15 @@ package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.skald.model.json.AbsentFields.Hidden;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Parameter;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
@@ -22,35 +26,68 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.util.NameTransformer;
 import tools.jackson.databind.util.TokenBuffer;
 
-/** Reads an unwrapped, {@code @Nullable} record as null if the JSON has none of its fields. */
+/**
+ * Reads an unwrapped record as null if the JSON has none of its fields. It must be
+ * {@code @Nullable} or in an {@code Optional}, or else be part of an answer that would have shown
+ * one of its fields.
+ */
 final class NullableUnwrapped extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  private NullableUnwrapped() {}
+  private final boolean inAnswers;
+
+  private NullableUnwrapped(boolean inAnswers) {
+    this.inAnswers = inAnswers;
+  }
 
   /** Add it before other modifiers of records, since Jackson runs the first one last. */
-  static JacksonModule module() {
-    return new SimpleModule("unwrapped").setDeserializerModifier(new NullableUnwrapped());
+  static JacksonModule module(boolean inAnswers) {
+    return new SimpleModule("unwrapped").setDeserializerModifier(new NullableUnwrapped(inAnswers));
   }
 
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
-    return bean.getType().isRecordType() ? new Reader(standard, NameTransformer.NOP) : standard;
+    return bean.getType().isRecordType()
+        ? new Reader(standard, NameTransformer.NOP, false)
+        : standard;
   }
 
-  private static final class Reader extends DelegatingDeserializer {
+  /** A constructor that is written out need not repeat its component's {@code @Nullable}. */
+  private static boolean isOptional(AnnotatedParameter parameter) {
+    if (!(parameter.getMember() instanceof Executable creator)) {
+      return false;
+    }
+    Parameter declared = creator.getParameters()[parameter.getIndex()];
+    Class<?> owner = creator.getDeclaringClass();
+    return declared.getType() == Optional.class
+        || declared.getAnnotatedType().isAnnotationPresent(Nullable.class)
+        || (owner.isRecord()
+            && Stream.of(owner.getRecordComponents())
+                .anyMatch(
+                    component ->
+                        component.getName().equals(declared.getName())
+                            && component.getAnnotatedType().isAnnotationPresent(Nullable.class)));
+  }
+
+  private static boolean alwaysShowsAField(Class<?> record) {
+    return Annotations.isPlain(record) && Inclusion.keepsAField(record);
+  }
+
+  private final class Reader extends DelegatingDeserializer {
     private final NameTransformer prefix;
+    private final boolean optional;
     private volatile @Nullable Set<String> names;
 
-    Reader(ValueDeserializer<?> standard, NameTransformer prefix) {
+    Reader(ValueDeserializer<?> standard, NameTransformer prefix, boolean optional) {
       super(standard);
       this.prefix = prefix;
+      this.optional = optional;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new Reader(standard, prefix);
+      return new Reader(standard, prefix, optional);
     }
 
     @Override
@@ -58,7 +95,8 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
         DeserializationContext context, NameTransformer outer) {
       return new Reader(
           _delegatee.unwrappingDeserializer(context, outer),
-          NameTransformer.chainedTransformer(outer, prefix));
+          NameTransformer.chainedTransformer(outer, prefix),
+          optional);
     }
 
     /** It steps aside for a record in any other place. */
@@ -66,14 +104,15 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
     public ValueDeserializer<?> createContextual(
         DeserializationContext context, @Nullable BeanProperty property) {
       Reader placed = (Reader) super.createContextual(context, property);
-      return property != null
-              && property.getMember() instanceof AnnotatedParameter parameter
-              && parameter.hasAnnotation(JsonUnwrapped.class)
-              && parameter.getAnnotation(JsonUnwrapped.class).enabled()
-              && parameter.getMember() instanceof Executable creator
-              && creator.getAnnotatedParameterTypes()[parameter.getIndex()].isAnnotationPresent(
-                  Nullable.class)
-          ? placed
+      if (property == null
+          || !(property.getMember() instanceof AnnotatedParameter parameter)
+          || !parameter.hasAnnotation(JsonUnwrapped.class)
+          || !parameter.getAnnotation(JsonUnwrapped.class).enabled()) {
+        return placed._delegatee;
+      }
+      boolean declared = isOptional(parameter);
+      return declared || (inAnswers && alwaysShowsAField(handledType()))
+          ? new Reader(placed._delegatee, prefix, declared)
           : placed._delegatee;
     }
 
@@ -84,7 +123,8 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
         known = findNames();
         names = known;
       }
-      if (known.isEmpty() || !parser.isExpectedStartObjectToken()) {
+      boolean mayBeNull = optional || context.getAttribute(Hidden.class) == Hidden.NULL;
+      if (!mayBeNull || known.isEmpty() || !parser.isExpectedStartObjectToken()) {
         return _delegatee.deserialize(parser, context);
       }
       TokenBuffer fields = context.bufferAsCopyOfValue(parser);
