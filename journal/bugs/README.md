@@ -573,6 +573,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 - [In mid-roll, an old node took a new webhook's id for its own](added-webhook-swallows-event.md)
 - [The client token could make up a payment](client-token-forges-webhook-signal.md)
+- [A client's key hid a signed event](client-key-swallows-event.md)
 - [A client's early signal hid a payment](early-client-signal-hides-payment.md)
 - [A kept fallback refunded a payment that an undo had refunded](kept-fallback-refunds-twice.md)
 - [A paid sale was undone, and nothing gave the money back](paid-sale-undone-without-refund.md)

@@ -16,6 +16,7 @@ import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.object.schedule.InvalidRecurrenceException;
 import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -48,9 +49,16 @@ final class ClientCalls {
    *
    * @param entry the end of the object's journal just after the call. Formats 1 and 2 lack it.
    * @param migrations the hash of those that the answering build had, or 0 if none are known
+   * @param lookalike whether a client chose the key in format 5 or later, though it begins like
+   *     those of {@link KeyedEvents}
    */
   private record Remembered(
-      long expiresAt, RequestDigest digest, Response response, Head entry, long migrations)
+      long expiresAt,
+      RequestDigest digest,
+      Response response,
+      Head entry,
+      long migrations,
+      boolean lookalike)
       implements Row {
     /** Stands where formats 1 to 3 have the response's status. */
     private static final int HAS_DIGEST = 0;
@@ -64,20 +72,27 @@ final class ClientCalls {
         in.skip(1);
         RequestDigest digest = RequestDigest.readAfter(text, in);
         return new Remembered(
-            expiresAt, digest, Response.read(in), Head.read(in), in.remaining() > 0 ? in.i64() : 0);
+            expiresAt,
+            digest,
+            Response.read(in),
+            Head.read(in),
+            in.remaining() > 0 ? in.i64() : 0,
+            in.remaining() > 0 && in.bool());
       }
       Response response = Response.read(in);
       Head entry = in.remaining() > 0 ? Head.read(in) : Head.NONE;
       long meaning = in.remaining() > 0 ? in.i64() : 0;
       return new Remembered(
-          expiresAt, RequestDigest.ofEarlierRelease(text, meaning), response, entry, 0);
+          expiresAt, RequestDigest.ofEarlierRelease(text, meaning), response, entry, 0, false);
     }
 
     @Override
     public void writeTo(Output out) {
       response.writeTo(digest.writeAfterText(out.i64(expiresAt).i64(digest.text()).u8(HAS_DIGEST)));
       entry.writeTo(out);
-      if (migrations != 0) {
+      if (lookalike) {
+        out.i64(migrations).bool(true);
+      } else if (migrations != 0) {
         out.i64(migrations);
       }
     }
@@ -135,8 +150,12 @@ final class ClientCalls {
     Response response = runOrRefuse(object, request, body);
     Head entry = object.journal;
     long migrations = context.rows.format() < MIGRATIONS_FORMAT ? 0 : migrationsHash();
+    boolean lookalike =
+        request.idempotencyKey().startsWith(Offer.CALLER)
+            && context.rows.format() >= KeptKeys.LEDGER_FORMAT;
     context.rows.put(
-        key, new Remembered(context.expiry(), body.digest(), response, entry, migrations));
+        key,
+        new Remembered(context.expiry(), body.digest(), response, entry, migrations, lookalike));
     return response;
   }
 
@@ -205,8 +224,13 @@ final class ClientCalls {
     return remembered == null ? null : remembered.response();
   }
 
+  static @Nullable Response answerToEvent(TurnContext context, Address object, String key) {
+    Remembered remembered = recall(context, keyOf(object, key));
+    return remembered == null || remembered.lookalike() ? null : remembered.response();
+  }
+
   static void remember(TurnContext context, Key key, RequestDigest digest, Response response) {
-    context.rows.put(key, new Remembered(context.expiry(), digest, response, Head.NONE, 0));
+    context.rows.put(key, new Remembered(context.expiry(), digest, response, Head.NONE, 0, false));
   }
 
   private static @Nullable Remembered recall(TurnContext context, Key key) {

@@ -48,7 +48,7 @@ public final class KeyedEvents {
       }
       String prefix = Offer.CALLER + parts[0] + ":" + parts[1] + ":";
       Response answer =
-          ClientCalls.answerUnder(context, request.address(), prefix + request.eventId());
+          ClientCalls.answerToEvent(context, request.address(), prefix + request.eventId());
       if (answer != null && !request.others().contains(parts[0])) {
         if (answer.code().succeeded()) {
           appliedBy.add(parts[0]);

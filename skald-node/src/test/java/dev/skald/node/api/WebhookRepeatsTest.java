@@ -9,6 +9,7 @@ import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Delivery;
 import dev.skald.api.Event;
+import dev.skald.api.Exposed;
 import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
@@ -45,6 +46,14 @@ import org.junit.jupiter.api.Test;
 class WebhookRepeatsTest extends ApiFixture {
   record Till(long cents) {
     record Add(long cents) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return new Till(till.cents + cents);
+      }
+    }
+
+    @Exposed
+    record Tip(long cents) implements Event<Till> {
       @Override
       public Till apply(Till till, Turn<Till> turn) {
         return new Till(till.cents + cents);
@@ -421,6 +430,20 @@ class WebhookRepeatsTest extends ApiFixture {
 
     assertThat(cents("t1")).isEqualTo(16);
     assertThat(cents("t2") + cents("t3")).isZero();
+  }
+
+  @Test
+  void aClientsKeyThatLooksLikeOneOfFormat4HidesNoEvent() throws IOException {
+    begin("psp");
+    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
+    byte[] body = "{\"cents\":1}".getBytes(UTF_8);
+    Request own = Request.call("till", "t1", "tip", body, "webhook:psp:tip:e1");
+    assertThat(send(own).status()).isEqualTo(200);
+
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+
+    assertThat(send(own).status()).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(6);
   }
 
   @Test
