@@ -498,6 +498,72 @@ class CallOutcomesTest {
     assertThat(applied.values()).containsExactly("/charge");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"composed", "async", "derived", "getNow", "resultNow"})
+  void aRequestCountsIfTheActionGoesOnWithItsStageAfterATimedWait(String style) {
+    answers("/charge", SLOW);
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          CompletionStage<String> warned = attempt.blocking(() -> poll(charge));
+          CompletionStage<String> paid =
+              switch (style) {
+                case "async" -> warned.thenComposeAsync(slow -> charge, Runnable::run);
+                case "derived" -> warned.thenCompose(slow -> charge.thenApply(String::strip));
+                case "getNow" -> warned.thenApply(slow -> charge.getNow(slow));
+                case "resultNow" -> warned.thenApply(slow -> charge.resultNow());
+                default -> warned.thenCompose(slow -> charge);
+              };
+          return paid.thenCompose(id -> post(attempt, "/receipt"));
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge", "/receipt");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200,completed", "400,compensated"})
+  void orIfItReturnsThatStage(int answer, String status) {
+    cluster
+        .outside()
+        .serve("bank.test", request -> after(3000).thenApply(late -> FakeResponse.status(answer)));
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          cluster.time().afterMillis(1000, () -> poll(charge));
+          return charge;
+        };
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logged", "getNow", "raced", "cancelled"})
+  void butNotIfItOnlyGlancesAtThatStage(String style) {
+    answers("/charge", SLOW);
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          poll(charge);
+          String early = charge.getNow("not charged");
+          CompletionStage<String> raced = charge.applyToEither(completedStage(early), id -> id);
+          return attempt
+              .fetch(Http.get(BANK))
+              .thenCompose(
+                  token ->
+                      switch (style) {
+                        case "logged" -> completedStage(charge.thenApply(String::strip));
+                        case "raced" -> raced.thenApply(id -> (Object) id);
+                        case "cancelled" -> completedStage(charge.cancel(false));
+                        default -> completedStage((Object) early);
+                      })
+              .thenCompose(unpaid -> post(attempt, "/spare"));
+        };
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(applied.values()).containsExactly("/charge");
+  }
+
   private static String poll(CompletableFuture<String> stage) {
     try {
       return stage.get(0, TimeUnit.SECONDS);
@@ -765,6 +831,149 @@ class CallOutcomesTest {
 
     assertThat(sell(true)).isEqualTo("completed");
     assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "402,true,compensating",
+    "402,false,compensating",
+    "400,true,compensating",
+    "200,true,compensated",
+    "200,false,compensated"
+  })
+  void anUndoThatSendsItsRequestAgainMustSucceedAgain(int last, boolean reader, String status) {
+    answers("/refund", 202, last);
+    bank.undo =
+        attempt ->
+            attempt
+                .http(request(attempt, "/refund"), answer -> "taken")
+                .thenCompose(
+                    taken ->
+                        reader
+                            ? post(attempt, "/refund")
+                            : attempt.http(request(attempt, "/refund")).thenApply(any -> "done"))
+                .exceptionally(failure -> "done");
+
+    assertThat(sell(false)).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "accepts,409,400,running",
+    "retries,409,400,running",
+    "no reader,409,400,running",
+    "accepts,303,400,running",
+    "no reader,202,400,running",
+    "no reader,202,409,running",
+    "retries,422,400,running",
+    "accepts,409,402,compensated",
+    "accepts,202,402,compensated",
+    "no reader,202,402,compensated",
+    "no reader,202,201,compensated",
+    "no reader,409,409,compensated",
+    "no reader,400,400,compensated",
+    "accepts,412,400,compensated",
+    "accepts,401,400,compensated",
+    "retries,401,400,compensated",
+    "retries,403,400,compensated",
+    "retries,429,400,compensated"
+  })
+  void aPlainRefusalOfAResendSaysNothingOfARequestThatMayGoOn(
+      String style, int first, int last, String status) {
+    answers("/charge", first, last);
+    bank.run = attempt -> sendTwice(attempt, "/charge", style);
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "accepts,401,compensated",
+    "accepts,403,compensated",
+    "retries,401,compensated",
+    "no reader,401,compensated",
+    "accepts,409,running",
+    "retries,409,running",
+    "no reader,409,running"
+  })
+  void requestsThatWereTurnedAwayMayAllBeDeclinedWhenSentAgain(
+      String style, int first, String status) {
+    answers("/room", first, 400);
+    answers("/flight", first, 400);
+    bank.run =
+        attempt ->
+            sendTwice(attempt, "/room", style)
+                .thenCombine(sendTwice(attempt, "/flight", style), String::concat);
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401,completed", "429,completed", "409,running", "503,running"})
+  void anActionMayMakeAResultOfSuchADecline(int first, String status) {
+    answers("/charge", first, 400);
+    bank.run = attempt -> sendTwice(attempt, "/charge", "accepts").exceptionally(no -> "declined");
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "result,400,running,0",
+    "request,400,running,0",
+    "successor,400,running,0",
+    "result,402,completed,0",
+    "request,402,completed,1",
+    "successor,402,completed,1"
+  })
+  void nothingTakesThePlaceOfARequestThatWasTakenUntilItsKeyIsDeclined(
+      String fallback, int last, String status, int spares) {
+    answers("/charge", 202, last);
+    bank.run =
+        attempt ->
+            sendTwice(attempt, "/charge", "accepts")
+                .exceptionallyCompose(
+                    no ->
+                        switch (fallback) {
+                          case "request" -> post(attempt, "/spare");
+                          case "successor" -> attempt.then(new Bank.Last());
+                          default -> completedStage("declined");
+                        });
+
+    assertThat(sell(true)).isEqualTo(status);
+    assertThat(applied).hasSize(spares);
+  }
+
+  @Test
+  void aRequestThatSucceedsAfterItsKeyWasDeclinedStands() {
+    answers("/room", 402, 200);
+    answers("/flight", 402);
+    bank.run =
+        attempt ->
+            sendTwice(attempt, "/room", "retries")
+                .thenCombine(post(attempt, "/flight"), String::concat);
+
+    assertThat(sell(true)).isEqualTo("running");
+  }
+
+  /** The style says how the first answer is read. With no reader, the second is a decline. */
+  private static CompletionStage<String> sendTwice(Attempt attempt, String path, String style) {
+    Http.Request request = request(attempt, path);
+    return switch (style) {
+      case "accepts" ->
+          attempt
+              .http(request, answer -> answer.status() == 400 ? outcome(answer) : "again")
+              .thenCompose(again -> post(attempt, path));
+      case "retries" -> post(attempt, path).exceptionallyCompose(failure -> post(attempt, path));
+      default ->
+          attempt
+              .http(request)
+              .thenCompose(first -> attempt.http(request))
+              .thenCompose(
+                  last ->
+                      failedStage(
+                          last.status() == 402 ? Refusal.keyChecked("no") : new Refusal("no")));
+    };
   }
 
   private static String outcome(Http.Response answer) throws Refusal {

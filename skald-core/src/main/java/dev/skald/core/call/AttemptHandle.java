@@ -53,6 +53,9 @@ final class AttemptHandle implements Attempt {
 
   private boolean returnedLastChange;
 
+  /** The stage that the action has returned. */
+  private volatile @Nullable CompletionStage<?> ownStage;
+
   /** Whether a look-up, or blocking work that may be one, has had an answer. */
   private boolean lookedUp;
 
@@ -131,6 +134,14 @@ final class AttemptHandle implements Attempt {
   @SuppressWarnings("ReferenceEquality")
   synchronized void returned(CompletionStage<?> stage) {
     returnedLastChange = stage == lastChange;
+    ownStage = stage;
+  }
+
+  /** The action's stage has ended, and the runtime has read it on the action's behalf. */
+  void stageEnded() {
+    if (ownStage instanceof WatchedStage<?> watched) {
+      watched.noteRead();
+    }
   }
 
   /**

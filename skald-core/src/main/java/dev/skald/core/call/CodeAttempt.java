@@ -286,6 +286,7 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
+    attempt.stageEnded();
     if (thrown == null) {
       // Now, since an answer that comes before the loop gets to the result is no part of it.
       attempt.gaveResult(code.call().purpose() == Call.Purpose.UNDO);

@@ -1,18 +1,24 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.call.outgoing.Fate;
 import dev.skald.core.call.outgoing.Requests;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stage that an attempt gives its action, or one that the action has derived from that. It notes
  * when the action stops waiting for it, as by {@code orTimeout}, {@code cancel} or a timed {@code
- * get}, and does so before the action's next code runs. A later {@code get} or {@code join} that
- * has the outcome takes a timed one back.
+ * get}, and does so before the action's next code runs. A timed one is taken back once the action
+ * has read the outcome, or has returned the stage, even from a {@code thenCompose}. A mere callback
+ * on the stage is not enough, since it may only log what the action has gone on without.
  */
 final class WatchedStage<T> extends CompletableFuture<T> {
   private final Requests requests;
@@ -23,14 +29,22 @@ final class WatchedStage<T> extends CompletableFuture<T> {
   private final boolean derived;
   private volatile boolean timedOut;
 
+  /** A stage that had timed out and then ended before this one was derived from it, or null. */
+  private final @Nullable WatchedStage<?> lateSource;
+
   WatchedStage(Requests requests, @Nullable Fate fate) {
-    this(requests, fate, false);
+    this(requests, fate, false, null);
   }
 
-  private WatchedStage(Requests requests, @Nullable Fate fate, boolean derived) {
+  private WatchedStage(
+      Requests requests,
+      @Nullable Fate fate,
+      boolean derived,
+      @Nullable WatchedStage<?> lateSource) {
     this.requests = requests;
     this.fate = fate;
     this.derived = derived;
+    this.lateSource = lateSource;
   }
 
   /** Returns false if this is not the very stage that the attempt gave. */
@@ -48,7 +62,37 @@ final class WatchedStage<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new WatchedStage<>(requests, fate, true);
+    return new WatchedStage<>(requests, fate, true, isLate() && isDone() ? this : null);
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenCompose(
+      Function<? super T, ? extends CompletionStage<U>> next) {
+    return super.thenCompose(reading(next));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> next) {
+    return super.thenComposeAsync(reading(next));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> next, Executor executor) {
+    return super.thenComposeAsync(reading(next), executor);
+  }
+
+  /** The action goes on with the outcome of the stage that {@code next} returns. */
+  private <U> Function<T, CompletionStage<U>> reading(
+      Function<? super T, ? extends CompletionStage<U>> next) {
+    requireNonNull(next);
+    return value -> {
+      CompletionStage<U> stage = next.apply(value);
+      return stage instanceof WatchedStage<U> watched && watched.isLate()
+          ? watched.whenComplete((result, failure) -> watched.noteRead())
+          : stage;
+    };
   }
 
   @Override
@@ -104,9 +148,35 @@ final class WatchedStage<T> extends CompletableFuture<T> {
     }
   }
 
-  private void noteRead() {
-    if (timedOut && isDone()) {
-      requests.stageRead(this);
+  @Override
+  public T getNow(T otherwise) {
+    return isDone() ? join() : otherwise;
+  }
+
+  @Override
+  public T resultNow() {
+    T result = super.resultNow();
+    noteRead();
+    return result;
+  }
+
+  @Override
+  public Throwable exceptionNow() {
+    Throwable failure = super.exceptionNow();
+    noteRead();
+    return failure;
+  }
+
+  private boolean isLate() {
+    return timedOut || lateSource != null;
+  }
+
+  /** The action has its outcome, if there is one yet. */
+  void noteRead() {
+    if (isLate() && isDone()) {
+      for (WatchedStage<?> stage = this; stage != null; stage = stage.lateSource) {
+        requests.stageRead(stage);
+      }
     }
   }
 

@@ -27,11 +27,20 @@ public final class Fate {
   /** Whether the service took it, and its reader then asked for a retry. */
   private boolean processing;
 
-  /** Whether a reader has made a result of its answer, as of a 400 for "already refunded". */
+  /**
+   * Whether a reader has made a result of its answer, as of a 400 for "already refunded". A 401 or
+   * 403 counts only until the action sends it again.
+   */
   private boolean accepted;
 
-  /** The same, and the action has not sent it again since. */
-  private boolean acceptedLast;
+  /** Whether it has been applied or accepted, and the action has not sent it again since. */
+  private boolean succeededLast;
+
+  /** That of an answer after which the service may still be at work on it, or 0. */
+  private int openStatus;
+
+  /** That of the latest answer, or 0 if the latest send had none. */
+  private int lastStatus;
 
   /** The stages on which a timed wait for it has run out, and which the action has yet to read. */
   private final List<Object> unreadStages = new ArrayList<>(0);
@@ -48,10 +57,22 @@ public final class Fate {
     return status >= 500 || status == 408 || status == 429;
   }
 
+  /** Whether an answer says that the service did not let the request in. */
+  private static boolean turnsAway(int status) {
+    return status == 401 || status == 403 || status == 429;
+  }
+
+  /** Whether the service may have taken a request that was so answered and read. */
+  private static boolean leavesOpen(int status, @Nullable Throwable thrown) {
+    return thrown instanceof RetryLater
+        ? !turnsAway(status)
+        : !(thrown instanceof Refusal) && (status < 400 || status == 409);
+  }
+
   /** It is on its way. An action may send one request several times. */
   synchronized void begun() {
     open++;
-    acceptedLast = false;
+    succeededLast = false;
   }
 
   /**
@@ -64,28 +85,33 @@ public final class Fate {
       Http.@Nullable Response answer, @Nullable Throwable thrown, boolean neverLeft) {
     open--;
     int status = answer == null ? 0 : answer.status();
+    lastStatus = status;
+    if (openStatus == 0 || status / 100 == 2) {
+      openStatus = leavesOpen(status, thrown) ? status : 0;
+    }
     if (thrown != null) {
       failure = thrown;
     } else if (answer != null && status / 100 != 2) {
       failure = answer.retryLater();
     } else {
       applied = true;
+      succeededLast = true;
       return;
     }
-    if (answer != null && status != 429) {
+    if (answer != null && !turnsAway(status)) {
       boolean later = thrown instanceof RetryLater;
       processing |= status < 400 && later;
       pending |= later || (status < 400 && thrown != null && !(thrown instanceof Refusal));
     }
     refused |= thrown instanceof Refusal;
     refusedForGood |= thrown instanceof Refusal refusal && refusal.isKeyChecked();
-    inDoubt |= !neverLeft && !(thrown instanceof Refusal && status < 500);
+    inDoubt |= !neverLeft && !turnsAway(status) && !(thrown instanceof Refusal && status < 500);
   }
 
   /** The action's own reader has returned a result for an answer with that status. */
   public synchronized void read(int status) {
-    acceptedLast = !asksForRetry(status);
-    accepted |= acceptedLast;
+    succeededLast |= !asksForRetry(status);
+    accepted |= !asksForRetry(status) && !turnsAway(status);
   }
 
   /** The action has declared that the call's outcome does not depend on it. */
@@ -119,7 +145,17 @@ public final class Fate {
    * settled: a decision that rested on that would come out otherwise after a restore.
    */
   synchronized boolean settled() {
-    return !isAbandoned() && (applied || refusedForGood || (refused && open == 0 && !inDoubt));
+    return !isAbandoned()
+        && !isUndecided()
+        && (applied || refusedForGood || (refused && open == 0 && !inDoubt));
+  }
+
+  /** Whether the service may have taken it, and a resend has not told what became of that. */
+  private boolean isUndecided() {
+    return openStatus != 0
+        && openStatus != lastStatus
+        && !refusedForGood
+        && !(applied && succeededLast);
   }
 
   /** Whether it had a 2xx that no reader rejected, or is blocking work that returned. */
@@ -129,7 +165,7 @@ public final class Fate {
 
   /** {@code answered} says that the action's refusal counts as its reader's. */
   synchronized boolean isPending(boolean answered) {
-    return (answered ? processing : pending) && !harmless && !settled();
+    return (isUndecided() || (answered ? processing : pending)) && !harmless && !settled();
   }
 
   synchronized boolean isHarmless() {
@@ -147,17 +183,17 @@ public final class Fate {
 
   /** Whether the action has given up on it unsettled, so that a later attempt may apply it. */
   synchronized boolean isLeftUnsettled() {
-    return isAbandoned() || (failure() != null && !allowsResult(false));
+    return isAbandoned() || ((failure() != null || isUndecided()) && !allowsResult(false));
   }
 
   /** An action may make a result of a refusal, but an undo that was refused has undone nothing. */
   synchronized boolean allowsResult(boolean ofUndo) {
-    return harmless || (!isAbandoned() && (applied || acceptedLast || (!ofUndo && settled())));
+    return harmless || (!isAbandoned() && (succeededLast || (!ofUndo && settled())));
   }
 
   /** Whether it has had an effect that a refusal of the call would leave behind. */
   synchronized boolean stands() {
-    return (applied || (accepted && !refusedForGood)) && !harmless;
+    return (applied || ((accepted || succeededLast) && !refusedForGood)) && !harmless;
   }
 
   synchronized boolean isRefusedForGood() {
