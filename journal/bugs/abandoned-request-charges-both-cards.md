@@ -15,7 +15,8 @@
 **Rejected.** Watching only the request's own stage, which one `thenApply` defeats. Barring every new key while a request is open, which stalls sound chains that run side by side.
 
 **Not covered.** A timer on a stage that Skald did not make, whose code then waits until the request has been answered before it asks for anything. That can't be told from code that waited for the answer.
-Two cures were weighed on paper. Barring a new key from any thread but the runtime's would stall every action that pauses between requests. Running the action again with instant answers would repeat its own clients' calls, even under `withMaxAttempts(1)`.
+We tried barring anything new from any thread but the runtime's, once a request has been sent. That kept the spare card from being charged, but stalled two sound actions in our tests, such as `MisjudgedCallsTest.anActionMayPauseBetweenItsRequests`.
+That one makes the same calls on Skald at the same times as the faulty one, and `allOf` calls no method of its arguments that a subclass could override. Another cure was weighed only on paper. Running the action again with instant answers would repeat its own clients' calls, even under `withMaxAttempts(1)`.
 
 **Cost.** A look-up beside a slow request is heard of later. Several threads that each send a request now stall, as the manual already said they might.
 

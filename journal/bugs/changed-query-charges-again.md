@@ -9,7 +9,9 @@ and not one for the whole query, so that the reason can name the parameter, and 
 
 **Rejected.** Comparing every header. Signatures, dates and tracing vary in each attempt under any name, so most signed requests would stall at their first retry.
 
-**Not covered.** Another account's credential looks like a renewed one. Comparing it by default would stall every call that a revoked key had left in doubt, just as the new key is deployed. A request that format 4 saved has no digests, and is repeated unchecked: stalling those would stop every call in doubt at the upgrade.
+**Not covered.** Another account's credential looks like a renewed one. Comparing it by default would stall every call that a revoked key had left in doubt, just as the new key is deployed.
+We tried that, by adding `Authorization` to the default policy. It stopped the second charge, but also stalled a repeat with a rotated token (`aRepeatIsNotSentForAnotherAccount`) and an action that renews its token after a 401 (`renewed-tokens-stall-decline`).
+Most tokens are opaque, so no part of one names the account. A request that format 4 saved has no digests, and is repeated unchecked: stalling those would stop every call in doubt at the upgrade.
 
 **Cost.** A credential in the query under an unusual name must be declared. A request with no query stores nothing more.
 

@@ -12,4 +12,4 @@ So letting the first through lets the second through, and charges two cards. The
 
 **Test.** `CallOutcomesTest.aRequestThatWasPolledCountsOnceTheActionHasReadItsStage`. `nothingNewBeginsWhileAPolledStageIsUnread` guards the other side.
 
-**Still open.** Another tester showed `slow-warning-stalls-saga`: the action reads the stage by `thenCompose`, `getNow` or `resultNow`, which take nothing back.
+Other ways to read the stage [were added later](slow-warning-stalls-saga.md).

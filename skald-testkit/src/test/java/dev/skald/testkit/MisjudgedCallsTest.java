@@ -164,6 +164,7 @@ class MisjudgedCallsTest {
                 Http.post(BANK, "charge")
                     .header("Authorization", requests == 0 ? "Bearer old" : "Bearer new"),
                 MisjudgedCallsTest::read);
+    cluster.time().runFor(20_000); // Until the newest format is in use, no header is compared.
 
     sell();
 
