@@ -9,6 +9,6 @@
 **Rejected.** Counting any callback on the stage, or `toCompletableFuture`, which the JDK calls to compose. An action that gives up on a card may well log its late answer, and would then charge the spare card too.
 Counting every derived stage fails in the same way, since `applyToEither` makes one that need not wait.
 
-**Not covered.** A stage that is read only by `thenCombine`, by a callback, or by a `thenCompose` on a stage of the action's own. Its attempt is repeated, and the call stalls if every answer is as slow. `MisjudgedCallsTest.aChargeCountsIfItsStageIsCombined*` is expected to fail.
+**Not covered.** A stage that is read only by `thenCombine`, `thenComposeAsync` or a callback, or by a `thenCompose` on a stage of the action's own. Its attempt is repeated, and the call stalls if every answer is as slow. `MisjudgedCallsTest.aChargeCountsIfItsStageIsCombined*` is expected to fail.
 
 **Test.** `CallOutcomesTest.aRequestCountsIfTheActionGoesOn*` and `orIfItReturnsThatStage`. `butNotIfItOnlyGlancesAtThatStage` guards the other side.

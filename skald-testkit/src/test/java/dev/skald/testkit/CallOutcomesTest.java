@@ -499,7 +499,7 @@ class CallOutcomesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"composed", "async", "derived", "getNow", "resultNow"})
+  @ValueSource(strings = {"composed", "derived", "getNow", "resultNow"})
   void aRequestCountsIfTheActionGoesOnWithItsStageAfterATimedWait(String style) {
     answers("/charge", SLOW);
     bank.run =
@@ -508,7 +508,6 @@ class CallOutcomesTest {
           CompletionStage<String> warned = attempt.blocking(() -> poll(charge));
           CompletionStage<String> paid =
               switch (style) {
-                case "async" -> warned.thenComposeAsync(slow -> charge, Runnable::run);
                 case "derived" -> warned.thenCompose(slow -> charge.thenApply(String::strip));
                 case "getNow" -> warned.thenApply(slow -> charge.getNow(slow));
                 case "resultNow" -> warned.thenApply(slow -> charge.resultNow());

@@ -7,7 +7,6 @@ import dev.skald.core.call.outgoing.Requests;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -65,34 +64,18 @@ final class WatchedStage<T> extends CompletableFuture<T> {
     return new WatchedStage<>(requests, fate, true, isLate() && isDone() ? this : null);
   }
 
+  /** The action goes on with the outcome of the stage that {@code next} returns. */
   @Override
   public <U> CompletableFuture<U> thenCompose(
       Function<? super T, ? extends CompletionStage<U>> next) {
-    return super.thenCompose(reading(next));
-  }
-
-  @Override
-  public <U> CompletableFuture<U> thenComposeAsync(
-      Function<? super T, ? extends CompletionStage<U>> next) {
-    return super.thenComposeAsync(reading(next));
-  }
-
-  @Override
-  public <U> CompletableFuture<U> thenComposeAsync(
-      Function<? super T, ? extends CompletionStage<U>> next, Executor executor) {
-    return super.thenComposeAsync(reading(next), executor);
-  }
-
-  /** The action goes on with the outcome of the stage that {@code next} returns. */
-  private <U> Function<T, CompletionStage<U>> reading(
-      Function<? super T, ? extends CompletionStage<U>> next) {
     requireNonNull(next);
-    return value -> {
-      CompletionStage<U> stage = next.apply(value);
-      return stage instanceof WatchedStage<U> watched && watched.isLate()
-          ? watched.whenComplete((result, failure) -> watched.noteRead())
-          : stage;
-    };
+    return super.thenCompose(value -> reading(next.apply(value)));
+  }
+
+  private static <U> CompletionStage<U> reading(CompletionStage<U> stage) {
+    return stage instanceof WatchedStage<U> watched && watched.isLate()
+        ? watched.whenComplete((result, failure) -> watched.noteRead())
+        : stage;
   }
 
   @Override
