@@ -1,6 +1,6 @@
 """A bank answers 20 charges a second at once, but takes 9 s over one. Meanwhile its shard splits or, with CHANGE=lead,
 hands its leadership over. Nothing fails. It fails if any other checkout, whose charge may take 5 s, is undone or
-refused. With CONTROL=1 the shard does not change."""
+refused. With CONTROL=1 the shard does not change. USUAL gives the seconds that the other charges take."""
 import os
 import time
 from harness import BASE, CONTROL, Cluster, Offer, javac, need, serve, until, verdict
@@ -12,7 +12,7 @@ asked = {}
 def bank(path, key, body):
     if body["id"] not in asked:
         asked[body["id"]] = time.time()
-        time.sleep(9 if body["id"] == "slow" else 0)
+        time.sleep(9 if body["id"] == "slow" else float(os.environ.get("USUAL", 0)))
     return 200, {}
 
 
