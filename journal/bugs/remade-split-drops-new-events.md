@@ -11,9 +11,11 @@ Here they had done so already. The whole shard took one of the lower half's parc
 **What failed.** Our first test passed without the fix: the gap is under one tick, and no repeat fell in it. The test now repeats a parcel every 5 ms.
 `Stage.trap` also caught no frame of a later history.
 
-**Not covered.** A leader that learns of the lost split only after it has taken parcels. From format 5 on, that needs a split that none of the told nodes knew.
-The leader could tell if a parcel named the end of the range that it is for, as it does the start. We have not tried that.
+**A split that is learnt of late.** If none of the told nodes knew of it, the leader took parcels first. So once any node has been given up, a parcel states where its range ends (`Addressee`),
+and a shard whose own range goes further drops it. The shard does not split on that evidence alone: its upper half may be alive elsewhere, and only the map can say.
 
-**Cost.** Those parcels wait for their next repeat.
+**Not covered.** A cluster that is still on format 4, whose parcels have no room for the end.
 
-**Test.** `LostPlacementTest.theUpperHalfOfARemadeSplitTakesEveryNewEvent`.
+**Cost.** Those parcels wait for their next repeat, or until the shard hears of the split. After `assume-lost`, each parcel has four more bytes.
+
+**Tests.** `LostPlacementTest.theUpperHalfOfARemadeSplitTakesEveryNewEvent` and `soDoesThatOfOneWhichItsShardLearnsOfLate`.

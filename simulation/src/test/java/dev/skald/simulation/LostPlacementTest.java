@@ -17,7 +17,6 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
-import dev.skald.testsupport.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -139,11 +138,9 @@ class LostPlacementTest {
           emit(stage, sender, high, 3);
           stage.time.runFor(30_000);
 
-          var heard = stage.client.state("relay", high, Relay.class).heard();
-          OpenBug.expect(
-              "The upper half inherits the number of a parcel that was for the lower",
-              () -> assertThat(heard).containsEntry(sender, 3),
-              () -> assertThat(heard).isEmpty());
+          assertThat(stage.client.state("relay", high, Relay.class).heard())
+              .containsEntry(sender, 3);
+          assertThat(stage.client.state("relay", low, Relay.class).heard()).containsKey(sender);
         });
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.Message;
 import dev.skald.api.Saga;
+import dev.skald.core.channel.Addressee;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.frame.Frames;
@@ -129,7 +130,7 @@ final class Stage {
           return frame.kind() == Frames.Kind.PARCEL
               && in.i32() == id(toShard)
               && in.i32() == id(fromShard)
-              && in.u8() == lane.ordinal();
+              && Addressee.read(in).lane() == lane;
         });
   }
 

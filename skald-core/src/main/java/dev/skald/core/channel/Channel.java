@@ -224,7 +224,7 @@ final class Channel {
    * Sends what is due and fits, with the receipts that {@code inbox} owes to its receiver. Gives
    * false if it has stopped for want of allowance.
    */
-  boolean send(Inbox inbox, Output head) {
+  boolean send(Inbox inbox, Output head, boolean statesEnd) {
     ChannelSpec spec = backlog.spec;
     while (hasDue()) {
       if (isHeavy() && !share.pollForRoom()) {
@@ -235,9 +235,9 @@ final class Channel {
         awaitingReceipt = true;
         leader.begin(spec.destination(), context.loop.millis());
       }
-      Frames.start(Frames.Kind.PARCEL, spec.destination(), head.clear())
-          .i32(spec.source())
-          .u8(spec.lane().ordinal())
+      Frames.start(Frames.Kind.PARCEL, spec.destination(), head.clear()).i32(spec.source());
+      new Addressee(spec.lane(), statesEnd ? spec.end() : Addressee.UNSTATED)
+          .writeTo(head)
           .varint(context.cuts.stamp())
           .varint(number)
           .varint(sent.size())

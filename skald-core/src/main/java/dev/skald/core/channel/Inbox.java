@@ -174,6 +174,7 @@ public final class Inbox {
   private final List<Source> owed = new ArrayList<>();
   private long ticks;
   private long liveEventBytes;
+  private boolean warnedOfSplit;
 
   /**
    * {@code receipts} takes each receipt for what this shard has sent, and the node that gave it.
@@ -200,7 +201,8 @@ public final class Inbox {
    */
   public void receive(int node, Input frame) {
     int shard = frame.i32();
-    Lane lane = Lane.read(frame);
+    Addressee addressee = Addressee.read(frame);
+    Lane lane = addressee.lane();
     long stamp = frame.varlong();
     long number = frame.varlong();
     long confirmed = number - frame.varint();
@@ -210,6 +212,9 @@ public final class Inbox {
     List<Receipt> riding = frame.list(Receipt::read);
     if (shard < 0 || shard >= Address.HASHES) {
       throw new MalformedException("a parcel is from no shard");
+    }
+    if (isForHalfOfLostSplit(shard, addressee)) {
+      return;
     }
     Source source = source(shard, lane);
     source.node = node;
@@ -223,6 +228,19 @@ public final class Inbox {
     for (Receipt receipt : riding) {
       passOn(receipt, node, stamp);
     }
+  }
+
+  /** As {@link #closeWhile}, for a split of which only the sender knows so far. */
+  private boolean isForHalfOfLostSplit(int sender, Addressee addressee) {
+    boolean lost = addressee.end() < context.shard.end() && context.lineage.era() > 0;
+    if (lost && !warnedOfSplit && !awaitsSplit.getAsBoolean()) {
+      warnedOfSplit = true;
+      LOG.warn(
+          "Shard {} has lost a split that shard {} knows of, whose messages wait until it is made again.",
+          context.shard.id(),
+          sender);
+    }
+    return lost;
   }
 
   /** Passes on a receipt that has come alone. */

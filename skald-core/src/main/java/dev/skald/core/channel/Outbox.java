@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -77,6 +78,7 @@ public final class Outbox {
   private long silenceMillis;
   private long heldUntil = Long.MIN_VALUE;
   private boolean anyHeld;
+  private BooleanSupplier statesEnds = () -> false;
 
   /** Null except during {@link #runBulk}. */
   private @Nullable FullWindows filling;
@@ -137,6 +139,12 @@ public final class Outbox {
     backlogs.add(
         ChannelSpec.unused(context.shard.id(), start, end, lane, Predecessor.NONE), 0, 0, 0);
     return open(backlogs.all().getLast(), 0);
+  }
+
+  /** Has parcels state their {@linkplain Addressee#end end} once a split may have been lost. */
+  public void stateEndsIf(BooleanSupplier anyNodeWasLost) {
+    statesEnds =
+        () -> anyNodeWasLost.getAsBoolean() && context.rows.format() >= Addressee.END_FORMAT;
   }
 
   public void post(Envelope message) {
@@ -212,7 +220,7 @@ public final class Outbox {
   public void sendDue(Inbox inbox) {
     for (Channel channel; (channel = ready.poll()) != null; ) {
       if (!channel.isHeavy()) {
-        channel.send(inbox, frameHead);
+        channel.send(inbox, frameHead, statesEnds.getAsBoolean());
       } else if (!channel.inLine) {
         channel.inLine = true;
         if (channel.backlog.spec.lane() == Lane.URGENT) {
@@ -224,7 +232,7 @@ public final class Outbox {
     }
     while (!line.isEmpty() && allowance.pollForRoom()) {
       Channel channel = line.remove();
-      channel.inLine = !channel.send(inbox, frameHead);
+      channel.inLine = !channel.send(inbox, frameHead, statesEnds.getAsBoolean());
       if (channel.inLine) {
         line.add(channel);
       }

@@ -85,6 +85,7 @@ public final class Leader {
     inbox = new Inbox(context, outbox::receive);
     lost = new LostChanges(context);
     inbox.closeWhile(lost::includeSplit);
+    outbox.stateEndsIf(() -> context.env.clusterMap().history().depth() > 0);
     calls = new Calls(context);
     RefusedMessages refused = new RefusedMessages(context);
     Postings postings = new Postings(context, outbox);

@@ -1,0 +1,38 @@
+package dev.skald.core.channel;
+
+import dev.skald.core.cluster.Topology;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
+
+/**
+ * Which of its receiver's channels a parcel is on.
+ *
+ * @param end where the hashes that the channel carries end, or {@link #UNSTATED}. It shows a
+ *     receiver that it has lost a split, since each half's parcels are numbered apart.
+ */
+public record Addressee(Lane lane, int end) {
+  /** The first format in which a parcel may state an end. */
+  public static final int END_FORMAT = 5;
+
+  /** No range ends later. */
+  static final int UNSTATED = Topology.HASHES;
+
+  /** Set in the lane's byte if an end follows. */
+  private static final int HAS_END = 0x80;
+
+  private static final Lane[] LANES = Lane.values();
+
+  public static Addressee read(Input in) {
+    int first = in.u8();
+    int lane = first & ~HAS_END;
+    if (lane >= LANES.length) {
+      throw new MalformedException("a parcel is in no lane");
+    }
+    return new Addressee(LANES[lane], first == lane ? UNSTATED : in.i32());
+  }
+
+  Output writeTo(Output out) {
+    return end == UNSTATED ? out.u8(lane.ordinal()) : out.u8(lane.ordinal() | HAS_END).i32(end);
+  }
+}
