@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -58,8 +59,7 @@ final class RunningCode {
       } else if (named.keySet().equals(Set.of(noFiles))) {
         files = Optional.of(noFiles);
       } else {
-        Set<Integer> earlier = installed.headMap(givenTo(node.id(), cluster)).keySet();
-        Set<String> fitting = withManifest(node.manifest(), cluster, named, earlier);
+        Set<String> fitting = withManifest(node, cluster, named, installed.navigableKeySet());
         if (fitting.size() > 1) { // Files that another node runs are saved in any case.
           fitting.retainAll(nodes.stream().map(Reported::files).toList());
         }
@@ -141,22 +141,28 @@ final class RunningCode {
   }
 
   /**
-   * The files that have a manifest, for a node that is down or does not know its own. If no named
-   * build fits, the node has yet to be upgraded, so the earlier installations are asked.
+   * The files that have a node's manifest, if it is down or does not know its own. It may have yet
+   * to be upgraded, if no named build fits or the deploy of its own did not end. Then the earlier
+   * installations are asked too.
    */
   private static Set<String> withManifest(
-      String digest, ClusterFile cluster, Map<String, ClusterFile.Node> named, Set<Integer> earlier)
+      Reported node,
+      ClusterFile cluster,
+      Map<String, ClusterFile.Node> named,
+      NavigableSet<Integer> installed)
       throws IOException, InterruptedException {
-    Set<String> fitting = fitting(digest, named.values());
-    if (!fitting.isEmpty()) {
+    int given = givenTo(node.id(), cluster);
+    Set<String> fitting = fitting(node.manifest(), named.values());
+    if (!fitting.isEmpty() && !RollProgress.mayBeDeploying(Path.of(cluster.dir()), given)) {
       return fitting;
     }
     List<ClusterFile.Node> builds = new ArrayList<>();
-    for (int number : earlier) {
+    for (int number : installed.headSet(given)) {
       builds.add(
           cluster.withClasspath(Libraries.classpathOf(Path.of(cluster.dir()), number)).model());
     }
-    return fitting(digest, builds);
+    fitting.addAll(fitting(node.manifest(), builds));
+    return fitting;
   }
 
   private static Set<String> fitting(String digest, Collection<ClusterFile.Node> builds)

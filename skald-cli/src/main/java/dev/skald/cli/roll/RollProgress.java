@@ -10,6 +10,7 @@ import dev.skald.node.security.Secrets;
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,22 @@ public final class RollProgress {
   /** Whether that command may have dealt with only some nodes. */
   public static boolean isHalfDone(Path dir, String command) throws IOException {
     return Folders.exists(fileOf(dir, command)) || Folders.exists(fileOf(dir, ABANDONED + command));
+  }
+
+  /** Whether an upgrade to that installation has begun, and may have missed some nodes. */
+  public static boolean mayBeDeploying(Path dir, int build) throws IOException {
+    for (Path file : List.of(fileOf(dir, "upgrade"), fileOf(dir, ABANDONED + "upgrade"))) {
+      try {
+        if (ClientJson.of(Saved.class).read(Files.readAllBytes(file)).build == build) {
+          return true;
+        }
+      } catch (NoSuchFileException none) {
+        // The other may tell.
+      } catch (BadJsonException damaged) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static RollProgress resume(Path dir, String command) throws IOException {

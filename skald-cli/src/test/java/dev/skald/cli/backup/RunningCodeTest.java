@@ -38,24 +38,45 @@ class RunningCodeTest {
     assertThat(builds.getLast().getFirst().resolve("build")).hasContent(other);
   }
 
-  /** A script stands for the JVM, and gives the first letter of its build as the manifest. */
   @ParameterizedTest
   @CsvSource({"ancient,true", "older,false"})
   void aNodeThatAwaitsItsUpgradeRunsTheOnlyEarlierBuildWithItsManifest(String first, boolean found)
       throws Exception {
     install(first);
     String old = install("old");
+
+    assertThat(codeOfNodeGiven(install("new")))
+        .isEqualTo(found ? List.of(ApplicationCode.installedIn(old)) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"upgrade,2,false", "abandoned-upgrade,2,false", "upgrade,3,true", "restart,0,true"})
+  void aBuildWhoseDeployDidNotEndIsInDoubtIfAnEarlierHasItsManifest(
+      String unfinished, int build, boolean found) throws Exception {
+    install("old");
+    String given = install("other bodies");
+    Files.writeString(
+        Files.createDirectory(dir.resolve("run")).resolve(unfinished + ".json"),
+        "{\"build\":%d,\"done\":[],\"begun\":[\"n1\"]}".formatted(build));
+
+    assertThat(codeOfNodeGiven(given))
+        .isEqualTo(found ? List.of(ApplicationCode.installedIn(given)) : List.of());
+  }
+
+  /**
+   * A script stands for the JVM, and gives the first letter of its build as the manifest. The node
+   * reports an o.
+   */
+  private List<List<Path>> codeOfNodeGiven(String classpath) throws Exception {
     String script = "head -c 1 \"${3%%:*}/build\" > \"${1#*=}\"";
-    List<String> command = List.of("sh", "-c", script, "-cp", install("new"), "Main");
+    List<String> command = List.of("sh", "-c", script, "-cp", classpath, "Main");
     ClusterFile.Node node =
         new ClusterFile.Node(
             "n1", URI.create("http://localhost"), dir.resolve("n1.toml").toString(), "", command);
     ClusterFile cluster =
         new ClusterFile(1, dir.toString(), "", "", "", false, List.of(node), null);
     String manifest = HexFormat.of().toHexDigits(Bytes.hash(new byte[] {'o'}, 0, 1));
-
-    assertThat(RunningCode.of(cluster, Set.of(new RunningCode.Reported(0, "", manifest))))
-        .isEqualTo(found ? List.of(ApplicationCode.installedIn(old)) : List.of());
+    return RunningCode.of(cluster, Set.of(new RunningCode.Reported(0, "", manifest)));
   }
 
   private String install(String build) throws IOException {
