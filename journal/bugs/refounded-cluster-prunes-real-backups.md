@@ -13,8 +13,11 @@ Comparing cuts alone, as was suggested, soon fails: every attempt raises the cou
 
 Beside lists that were all older than format 5, a new founding still passed once it had made as many cuts elsewhere. So from format 5 a shard also keeps the number of its last earlier cut, and no older list may be beyond that (`OldLineageTest`, `CutsTest`).
 
-**What remains.** A new founding that makes that many cuts while it is itself on format 4, as on 0.4.0. Only the old backup's first shard could tell, and each such backup would have to download it.
+A new founding that makes that many cuts while it is itself on format 4 still passes. So pruning has a rule of its own: a backup goes only if it is shown to be of the latest one's founding.
+Where a list does not say, `Foundings` looks for the secret in the tables of its first shard. A backup that can't show it stays, with a warning.
 
-**Cost.** Three more requests for each backup. If `assume-lost` loses a cut's own commit, backups need a new place.
+**Rejected.** Keeping every older list, which would have ended `--keep` for each cluster's backups from before its upgrade. And refusing the backup if an old one can't be read.
 
-**Tests.** `BackupSourcesTest.aClusterThatBeganAgainDoesNotReplaceItsOldBackups`, `BackupBucketTest.aClusterMustGoOnFromTheBackupsThatItWouldPrune` and `ContainersTest`.
+**Cost.** Backups of 0.3.0 and earlier have no secret, and must be deleted by hand. One of 0.4.0 has its first shard read, at most, before it is pruned. Three more requests for each backup. If `assume-lost` loses a cut's own commit, backups need a new place.
+
+**Tests.** `BackupSourcesTest.aClusterThatBeganAgainDoesNotReplaceItsOldBackups`, `BackupBucketTest.aClusterMustGoOnFromTheBackupsThatItWouldPrune` `ContainersTest`, `OldLineageTest` and the check `old-refounding-prunes-real-backups`.

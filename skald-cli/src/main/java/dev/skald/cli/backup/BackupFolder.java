@@ -112,7 +112,11 @@ final class BackupFolder extends BackupStore {
    * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
    */
   void prune(int keep, Consumer<String> warn) throws IOException {
-    remove(unneeded(keep, Set.of(), warn), name -> name.matches(FILE_NAME + "|draft-[0-9]+"));
+    Unneeded unneeded = unneeded(keep, Set.of(), warn);
+    if (!unneeded.backups().isEmpty()) {
+      unneeded = supersededBy(lastIntact().orElseThrow(), unneeded, warn);
+    }
+    remove(unneeded, name -> name.matches(FILE_NAME + "|draft-[0-9]+"));
   }
 
   /** Deletes the files that no list names, which failed runs and deleted backups have left. */

@@ -33,12 +33,17 @@ public final class Backup {
 
   /** The directory's answer that tells apart two foundings of one cluster. */
   public record Founding(String id, long lastUnnamedCut) {
-    /** A hash of the secret in the first shard's rows, which gives no key away. */
+    /** The first shard's row that holds its secret. Formats before 4 have none. */
+    public static final Key ROW = Key.of(Table.SECRET.key());
+
     public static Founding of(Rows rows) {
-      Row.Raw secret = requireNonNull(rows.get(Key.of(Table.SECRET.key()), Row.Raw::read));
-      return new Founding(
-          HexFormat.of().formatHex(Sha256.newDigest().digest(secret.bytes()), 0, 8),
-          Cuts.lastUnnamed(rows));
+      Row.Raw secret = requireNonNull(rows.get(ROW, Row.Raw::read));
+      return new Founding(idOf(secret.bytes()), Cuts.lastUnnamed(rows));
+    }
+
+    /** A hash of the secret, which gives no key away. */
+    public static String idOf(byte[] secret) {
+      return HexFormat.of().formatHex(Sha256.newDigest().digest(secret), 0, 8);
     }
   }
 

@@ -224,12 +224,13 @@ public final class BackupBucket extends BackupStore {
     try {
       // A list that follows this one is of no later cut, so it must not displace it.
       if (unneeded.isPresent() && !unneeded.get().backups().contains(name)) {
-        remove(unneeded.get(), file -> cutOf(file) >= 0 && cutOf(file) < cut);
-        for (String pruned : unneeded.get().backups()) {
+        Unneeded superseded = supersededBy(contents, unneeded.get(), warn);
+        remove(superseded, file -> cutOf(file) >= 0 && cutOf(file) < cut);
+        for (String pruned : superseded.backups()) {
           delete(WHOLE + pruned);
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | ConfigException e) {
       warnOfPruning(e, warn);
     }
     return name;

@@ -22,6 +22,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -425,6 +426,35 @@ public abstract class BackupStore implements AutoCloseable {
     needed.addAll(filesOfListsPutAside());
 
     return new Unneeded(old, list(FILES).stream().filter(name -> !needed.contains(name)).toList());
+  }
+
+  /**
+   * Spares each backup, with its files, that is not shown to be of the same founding as the {@code
+   * latest}. It may be the only copy of an earlier founding's data.
+   */
+  protected Unneeded supersededBy(Contents latest, Unneeded unneeded, Consumer<String> warn)
+      throws IOException {
+    try (Foundings foundings = new Foundings(this)) {
+      Optional<String> own = unneeded.backups().isEmpty() ? Optional.empty() : foundings.of(latest);
+      if (own.isEmpty()) {
+        return unneeded;
+      }
+      List<String> backups = new ArrayList<>();
+      Set<String> files = new LinkedHashSet<>(unneeded.files());
+      for (String name : unneeded.backups()) {
+        Optional<Contents> old = isFile(pathOfList(name)) ? readIfIntact(name) : Optional.empty();
+        Optional<String> doubt = old.flatMap(list -> foundings.doubtThat(list, own.get()));
+        if (doubt.isEmpty()) {
+          backups.add(name);
+        } else {
+          files.removeAll(old.orElseThrow().files());
+          warn.accept(
+              "Backup %s is kept too, since %s. Once you no longer need it, delete %s."
+                  .formatted(name, doubt.get(), describe(pathOfList(name))));
+        }
+      }
+      return new Unneeded(backups, List.copyOf(files));
+    }
   }
 
   /** Deletes those backups, and then those of the files that are {@code deletable}. */

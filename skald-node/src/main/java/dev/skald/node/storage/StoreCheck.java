@@ -9,10 +9,12 @@ import dev.skald.node.storage.rocks.RocksLibrary;
 import dev.skald.node.storage.rocks.RocksSettings;
 import dev.skald.node.storage.rocks.StorageLimits;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.rocksdb.RocksDBException;
 
 /** Checks copies of stores' files, outside any node. Any thread may use it. */
@@ -36,6 +38,20 @@ public final class StoreCheck implements AutoCloseable {
       settings.verify(table);
     } catch (RocksDBException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** A row's value in a table, which is copied to a temporary file meanwhile. */
+  public Optional<byte[]> find(InputStream table, byte[] key) throws IOException {
+    Path folder = Files.createTempDirectory(scratch, "table");
+    try {
+      Path copy = folder.resolve("copy.sst");
+      Files.copy(table, copy);
+      return settings.find(copy, key);
+    } catch (RocksDBException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      Folders.deleteScratch(folder);
     }
   }
 

@@ -2,7 +2,9 @@ package dev.skald.node.storage.rocks;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -22,9 +24,11 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 
 /**
  * The options and the cache that a node's stores share. journal/store-layout.md has the reasons.
@@ -133,6 +137,21 @@ public final class RocksSettings implements AutoCloseable {
     try (SstFileReader reader = new SstFileReader(rowFiles)) {
       reader.open(table.toString());
       reader.verifyChecksum();
+    }
+  }
+
+  /** A row's value in a table's file. */
+  public Optional<byte[]> find(Path table, byte[] key) throws RocksDBException {
+    try (SstFileReader reader = new SstFileReader(rowFiles);
+        ReadOptions options = new ReadOptions()) {
+      reader.open(table.toString());
+      try (SstFileReaderIterator rows = reader.newIterator(options)) {
+        rows.seek(key);
+        rows.status();
+        return rows.isValid() && Arrays.equals(rows.key(), key)
+            ? Optional.of(rows.value())
+            : Optional.empty();
+      }
     }
   }
 
