@@ -59,8 +59,7 @@ The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-
 - Nobody has tried `--keep` on a bucket whose later backups have no code. A backup of 0.4.0's nodes may save an abandoned build that changed only methods' bodies.
 - `--repeat` on a failed Adyen reversal may send no new reversal. A node that goes silent just before its long time-out is logged may pass a limit in flight.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
-- An undo that accepts a 202, and swallows a final 402 to its resend, ends `compensated`, as on 0.4.0. Only the later of two losses that 0.4.0 recorded may be listed.
-- Two parallel requests that each get a 401, and then a plain decline, stall where 0.4.0 undid them.
+- Only the later of two losses that 0.4.0 recorded may be listed.
 - `skald upgrade` does not follow HTTPS that was switched on by hand. A `-0` before `@type` loses its sign.
 - The constructors of `App` and `StepOptions` have gained parameters, and an unknown charset now throws, with no upgrade step.
 - Calls of 2 MB to three slow services finished 40 in 20 s with [their new bound](bugs/large-calls-fill-the-heap.md), against 144. That was one run.

@@ -6,8 +6,10 @@
 
 **Cause.** The shard waits for the attempts in flight, and held back all calls to any service that had one over a second old.
 
-**Fix.** A service is held for the whole wait only if the late attempt's action usually takes over half a second, since its new attempts would then never drain. Otherwise its calls go on until the late one has ended.
+**What failed.** We first held only services that usually take over half a second. The same tester then showed it again with a bank of 0.6 s: we had sorted services into two kinds, where what matters is how long the wait will last.
 
-**Not covered.** A service that is always slow is still held for about one of its answers, so a saga with less time than that to spare is undone. Not holding it would leave its plain declines to an operator.
+**Fix.** An attempt is allowed twice its action's usual time, and at least a second. One that is later may take the whole wait. A service is held only once the expected wait is within its own allowance.
 
-**Test.** `PlannedChangesTest.oneSlowAnswerOfAQuickServiceHoldsUpNoOtherCall`, and the check of this name.
+**Not covered.** A service is still held for about one answer of its slowest action, so a saga with less time than that to spare is undone. Not holding it would leave its plain declines to an operator.
+
+**Test.** `PlannedChangesTest.oneLateAnswerHoldsUpNoOtherCall`, the check of this name, and `slow-call-undoes-others-at-usual-bank`.

@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A planned change of a shard loses no call's answer, so a plain decline needs no operator. */
 class PlannedChangesTest {
@@ -95,10 +97,11 @@ class PlannedChangesTest {
     sellThrough(4000, first::start, () -> first.host().leading() > 0);
   }
 
-  @Test
-  void oneSlowAnswerOfAQuickServiceHoldsUpNoOtherCall() {
+  @ParameterizedTest
+  @ValueSource(longs = {10, 600})
+  void oneLateAnswerHoldsUpNoOtherCall(long usualMillis) {
     AtomicInteger asked = new AtomicInteger();
-    serveDeclines(() -> asked.incrementAndGet() == 20 ? 9000 : 10);
+    serveDeclines(() -> asked.incrementAndGet() == 20 ? 9000 : usualMillis);
 
     int sales = 0;
     for (; sales <= 20 || first.host().leading() > 0; sales++) {

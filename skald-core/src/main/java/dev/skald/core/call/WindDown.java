@@ -1,24 +1,23 @@
 package dev.skald.core.call;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Holds new attempts back while a leader that is about to make way waits for those in flight. Their
- * answers would otherwise be lost, which leaves each call in doubt.
+ * answers would otherwise be lost, which leaves each call in doubt. A service is held only once the
+ * wait may end before a new attempt would.
  */
 final class WindDown {
   /** It ends once it has not been asked for in this time, as when the change is called off. */
   private static final long LAPSE_MILLIS = 1500;
 
-  /** Other calls go on while an attempt is awaited that takes longer than this. */
-  private static final long SLOW_MILLIS = 1000;
+  /** An attempt is allowed twice its action's usual time, and at least this. */
+  private static final long LEAST_ALLOWED_MILLIS = 1000;
 
-  /** Those whose new attempts would be slow too. One late answer does not make a service so. */
-  private final Set<String> slowServices = new HashSet<>();
-
-  private boolean awaitsSlowAttempt;
+  private final Map<String, Long> allowedByService = new HashMap<>();
+  private long expectedWait;
   private long since;
   private long lapsesAt = Long.MIN_VALUE;
 
@@ -26,23 +25,23 @@ final class WindDown {
   boolean isOver(List<InFlightCall> flights, long now, long mostMillis) {
     if (now >= lapsesAt) {
       since = now;
-      slowServices.clear();
+      allowedByService.clear();
     }
     lapsesAt = now + LAPSE_MILLIS;
-    boolean anySlow = false;
-    for (InFlightCall flight : flights) {
-      boolean late = now - flight.markedAt > SLOW_MILLIS;
-      if (late && 2 * flight.window.usualMillis() > SLOW_MILLIS) {
-        slowServices.add(flight.throttle.service());
-      }
-      anySlow |= late || slowServices.contains(flight.throttle.service());
-    }
     long left = since + mostMillis - now;
-    awaitsSlowAttempt = anySlow && left > SLOW_MILLIS;
+    long longest = 0;
+    for (InFlightCall flight : flights) {
+      long allowed = Math.max(LEAST_ALLOWED_MILLIS, (long) (2 * flight.window.usualMillis()));
+      allowedByService.merge(flight.throttle.service(), allowed, Math::max);
+      long remaining = flight.markedAt + allowed - now;
+      longest = Math.max(longest, remaining < 0 ? left : remaining); // A late one may take it all.
+    }
+    expectedWait = Math.min(longest, left);
     return flights.isEmpty() || left <= 0;
   }
 
   boolean holds(String service, long now) {
-    return now < lapsesAt && (!awaitsSlowAttempt || slowServices.contains(service));
+    return now < lapsesAt
+        && expectedWait <= allowedByService.getOrDefault(service, LEAST_ALLOWED_MILLIS);
   }
 }
