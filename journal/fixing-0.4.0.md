@@ -61,9 +61,7 @@ The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
 - Only the later of two losses that 0.4.0 recorded may be listed.
 - `skald upgrade` does not follow HTTPS that was switched on by hand. A `-0` before `@type` loses its sign.
-- The constructors of `App` and `StepOptions` have gained parameters, and an unknown charset now throws, with no upgrade step.
 - Calls of 2 MB to three slow services finished 40 in 20 s with [their new bound](bugs/large-calls-fill-the-heap.md), against 144. That was one run.
 - The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
 - `slow3` and `newsplits3` (seed 311, on four cores, at 53ce1624) broke rules of timing, with timers up to 82 s late, and none of safety. Nobody has compared that with 0.4.0.
-- The Java client may throw on an absent `@JsonUnwrapped` record whose parameter lacks JSpecify's `@Nullable`.
 - A payment for a sale that has expired gets 410, and never its fallback. A parked callback of `turn.signal` may hold up that saga's steps on the same object.

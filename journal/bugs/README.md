@@ -530,6 +530,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The Java client's query saw a later write](java-query-sees-later-write.md)
 - [Records as keys were written one way and read another](map-keys-are-misread.md)
 - [A map keyed by records could be stored but not read](record-keyed-map-is-unreadable.md)
+- [The Java client took a key's mask for its string](client-takes-mask-for-key.md)
+- [The Java client lost a record that was unwrapped inside a prefix](nested-unwrapped-record-is-lost.md)
 - [Another process's payment was said to have had no effect](reused-key-reported-as-no-effect.md)
 - [The Java client read a hidden number as zero](client-reads-hidden-number-as-zero.md)
 - [The Java client held back the repeat that it was waiting for](held-back-repeat-is-overtaken.md)
