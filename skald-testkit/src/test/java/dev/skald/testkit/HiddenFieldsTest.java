@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.skald.api.App;
 import dev.skald.api.Callback;
 import dev.skald.api.Event;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -138,6 +140,36 @@ class HiddenFieldsTest {
         .hasMessageContainingAll("paid", "masked key");
     assertThatThrownBy(() -> answered(new Cards(Map.of(new Pan("42424242"), 5L))))
         .hasMessageContainingAll("spent", "masked key");
+  }
+
+  @Test
+  void norIsAKeyThatIsCutShort() {
+    record Pan(String digits) {
+      @Override
+      public String toString() {
+        return digits.substring(0, 4);
+      }
+    }
+    record Cards(Map<Pan, Long> spent) {}
+    Cards cards = new Cards(Map.of(new Pan("42424242"), 5L));
+
+    OpenBug.expect(
+        "A text that is cut short is its own text",
+        () -> assertThatThrownBy(() -> answered(cards)).hasMessageContaining("masked key"),
+        () -> assertThat(answered(cards)).isEqualTo(new Cards(Map.of(new Pan("4242"), 5L))));
+  }
+
+  @Test
+  void aNullUnwrappedRecordThatMayOmitEveryFieldIsNull() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Note(@Nullable String text) {}
+    record Order(int id, @JsonUnwrapped Note note) {}
+    Order order = new Order(1, null);
+
+    OpenBug.expect(
+        "It has the same JSON as a record of nulls",
+        () -> assertThat(answered(order)).isEqualTo(order),
+        () -> assertThat(answered(order)).isEqualTo(new Order(1, new Note(null))));
   }
 
   @Test

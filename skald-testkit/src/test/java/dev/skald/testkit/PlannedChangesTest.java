@@ -18,7 +18,9 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testsupport.OpenBug;
 import java.net.URI;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -115,6 +117,31 @@ class PlannedChangesTest {
     }
 
     assertDeclined("s", sales);
+  }
+
+  @Test
+  void norDoAnswersThatAreAlwaysSlow() {
+    AtomicInteger asked = new AtomicInteger();
+    serveDeclines(
+        () -> {
+          asked.incrementAndGet();
+          return 4000;
+        });
+
+    IntSummaryStatistics waiting = new IntSummaryStatistics();
+    for (int sales = 0; sales < 100; sales++) {
+      if (sales == 30) {
+        operator.tell("lead-nothing", first);
+      }
+      waiting.accept(sales - asked.get());
+      gateway.submit(List.of(start("s" + sales)), answers -> {});
+      cluster.time().runFor(200);
+    }
+
+    OpenBug.expect(
+        "A service is held while its last attempts end",
+        () -> assertThat(waiting.getMax()).isLessThan(8),
+        () -> assertThat(waiting.getMax()).isBetween(15, 25));
   }
 
   private Node settledLeader() {
