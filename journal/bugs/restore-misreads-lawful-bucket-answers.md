@@ -9,4 +9,7 @@ The client is also told not to use dual-stack or FIPS endpoints, since AWS's var
 
 **Cost.** One more request for each object that has no length.
 
+**Not explained.** The check once ended in an error, "Premature EOF", while many ran at once. It passed 26 more runs, three or four at a time, most beside a simulation.
+SeaweedFS names its sockets in `/tmp` by port alone, so two stores in different network namespaces can share them. That may be the cause, but was not shown.
+
 **Test.** `GatewayTest`.

@@ -12,4 +12,5 @@ A sixth is the manual's old limit of twice a node's share. With no limit, the fi
 
 **Test.** `RebalancerTest.everyShardKeepsACopyOutsideTheLargestDomain`, for founded and grown clusters.
 
-**Tried again.** Without the limit, `SmallZoneTest` gets what it wants and `RebalancerTest` still passes. We kept the limit, since one node would then hold and write a copy of every shard in a cluster of any size. A safe rule must know whether the outside nodes can carry that.
+**Tried again.** Without the limit, `SmallZoneTest` gets what it wants and `RebalancerTest` still passes. We kept the limit, since one node would then hold and write a copy of every shard in a cluster of any size. A safe rule must know whether the outside nodes can carry that, and no heartbeat tells the directory of a disk's room.
+Every new zone begins with one node. If that one's disk filled, each shard would be left with two working copies, where it has three now.
