@@ -55,8 +55,9 @@ final class Foundings implements AutoCloseable {
     }
     List<String> tables = tablesOfFirstShard(backup);
     for (String table : tables) {
-      if (searched.getOrDefault(table, Optional.empty()).isPresent()) {
-        return searched.get(table);
+      Optional<String> known = searched.getOrDefault(table, Optional.empty());
+      if (known.isPresent()) {
+        return known;
       }
     }
     for (String table : tables) {
