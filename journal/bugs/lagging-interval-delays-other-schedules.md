@@ -7,6 +7,7 @@
 **Cause.** A schedule gives way to every earlier occurrence of its object.
 
 **It is open again.** Passing the interval [gave wrong answers](freeze-passes-quick-interval.md), so that part of the fix below is undone.
+The check's 2,400 slow turns take their four threads 60 s, so no closing within 45 s can come after them all. Call the repricing a meter and the closing its invoice, and the same effects give a wrong bill.
 
 **Fix.** We had thought that Skald could not tell this auction from the rental whose ending cancelled its bills. Their effects differ: only the rental's ending cancels. So a schedule passes a lagging interval after a second, and if its effects would then cancel, replace or delete an earlier occurrence, they are thrown away and it waits. That also holds for a paused handler, and for an object with over 32 schedules. What an interval missed before this leader began is finite, and keeps its place.
 

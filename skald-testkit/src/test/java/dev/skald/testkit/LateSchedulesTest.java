@@ -237,6 +237,26 @@ class LateSchedulesTest {
       }
     }
 
+    @Exposed
+    record SignalIn(int seconds, String visit, boolean bills) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("finish", turn.now().plusSeconds(seconds), new Finish(visit, bills));
+        return plan;
+      }
+    }
+
+    record Finish(String visit, boolean bills) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.signal(VISIT, visit, "over", true);
+        if (bills) {
+          turn.send(new Bill("a"), "q");
+        }
+        return new Plan(plan.bills + "!", false);
+      }
+    }
+
     record Idle() implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
@@ -570,6 +590,36 @@ class LateSchedulesTest {
 
     assertThat(billsAfter(30_000)).isEqualTo("aaa+x");
     assertThat(stalled()).doesNotContain("termination");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aSignalPassesTheDeletionThatWaitsForItsSaga(boolean outage) {
+    signalAfterEnding(new Plan.SignalIn(190, "v", false));
+    if (outage) {
+      stopFor(200_000);
+    }
+
+    assertThat(billsAfter(outage ? 15_000 : 210_000)).isEqualTo("aaa!+x");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"190,w,false", "190,v,true", "250,v,false"})
+  void unlessItIsAnotherSagasOrComesWithABillOrAfterOne(int seconds, String visit, boolean bills) {
+    ask(Request.start("visit", "w", Json.write("q"), 0));
+    signalAfterEnding(new Plan.SignalIn(seconds, visit, bills));
+
+    assertThat(billsAfter(300_000)).isEqualTo("aaa");
+    assertThat(billsOf("q")).isEmpty();
+    assertThat(stalled()).contains("schedule finish");
+  }
+
+  private void signalAfterEnding(Plan.SignalIn signal) {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(0, "delete"));
+    ask(Request.start("visit", "v", Json.write("p"), 0));
+    send("signalIn", signal);
+    cluster.time().runFor(1000);
   }
 
   @Test

@@ -112,7 +112,7 @@ final class Alarms {
     CodeName code = due.code();
     if (first == null) {
       schedules.replace(timer, schedule, schedule.dueAt(context.passed() + 1, schedule.failures()));
-    } else if (!first.timer().equals(timer)) {
+    } else if (!first.timer().equals(timer) && !order.waitsOnlyForDeletion(due, first)) {
       giveWay(due, first, place);
     } else if (slow.mustQueue(timer.object(), code)) {
       Runnable attempt = () -> fireIfTaken(timer);
@@ -123,9 +123,31 @@ final class Alarms {
       } else {
         putOff(timer, schedule, code, schedule.failures());
       }
-    } else {
+    } else if (first.timer().equals(timer)) {
       runTurn(object, due, place);
+    } else if (!passesDeletion(object, due)) {
+      giveWay(due, first, place);
     }
+  }
+
+  /**
+   * Fires a single time ahead of a deletion if all that it does is to signal or cancel a saga for
+   * which that waits. They would otherwise wait for each other.
+   */
+  private boolean passesDeletion(ObjectRow object, ScheduleBook.Due due) {
+    long occurrence = due.schedule().occurrence();
+    Turns.Done done;
+    try {
+      done = runHandler(object, due.schedule(), null, occurrence);
+      if (!turns.onlyTellsItsSagas(object, done)) {
+        return false;
+      }
+    } catch (Refusal | Failure outOfTurn) {
+      return false;
+    }
+    consume(due.timer(), due.schedule(), null, occurrence);
+    turns.apply(object, done, entry(due.timer(), due.schedule(), Entry.Verdict.APPLIED, ""));
+    return true;
   }
 
   /**
@@ -175,18 +197,7 @@ final class Alarms {
           return;
         }
       }
-      long dueAt = occurrence;
-      int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
-      // Merely setting an interval again moves its times, and a lost cluster may have done so.
-      boolean setAnew =
-          (schedule.epoch() != null || recurrence instanceof Recurrence.Every)
-              && context.restores.doubts(epoch);
-      Turns.Done done =
-          turns.runEvent(
-              object,
-              turns.handler(timer.object(), schedule.handler()),
-              schedule.body(),
-              turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
+      Turns.Done done = runHandler(object, schedule, recurrence, occurrence);
       stall = Stall.WAITS_TO_DELETE;
       turns.checkDeletion(object, done);
       if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
@@ -207,6 +218,21 @@ final class Alarms {
       putOff(timer, schedule, due.code(), failures);
       report(timer, failure.reason(), failures, untried ? Stall.UNTRIED : stall);
     }
+  }
+
+  private Turns.Done runHandler(
+      ObjectRow object, Schedule schedule, @Nullable Recurrence recurrence, long dueAt)
+      throws Refusal, Failure {
+    int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
+    // Merely setting an interval again moves its times, and a lost cluster may have done so.
+    boolean setAnew =
+        (schedule.epoch() != null || recurrence instanceof Recurrence.Every)
+            && context.restores.doubts(epoch);
+    return turns.runEvent(
+        object,
+        turns.handler(object.address, schedule.handler()),
+        schedule.body(),
+        turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
   }
 
   private void report(ScheduleBook.Timer timer, String reason, int failures, Stall stall) {

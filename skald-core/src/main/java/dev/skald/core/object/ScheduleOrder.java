@@ -152,6 +152,17 @@ final class ScheduleOrder {
     return first != null && waitsToDelete(first);
   }
 
+  /** Whether it is a single time that waits for nothing but {@code first}, a put-off deletion. */
+  boolean waitsOnlyForDeletion(Due due, Due first) {
+    if (!due.schedule().isSingle() || !waitsToDelete(first)) {
+      return false;
+    }
+    List<Key> others = schedules.beside(due.timer(), MOST_READ);
+    Stream<Due> rest =
+        others.stream().map(schedules::at).filter(other -> !other.timer().equals(first.timer()));
+    return others.size() < MOST_READ && earliest(rest, due).timer().equals(due.timer());
+  }
+
   private boolean waitsToDelete(Due due) {
     return due.schedule().failures() > 0
         && Arrays.equals(noteOf(due.timer()), Stall.WAITS_TO_DELETE.note());

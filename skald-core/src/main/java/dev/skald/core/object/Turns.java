@@ -8,6 +8,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
+import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
@@ -145,6 +146,33 @@ final class Turns {
     if (done.turn().deletes() && stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
       throw deletionMustWait();
     }
+  }
+
+  /**
+   * Whether the turn signals or cancels sagas that may undo a step on its object, and sets nothing
+   * else going.
+   */
+  boolean onlyTellsItsSagas(ObjectRow object, Done done) throws Failure {
+    boolean tells = false;
+    for (Effect effect : done.turn().effects()) {
+      if (effect instanceof Effect.Post post
+          && (post.envelope() instanceof Envelope.Signal
+              || post.envelope() instanceof Envelope.Cancel)
+          && mayUndo(post.to(), object)) {
+        tells = true;
+      } else if (!(effect instanceof Effect.SetEntry
+          || (effect instanceof Effect.SetSchedule set && set.schedule() == null))) {
+        return false;
+      }
+    }
+    return tells && !done.turn().deletes();
+  }
+
+  /** A step's key does not name its saga, but its entry in the journal does. */
+  private boolean mayUndo(Address saga, ObjectRow object) throws Failure {
+    long entry = journal.lastNumberFrom(saga, object.address, object.journal);
+    return entry > 0
+        && stepKeys.anyUndoable(object.address, (step, taken) -> taken.entry() == entry);
   }
 
   static Failure deletionMustWait() {
