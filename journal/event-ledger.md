@@ -26,7 +26,7 @@ and begins a new round only if none had been taken. It needs only the hashes for
 
 My first sketch had a withdrawal count as "turned down". Then a node of the old build, in mid-roll, would have taken it for the saga's answer, and paid the wallet of a sale that was still waiting. Withdrawn is now a verdict of its own.
 
-Nothing can tell a renamed route from a new one, so the application [declares its former routes](bugs/former-route-swallows-event.md), and an id that an undeclared one has delivered is refused. The list comes from the asking node, since in a roll the leader may have the other build.
+Nothing can tell a renamed route from a new one, so the application [declares its former routes](bugs/former-route-swallows-event.md), and an id that an undeclared one has delivered is refused. Each route keeps its own latest round, and a courier [withdraws those of all its possible names](bugs/untaken-round-hides-delivery.md). The list comes from the asking node, since in a roll the leader may have the other build.
 Nor can anything tell a reworded event from an id that is used twice. Within one build that is still 409, so a bad choice of id shows on the first day. Across builds the id is believed.
 
 ## What 0.4.0 stored

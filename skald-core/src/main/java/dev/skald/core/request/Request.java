@@ -418,11 +418,12 @@ public sealed interface Request {
   }
 
   /**
-   * Gives an event's latest round of offers. It first begins one for that itinerary, if there is
-   * none or all its offers are settled.
+   * Gives an id's latest round of offers at each webhook that may be this one, with the route's own
+   * first. It begins one for that itinerary, if there is none or the first one's offers are
+   * settled.
    *
    * @param others webhooks whose events are not this one, whatever their ids
-   * @param settledBelow no offer with a lower number has been taken, or can be
+   * @param settledBelow the end of a round whose offers have not been taken, and can't be
    */
   record OpenEvent(
       String eventId, String route, List<String> others, Itinerary itinerary, int settledBelow)

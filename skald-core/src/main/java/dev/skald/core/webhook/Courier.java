@@ -17,6 +17,7 @@ import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ import tools.jackson.databind.JsonNode;
  * <p>It first learns the event's latest {@link Round}. If that has the same receivers and messages,
  * it makes the round's offers in turn, and each gets the verdict that it got before. Otherwise it
  * withdraws them all, and begins another round only if none had been taken.
+ *
+ * <p>Each name that the webhook may have had can have a round too. Their offers are withdrawn
+ * before any is made.
  */
 public final class Courier {
   private static final Response DELIVERED = outcome("delivered");
@@ -115,16 +119,24 @@ public final class Courier {
     ask(
         new Request.OpenEvent(event.id(), event.route(), event.names().others(), own, settledBelow),
         response -> {
-          Round round = requireNonNull(Json.read(response.body(), Round.class));
+          List<Round> all = List.of(requireNonNull(Json.read(response.body(), Round[].class)));
+          Round round = all.getFirst();
           Itinerary stored = round.itinerary();
           if (stored.receivers().equals(own.receivers())
               && stored.messages() == own.messages()
               && isOwn(round.route())) {
-            visit(round, 0);
+            withdraw(all.subList(1, all.size()), 0, () -> visit(round, 0), unused -> reopen(all));
           } else {
-            withdraw(round, 0);
+            reopen(all);
           }
         });
+  }
+
+  /** Begins a round in place of the first, unless an offer of any of these has been taken. */
+  private void reopen(List<Round> all) {
+    List<Round> ownFirst =
+        all.stream().sorted(Comparator.comparing(round -> !isOwn(round.route()))).toList();
+    withdraw(ownFirst, 0, () -> open(all.getFirst().end()), done);
   }
 
   /** With no round, a signal relies on its saga to tell a repeat, and a call on its key. */
@@ -174,17 +186,23 @@ public final class Courier {
       } else if (response.code() == turnedDown && position + 1 < event.stops().size()) {
         visit(round, position + 1);
       } else if (response.code() == ResultCode.OUT_OF_ORDER && round != null) {
-        withdraw(round, 0);
+        reopen(List.of(round));
       } else {
         done.accept(response);
       }
     };
   }
 
-  private void withdraw(Round round, int position) {
+  private void withdraw(
+      List<Round> left, int position, Runnable ifUntaken, Consumer<Response> ifTaken) {
+    if (left.isEmpty()) {
+      ifUntaken.run();
+      return;
+    }
+    Round round = left.getFirst();
     List<Integer> receivers = round.itinerary().receivers();
     if (position == receivers.size()) {
-      open(round.end());
+      withdraw(left.subList(1, left.size()), 0, ifUntaken, ifTaken);
       return;
     }
     int receiver = receivers.get(position);
@@ -192,8 +210,8 @@ public final class Courier {
         new Request.SettleOffer(receiver, round.offer(event.id(), position), false),
         response -> {
           switch (response.code()) {
-            case REFUSED, OUT_OF_ORDER -> withdraw(round, position + 1);
-            case OK -> done.accept(takenBefore(round, receiver));
+            case REFUSED, OUT_OF_ORDER -> withdraw(left, position + 1, ifUntaken, ifTaken);
+            case OK -> ifTaken.accept(takenBefore(round, receiver));
             default -> done.accept(response);
           }
         });

@@ -14,8 +14,8 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A shard's record of webhooks' events: each one's latest round, and the verdicts on offers. */
 public final class EventLedger {
@@ -71,14 +71,15 @@ public final class EventLedger {
     Key key = keyOf(request.hash(), new Output(64).bool(false).string(request.eventId()));
     Rounds stored = context.rows.get(key, Rounds::read);
     List<Round> rounds = new ArrayList<>(stored == null ? List.of() : stored.all());
-    Round round = roundOf(request, rounds);
-    if (round == null || round.end() == request.settledBelow()) {
-      rounds.remove(round);
-      round = new Round(request.route(), round == null ? 0 : round.end(), request.itinerary());
-      rounds.add(round);
+    List<Round> possible = possibleOf(request, rounds);
+    if (possible.isEmpty() || possible.getFirst().end() == request.settledBelow()) {
+      int first = rounds.stream().mapToInt(Round::end).max().orElse(0);
+      rounds.removeIf(round -> round.route().equals(request.route()));
+      rounds.add(new Round(request.route(), first, request.itinerary()));
       context.rows.put(key, new Rounds(rounds));
+      possible = possibleOf(request, rounds);
     }
-    return Response.ok(Json.writeRequest(round));
+    return Response.ok(Json.writeRequest(possible));
   }
 
   /**
@@ -109,18 +110,11 @@ public final class EventLedger {
   }
 
   /** A webhook that the asker has not ruled out may be this one under an earlier name. */
-  private static @Nullable Round roundOf(Request.OpenEvent request, List<Round> rounds)
-      throws Failure {
-    List<Round> possible = rounds.stream().filter(r -> r.route().equals(request.route())).toList();
-    if (possible.isEmpty()) {
-      possible = rounds.stream().filter(r -> !request.others().contains(r.route())).toList();
-    }
-    if (possible.size() > 1) {
-      throw new Failure(
-          ResultCode.CONFLICT,
-          "several webhooks that this build lacks have had that id. Declare each that has gone with retiredWebhook");
-    }
-    return possible.isEmpty() ? null : possible.getFirst();
+  private static List<Round> possibleOf(Request.OpenEvent request, List<Round> rounds) {
+    return rounds.stream()
+        .filter(round -> !request.others().contains(round.route()))
+        .sorted(Comparator.comparing(round -> !round.route().equals(request.route())))
+        .toList();
   }
 
   public Response settle(Request.SettleOffer request) throws Failure {

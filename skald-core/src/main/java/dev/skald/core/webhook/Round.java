@@ -6,7 +6,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 
 /**
- * An event's offers to the receivers of one itinerary. No offer of an earlier round was taken.
+ * An event's offers to the receivers of one itinerary. No earlier offer of its route was taken.
  *
  * @param route the webhook that began it
  * @param first the number of its first offer

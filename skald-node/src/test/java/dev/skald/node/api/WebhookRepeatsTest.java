@@ -194,6 +194,52 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void anUntakenCopyHidesNoDeliveryUnderAFormerName() throws IOException {
+    begin("psp", "provider");
+    postAndLose("provider", add("t1", 5));
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+
+    serve(shop(0), "provider");
+    assertThat(post("provider", add("t1", 5))).as("undeclared").isEqualTo(409);
+    formerRoutes = app -> app.renamedWebhook("psp", "provider");
+    serve(shop(0), "provider");
+    assertThat(post("provider", add("t1", 5))).isEqualTo(200);
+
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void aRepeatIsToldThoughAnUndeclaredWebhookHasDeliveredItsIdToo() throws IOException {
+    begin("bank", "psp");
+    assertThat(post("bank", add("t1", 5))).isEqualTo(200);
+    assertThat(post("psp", add("t1", 7))).isEqualTo(200);
+
+    serve(shop(0), "psp");
+    assertThat(post("psp", add("t1", 7))).isEqualTo(200);
+    formerRoutes = app -> app.renamedWebhook("psp", "provider");
+    serve(shop(0), "provider");
+    assertThat(post("provider", add("t1", 7))).isEqualTo(200);
+
+    assertThat(cents("t1")).isEqualTo(12);
+  }
+
+  @Test
+  void anEventThatNeitherFormerNameDeliveredIsDeliveredOnce() throws IOException {
+    begin("psp", "cards");
+    Request first = postAndLose("psp", add("t1", 5));
+    Request second = postAndLose("cards", add("t1", 5));
+
+    formerRoutes = app -> app.renamedWebhook("psp", "provider").renamedWebhook("cards", "provider");
+    serve(shop(0), "provider");
+
+    assertThat(post("provider", add("t1", 5))).isEqualTo(200);
+    send(first);
+    send(second);
+    assertThat(post("provider", add("t1", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
   void anEventThatIsTooOldForItsFallbackStillReachesItsWait() throws IOException {
     begin("psp");
     agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
@@ -557,6 +603,14 @@ class WebhookRepeatsTest extends ApiFixture {
   private int post(String route, Delivery meaning) throws IOException {
     delivery = meaning;
     return ask("POST /v1/webhooks/" + route, "", "{}").status();
+  }
+
+  /** Gives the call that never reached its object. */
+  private Request postAndLose(String route, Delivery meaning) throws IOException {
+    core = r -> r instanceof Request.Call ? Response.problem(ResultCode.UNKNOWN, "lost") : send(r);
+    assertThat(post(route, meaning)).isEqualTo(503);
+    core = this::send;
+    return seen.getLast();
   }
 
   private Delivery add(String till, long cents) {
