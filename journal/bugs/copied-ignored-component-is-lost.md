@@ -15,3 +15,4 @@ Each of those is also what a sound helper does when it fills a memo, and 0.4.0 r
 For the same reason, a helper whose text changes with use is refused, as data would be. `ValueCodecTest.soIsDataThatLooksLikeAMemo` is expected to fail.
 
 **Test.** `ValueCodecTest.dataThatNothingCanCompareIsRefusedToo` and the two after it.
+We weighed walking `transient` fields too, and left them: a memo is the usual reason for one, so the refusal would mostly stop sound programs of 0.4.0.

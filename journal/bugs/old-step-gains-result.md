@@ -4,11 +4,12 @@
 
 **Cause.** 0.4.0 did not store the handler's name for a step with no result, and its object forgets the step at the decision. So the upgrade's check had nothing to refuse.
 
-**Fix.** We had thought that such a step could not be told from one that returned null, but a null result is stored too. When a plan reads a step of which nothing is stored, it is asked for that step's work again.
-If all of that work now has a result, the saga waits and is listed as stalled.
+**Fix.** While the cluster has format 4, `skald upgrade` compares the running build's manifest with the new one. If the application has sagas, it refuses a handler that gains a result.
+It does not ask whether any is running, since nothing would stop one from starting before the nodes restart.
+In later deploys, a decided saga with such a step holds up any change to the results of that object type's handlers.
 
-**Cost.** That function runs once more at each such read. Sagas that this release begins name their handlers, and never come to it.
+**What failed.** We first stalled a saga if the work that its plan now gave for the step had a result. That [undid sound sagas](replaced-step-undoes-old-saga.md).
 
-**Not covered.** A step of several pieces, of which only some gain a result.
+**Cost.** The change must wait for a later deploy, even if no saga uses that handler. A forced or stopped upgrade is not checked, and the plan then gets null.
 
-**Test.** `SagaEngineTest.aStepOfWhichFormat4StoredNothingStallsItsSagaIfItNowHasAResult`, and the check `old-step-gains-result` on 0.4.0's own rows.
+**Test.** `UpgradeCheckTest.twoManifestsShowAStepThatGainsAResult`, `SagaEngineTest.aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndStallsNoSaga`, and the checks `old-step-gains-result` and `old-step-gains-result-later`.

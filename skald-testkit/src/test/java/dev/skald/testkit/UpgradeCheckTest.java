@@ -24,6 +24,7 @@ import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Duty;
 import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.Parts;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.SagaRun.Status;
@@ -457,6 +458,19 @@ class UpgradeCheckTest {
     sim.upgrade(rest);
     assertThatThrownBy(() -> sim.upgrade(rest.object("desk", new Answering())))
         .hasMessageContaining("no result from handler desk.reserve");
+  }
+
+  @Test
+  void twoManifestsShowAStepThatGainsAResult() {
+    App bare = App.named("shop").object("gate", new Gate());
+    Function<App, Manifest> before = app -> new Catalog(app.object("desk", new Old())).manifest();
+    Manifest after = new Catalog(bare.saga(ship()).object("desk", new Answering())).manifest();
+
+    assertThat(before.apply(bare.saga(ship())).gainingResultIn(after))
+        .containsExactly("handler desk.reserve");
+    assertThat(before.apply(bare).gainingResultIn(after)).isEmpty();
+    assertThat(after.gainingResultIn(after)).isEmpty();
+    assertThat(after.meets(Parts.unnamedStep("desk"))).isTrue();
   }
 
   @Test

@@ -97,10 +97,11 @@ public final class Preflight implements UpgradeCheck.Cluster {
   }
 
   /**
-   * A directory of format 4 does not know which plans take no input, so the running build is asked.
-   * Throws {@link UpgradeCheck.Refused} if its sagas would get null.
+   * A directory of format 4 does not know which plans take no input, nor do its sagas name the
+   * steps that gave no result. So the running build is asked. Throws {@link UpgradeCheck.Refused}
+   * if its sagas would get null.
    */
-  public void requireNoGainedInput(ClusterFile running, Manifest next, Duration timeout)
+  public void requireNoGainedValue(ClusterFile running, Manifest next, Duration timeout)
       throws IOException, InterruptedException {
     if (directory.builds().format() >= BODIES_FORMAT) {
       return;
@@ -116,6 +117,12 @@ public final class Preflight implements UpgradeCheck.Cluster {
       throw new UpgradeCheck.Refused(
           "It gives an input to %s, whose sagas have none. Give the new plan another version."
               .formatted(String.join(" and ", plans)));
+    }
+    List<String> steps = old.gainingResultIn(next);
+    if (!steps.isEmpty()) {
+      throw new UpgradeCheck.Refused(
+          "Running sagas may have had no result from %s, which now has one. Give the new handler another name, or make this change in a later deploy."
+              .formatted(String.join(" or ", steps)));
     }
   }
 

@@ -187,7 +187,7 @@ public final class UpgradeCommand extends RollingCommand {
         check.force();
       } else {
         say("Checking that the new code can finish all stored work.");
-        preflight.requireNoGainedInput(before, build, timeout());
+        preflight.requireNoGainedValue(before, build, timeout());
         long millis = timeout().toMillis();
         check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }

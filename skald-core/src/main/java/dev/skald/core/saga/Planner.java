@@ -610,56 +610,7 @@ final class Planner {
       };
     }
 
-    /**
-     * Up to release 0.4.0, a saga did not name the handler of a step that gave no result, so no
-     * check of a build can see it gain one. Even a null result is stored, so it had none then.
-     */
-    private void requireNoGainedResult(int step) {
-      if (model.saga().firstFinalStage() >= model.stages()) {
-        return; // Its objects name the handlers until it ends.
-      }
-      for (Branch branch : saga.branches) {
-        if (branch.step == step
-            && !branch.hasDetail
-            && branch.kind == Branch.Kind.OBJECT
-            && branch.state == Branch.State.APPLIED
-            && (branch.tryNumber() == 0
-                || model.laterTry(step, branch.tryNumber()).givesResult())) {
-          if (expectsResults(step)) {
-            context.user.readLazily(
-                () -> {
-                  throw new UnreadableException(
-                      "in this build, the step %s has a result, but none was stored"
-                          .formatted(model.step(step).name()));
-                });
-          }
-          return;
-        }
-      }
-    }
-
-    /** Whether all the work that the plan now gives for a past step has a result. */
-    private boolean expectsResults(int step) {
-      try {
-        return context.user.ifKnown(
-            () -> {
-              List<?> all = workOf(model.step(step), inputOf(saga, model), this);
-              return !all.isEmpty() && all.stream().allMatch(this::isHandlerWithResult);
-            },
-            false);
-      } catch (Refusal | Failure noWork) {
-        return false;
-      }
-    }
-
-    private boolean isHandlerWithResult(Object work) {
-      FinalWork.OnObject<?> sent = addressed(work);
-      return sent != null
-          && !catalog.handlerOf(sent.message()).resultCodec().type().hasRawClass(Void.class);
-    }
-
     private StepResults findResults(int step) {
-      requireNoGainedResult(step);
       Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
       StepResults results = new StepResults(context.user, step, lastRead);
       if (saga.pages != null) {

@@ -33,6 +33,10 @@ public final class SagaNeeds {
       Branch branch = saga.branches.get(i);
       if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
         ofBranch(saga, branch, SagaStore.detail(rows, saga, i), needed);
+      } else if (saga.status == SagaRow.Status.FINISHING
+          && branch.kind == Branch.Kind.OBJECT
+          && branch.state == Branch.State.APPLIED) {
+        needed.accept(Parts.unnamedStep(branch.target.type()));
       }
     }
     FinalPages.applied(saga, page -> FinalPages.stored(rows, saga, page))

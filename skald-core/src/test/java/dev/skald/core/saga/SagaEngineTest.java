@@ -45,6 +45,7 @@ import dev.skald.core.usercode.SlowCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Agreement;
+import dev.skald.model.deploy.Parts;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
@@ -400,8 +401,8 @@ public class SagaEngineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"held, completed", "assigned, running"})
-  void aStepOfWhichFormat4StoredNothingStallsItsSagaIfItNowHasAResult(String type, String status)
+  @ValueSource(strings = {"held", "assigned"})
+  void aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndStallsNoSaga(String type)
       throws Failure {
     Request.Start start = Request.start(type, "s", Json.write(""), 0);
     sagas.start(start.address(), start, 0, answer -> {});
@@ -416,13 +417,13 @@ public class SagaEngineTest {
     shard.commit(context);
     electLeader();
 
+    List<String> needed = new ArrayList<>();
+    SagaNeeds.ofSpilled(context.rows, start.address(), needed::add);
+    assertThat(needed).contains(Parts.unnamedStep("seat"));
+
     sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
 
-    List<Response> answers = new ArrayList<>();
-    sagas.status(start.address(), 0, 0, answers::add);
-    var saga = Json.tree(answers.getFirst().body());
-    assertThat(saga.path("status").asString()).isEqualTo(status);
-    assertThat(saga.toString().contains("none was stored")).isEqualTo(status.equals("running"));
+    assertThat(requireNonNull(SagaStore.stored(context.rows, start.address())).ended()).isTrue();
   }
 
   private void start() throws Failure {

@@ -30,6 +30,27 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
     return parts.stream().filter(part -> !hasInput(part) && next.hasInput(part)).toList();
   }
 
+  /** The handlers that may have been steps with no result here, and have one in {@code next}. */
+  public List<String> gainingResultIn(Manifest next) {
+    boolean hasSagas = parts.stream().anyMatch(Parts::isPlan);
+    return parts.stream()
+        .filter(part -> hasSagas && !hasResult(part) && next.isStepWithResult(part))
+        .filter(part -> schema.values().containsKey(Schema.messageOf(part))) // It is no query.
+        .toList();
+  }
+
+  /** Whether it is a command or a step that has a result. A callback only takes one. */
+  boolean isStepWithResult(String part) {
+    Schema.Value result = schema.values().get(Schema.resultOf(part));
+    return result != null
+        && Parts.isHandler(part)
+        && (result.use() == Schema.Use.COMMAND_RESULT || parts.contains(Parts.undoOf(part)));
+  }
+
+  private boolean hasResult(String part) {
+    return schema.values().containsKey(Schema.resultOf(part));
+  }
+
   private boolean hasInput(String part) {
     return schema.values().containsKey(Schema.inputOf(part));
   }
@@ -37,8 +58,8 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
   /** Whether this build has what stored work has named. */
   public boolean meets(String need) {
     return need.startsWith(Parts.NO_RESULT)
-        ? !schema.values().containsKey(Schema.resultOf(need.substring(Parts.NO_RESULT.length())))
-        : Parts.include(parts, need);
+        ? !hasResult(need.substring(Parts.NO_RESULT.length()))
+        : need.startsWith(Parts.UNNAMED) || Parts.include(parts, need);
   }
 
   /** Equal for builds that differ in nothing that a manifest lists. */

@@ -15,6 +15,8 @@ public final class Parts {
    */
   public static final String BEGUN_TREES = "begun trees";
 
+  private static final String HANDLER = "handler ";
+  private static final String UNDO = "undo of ";
   private static final String ACTION = "action ";
   private static final String PLAN = "plan ";
 
@@ -22,18 +24,29 @@ public final class Parts {
 
   static final String NO_RESULT = "no result from ";
 
+  static final String UNNAMED = "unchanged results from the handlers of ";
+
   private static final Pattern OF_TYPE =
       Pattern.compile("(?:handler|plan \\d+ of|prefix of) ([\\w-]+)");
 
   private Parts() {}
 
   public static String handler(String objectType, String name) {
-    return "handler " + objectType + "." + name;
+    return HANDLER + objectType + "." + name;
+  }
+
+  static boolean isHandler(String part) {
+    return part.startsWith(HANDLER);
+  }
+
+  /** The {@link #undo} that a handler has if it is a step. */
+  static String undoOf(String handler) {
+    return UNDO + handler.substring(HANDLER.length());
   }
 
   /** A step is a handler too, but a handler of that name need not be a step. */
   public static String undo(String objectType, String step) {
-    return "undo of " + objectType + "." + step;
+    return UNDO + objectType + "." + step;
   }
 
   public static String action(String service, String name) {
@@ -64,9 +77,23 @@ public final class Parts {
     return NO_RESULT + part;
   }
 
+  /**
+   * What a finishing saga needs of an object type, if it has not stored which handler gave it no
+   * result. Up to release 0.4.0 it never did.
+   */
+  public static String unnamedStep(String objectType) {
+    return UNNAMED + objectType;
+  }
+
+  /** Whether that is what {@link #unnamedStep} gave for this handler's type. */
+  static boolean mayBeStepOf(String needed, String part) {
+    return needed.startsWith(UNNAMED)
+        && part.startsWith(handler(needed.substring(UNNAMED.length()), ""));
+  }
+
   /** Whether stored work asks this of a build, though it is not the name of any part. */
   public static boolean isCondition(String needed) {
-    return needed.startsWith(SIGNALS) || needed.startsWith(NO_RESULT);
+    return needed.startsWith(SIGNALS) || needed.startsWith(NO_RESULT) || needed.startsWith(UNNAMED);
   }
 
   /** Whether what stored work has named is among these parts. */

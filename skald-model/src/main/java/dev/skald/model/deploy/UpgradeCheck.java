@@ -109,8 +109,7 @@ public final class UpgradeCheck {
       if (view.leaving().isEmpty()) {
         return null;
       }
-      Predicate<String> leaving =
-          counts.and(part -> lacks(part) || Parts.include(view.leaving(), part));
+      Predicate<String> leaving = counts.and(part -> lacks(part) || isChanging(view, part));
       Map<String, Long> stranded = stranded(leaving);
       if (firm && view.heard() && stranded.isEmpty()) {
         // A message may have gone from a shard that was read late to one that was read early.
@@ -144,6 +143,12 @@ public final class UpgradeCheck {
       cursor = page.hasNonNull("next") ? page.get("next").asString() : "";
     } while (!cursor.isEmpty());
     return stranded;
+  }
+
+  private boolean isChanging(BuildsView view, String need) {
+    return Parts.include(view.leaving(), need)
+        || view.leaving().stream()
+            .anyMatch(part -> Parts.mayBeStepOf(need, part) && build.isStepWithResult(part));
   }
 
   private boolean lacks(String part) {
