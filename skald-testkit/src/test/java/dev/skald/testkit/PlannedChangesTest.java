@@ -50,14 +50,38 @@ class PlannedChangesTest {
         throw new IllegalStateException("nothing was charged");
       }
     }
+
+    record Statement() implements HttpAction<Bank, String>, ExternalStep<Bank, String> {
+      @Override
+      public Http.Request request(Bank bank, Attempt attempt) {
+        return Http.post(URI.create("http://bank.test/statement"), this);
+      }
+
+      @Override
+      public String read(Http.Response answer) {
+        return "sent";
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String id, Attempt attempt) {
+        throw new IllegalStateException("no step follows");
+      }
+    }
   }
 
   private static final Saga<Boolean, String> SALE =
       Saga.of("sale", Boolean.class, plan -> plan.step("pay", (any, done) -> new Bank.Charge()));
 
+  private static final Saga<Boolean, String> REPORT =
+      Saga.of(
+          "report", Boolean.class, plan -> plan.step("ask", (any, done) -> new Bank.Statement()));
+
   private final Cluster cluster =
       new Cluster(
-          App.named("shop").saga(SALE).service(Service.of("bank", Bank.class, new Bank())),
+          App.named("shop")
+              .saga(SALE)
+              .saga(REPORT)
+              .service(Service.of("bank", Bank.class, new Bank())),
           new Layout(4, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -120,6 +144,33 @@ class PlannedChangesTest {
   }
 
   @Test
+  void norDoesASlowActionOfTheSameService() {
+    AtomicInteger asked = new AtomicInteger();
+    serveDeclines(
+        () -> {
+          asked.incrementAndGet();
+          return 10;
+        });
+
+    int sales = 0;
+    for (; sales <= 60 || first.host().leading() > 0; sales++) {
+      assertThat(sales).as("the sales before the change ends").isLessThan(300);
+      if (sales % 10 == 0) {
+        gateway.submit(
+            List.of(Request.start("report", "r" + sales, Json.write(true), 0)), answers -> {});
+      }
+      if (sales == 60) {
+        operator.tell("lead-nothing", first);
+      }
+      assertThat(sales - asked.get()).as("the charges that wait").isLessThan(8);
+      gateway.submit(List.of(start("s" + sales)), answers -> {});
+      cluster.time().runFor(200);
+    }
+
+    assertDeclined("s", sales);
+  }
+
+  @Test
   void norDoAnswersThatAreAlwaysSlow() {
     AtomicInteger asked = new AtomicInteger();
     serveDeclines(
@@ -156,11 +207,13 @@ class PlannedChangesTest {
         .serve(
             "bank.test",
             request -> {
+              boolean slow = request.uri().getPath().equals("/statement");
               CompletableFuture<Http.Response> answer = new CompletableFuture<>();
               cluster
                   .time()
                   .afterMillis(
-                      bankMillis.getAsLong(), () -> answer.complete(FakeResponse.status(402)));
+                      slow ? 8000 : bankMillis.getAsLong(),
+                      () -> answer.complete(FakeResponse.status(402)));
               return answer;
             });
   }

@@ -260,8 +260,7 @@ public final class Calls implements CallIntake {
       any = false;
       for (int i = 0; i < advanced; i++) {
         Throttle throttle = throttles.get(i);
-        Throttle.Choice choice =
-            windDown.holds(throttle.service(), ranAt) ? null : throttle.next(ranAt);
+        Throttle.Choice choice = windDown.holds(throttle, ranAt) ? null : throttle.next(ranAt);
         if (choice != null) {
           mark(choice, listener);
           any = true;

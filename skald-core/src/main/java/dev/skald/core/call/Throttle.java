@@ -133,6 +133,11 @@ final class Throttle {
     return inFlight;
   }
 
+  /** The usual time of its quickest action's new calls, or 0 if it has had none. */
+  double quickestMillis() {
+    return actionWindows.values().stream().mapToDouble(Window::usualMillis).min().orElse(0);
+  }
+
   /** Whether calls may be waiting for the pace. */
   boolean paced() {
     return pacer.recovering() || (pacer.applies() && backlogMillis() > Pacer.HOLD_UP_MILLIS);

@@ -1,13 +1,11 @@
 package dev.skald.core.call;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Holds new attempts back while a leader that is about to make way waits for those in flight. Their
  * answers would otherwise be lost, which leaves each call in doubt. A service is held only once the
- * wait may end before a new attempt would.
+ * wait may end before an attempt of its quickest action would, since a longer hold undoes sagas.
  */
 final class WindDown {
   /** It ends once it has not been asked for in this time, as when the change is called off. */
@@ -16,7 +14,6 @@ final class WindDown {
   /** An attempt is allowed twice its action's usual time, and at least this. */
   private static final long LEAST_ALLOWED_MILLIS = 1000;
 
-  private final Map<String, Long> allowedByService = new HashMap<>();
   private long expectedWait;
   private long since;
   private long lapsesAt = Long.MIN_VALUE;
@@ -25,23 +22,23 @@ final class WindDown {
   boolean isOver(List<InFlightCall> flights, long now, long mostMillis) {
     if (now >= lapsesAt) {
       since = now;
-      allowedByService.clear();
     }
     lapsesAt = now + LAPSE_MILLIS;
     long left = since + mostMillis - now;
     long longest = 0;
     for (InFlightCall flight : flights) {
-      long allowed = Math.max(LEAST_ALLOWED_MILLIS, (long) (2 * flight.window.usualMillis()));
-      allowedByService.merge(flight.throttle.service(), allowed, Math::max);
-      long remaining = flight.markedAt + allowed - now;
+      long remaining = flight.markedAt + allowed(flight.window.usualMillis()) - now;
       longest = Math.max(longest, remaining < 0 ? left : remaining); // A late one may take it all.
     }
     expectedWait = Math.min(longest, left);
     return flights.isEmpty() || left <= 0;
   }
 
-  boolean holds(String service, long now) {
-    return now < lapsesAt
-        && expectedWait <= allowedByService.getOrDefault(service, LEAST_ALLOWED_MILLIS);
+  boolean holds(Throttle service, long now) {
+    return now < lapsesAt && expectedWait <= allowed(service.quickestMillis());
+  }
+
+  private static long allowed(double usualMillis) {
+    return Math.max(LEAST_ALLOWED_MILLIS, (long) (2 * usualMillis));
   }
 }
