@@ -104,6 +104,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [One slow call held up a quick service's others during a split](slow-call-undoes-others-in-split.md)
 - [A refund that was taken and then declined counted as done](swallowed-decline-counts-as-refund.md)
 - [A plain refusal of a resend settled a charge that was in progress](refused-resend-passes-conflict.md)
+- [A plain refusal of a resend settled a charge that had got 422](refused-resend-passes-busy-answer.md)
 - [Two declines stalled after their tokens were renewed](renewed-tokens-stall-decline.md)
 - [An action that warned of a slow charge never had its result accepted](slow-warning-stalls-saga.md)
 - [A finding from before a hand-over was recorded after it](stale-finding-passes-hand-over.md)

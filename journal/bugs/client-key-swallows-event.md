@@ -10,6 +10,8 @@
 
 **Rejected.** Refusing such keys, since a program that relays webhooks itself may well use them.
 
-**Not covered.** A client's key of that shape from before format 5. Nothing in its row says who chose it.
+The tester then showed it with a key from before format 5, whose row does not say who chose it. The object's journal does, so the search now reads that call's entry.
 
-**Test.** `WebhookRepeatsTest.aClientsKeyThatLooksLikeOneOfFormat4HidesNoEvent`, and the check of this name.
+**Not covered.** Such a key that has outlived its journal entry, as after a raise of the `retention`, or that format 2 wrote.
+
+**Test.** `WebhookRepeatsTest.aClientsKeyThatLooksLikeOneOfFormat4HidesNoEvent` and the one after it, the check of this name, and `earlier-client-key-swallows-event`.

@@ -8,7 +8,7 @@ Likewise, after an accepted 202 and a plain refusal, an action could charge a sp
 **Fix.** A 2xx, 3xx or 409 that no reader refused, or an answer for which a reader threw `RetryLater`, may mean that the service is at work. If the resend then fails with another status, the request is in doubt until its key is refused for good.
 The same answers have that effect when they come in two attempts.
 
-**Rejected.** Doubting every answer but a 401. That would stall the declines of an action that sends again after a 412, or after any error. For the same reason, a repeat of the same status adds no doubt.
+**Rejected.** Doubting every answer but a 401. That would stall the declines of an action that sends again after a 412, or after any error. For the same reason, a repeat of the same status adds no doubt. We [later had to doubt most of them](refused-resend-passes-busy-answer.md).
 
 **Cost.** A plain decline that follows a 409 in one attempt now waits for an operator, even where that 409 meant only a lock.
 

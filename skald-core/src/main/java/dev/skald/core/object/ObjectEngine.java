@@ -123,6 +123,10 @@ public final class ObjectEngine {
     return reader.read(address);
   }
 
+  public Response recall(Request.RecallEvent request) throws Failure {
+    return KeyedEvents.recall(context, clients, request);
+  }
+
   public ObjectReader reader() {
     return reader;
   }

@@ -64,9 +64,10 @@ public final class Fate {
 
   /** Whether the service may have taken a request that was so answered and read. */
   private static boolean leavesOpen(int status, @Nullable Throwable thrown) {
-    return thrown instanceof RetryLater
-        ? !turnsAway(status)
-        : !(thrown instanceof Refusal) && (status < 400 || status == 409);
+    // HTTP forbids a server to act on a request whose precondition has failed.
+    return !turnsAway(status)
+        && !(thrown instanceof Refusal)
+        && (status != 412 || thrown instanceof RetryLater);
   }
 
   /** It is on its way. An action may send one request several times. */
