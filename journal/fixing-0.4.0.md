@@ -56,7 +56,7 @@ The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-
 - A webhook's own untaken round may hide another route's taken one, after a rollback. An id that two former webhooks have had gets 409 for good, even if nobody took it.
 - In format 4, `harmless` may be forgotten when a successor is read back, so plain declines could stall in mid-roll. PayPal's partial capture is `harmless`, so resolving its refund needs no `--undone`.
 - With over 10,000 other undoable steps on its object, an undo that deletes may wait for good. The test kit did not show it with 36,000 steps of nine sagas.
-- Nobody has tried `--keep` on a bucket whose later backups have no code. A backup of 0.4.0's nodes may save an abandoned build that changed only methods' bodies.
+- Nobody has tried `--keep` on a bucket whose later backups have no code.
 - `--repeat` on a failed Adyen reversal may send no new reversal. A node that goes silent just before its long time-out is logged may pass a limit in flight.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
 - Only the later of two losses that 0.4.0 recorded may be listed.

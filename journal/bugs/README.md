@@ -327,6 +327,11 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A saga from 0.4.0 refused a signal that it had yet to wait for](upgrade-refuses-wide-stages-signal.md)
 - [A wait for `void.class` stalled on its signal](void-signal-stalls-saga.md)
 - [A plan got null for a step that 0.4.0 had applied](old-step-gains-result.md)
+- [An ended saga kept wrong terms once its input had gone](ended-saga-keeps-wrong-terms.md)
+- [The upgrade from 0.4.0 gave a saga an input](old-saga-gains-input.md)
+- [A repeat was judged by migrations that its own build had](repeat-meets-its-own-builds-migration.md)
+- [A record in a `Map.Entry` skipped its migration](entry-result-skips-migration.md)
+- [A step that sent a new message undid a saga of 0.4.0](replaced-step-undoes-old-saga.md)
 - [A plan that searched a step's results was undone](searched-results-undo-saga.md)
 
 ## Schedules and time
@@ -360,6 +365,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A paused reminder reordered its object's other schedules](pause-reverses-many-schedules.md)
 - [A paused handler holds its object's later schedules](paused-handler-holds-other-schedules.md)
 - [Bills ran on past an ending that a saga put off](bills-pass-put-off-ending.md)
+- [A late schedule could not be set again](late-schedule-refuses-its-own-event.md)
+- [A put-off deletion held the signal that its saga awaited](put-off-ending-holds-saga-signal.md)
 - [An interval or a single time that was set again lost its late occurrences](interval-set-again-drops-late-bills.md)
 - [Over 32 schedules of an object fired out of order](many-schedules-fire-out-of-order.md)
 
@@ -387,6 +394,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A backup that was renamed without `.json` lost its files](renamed-backup-loses-its-files.md)
 - [A backup took the older of two running builds for the newer](backup-takes-older-build-for-newer.md)
 - [Backups held a build that no node had ever run](backups-keep-abandoned-build.md)
+- [A backup of 0.4.0's nodes held a build that none had run](old-nodes-back-up-abandoned-build.md)
 - [Folders from different stops were restored as one copy](copy-of-two-stops-is-restored.md)
 - [`restore --from-copy` took a data folder that its node had left](copy-restore-takes-stale-folder.md)
 - [One damaged object spoiled every later backup](damaged-file-spoils-later-backups.md)
