@@ -9,6 +9,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Scan;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.index.IndexEngine;
+import dev.skald.core.object.KeyedEvents;
 import dev.skald.core.object.KeyedStarts;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.JsonObject;
@@ -142,7 +143,7 @@ final class Dispatcher {
       case Request.SettleOffer settle -> answer.accept(events.settle(settle));
       case Request.RecallEvent recall -> {
         events.requireFormat();
-        answer.accept(objects.recall(recall));
+        answer.accept(KeyedEvents.recall(context, recall));
       }
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Purge purge -> answer.accept(sagas.purge(purge));

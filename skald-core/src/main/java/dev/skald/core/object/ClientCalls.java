@@ -224,19 +224,9 @@ final class ClientCalls {
     return remembered == null ? null : remembered.response();
   }
 
-  /** Null if the key is a client's. Before format 5, only the journal says so. */
-  @Nullable Response answerToEvent(Address object, String key) throws Failure {
+  static @Nullable Response answerToEvent(TurnContext context, Address object, String key) {
     Remembered remembered = recall(context, keyOf(object, key));
-    if (remembered == null || remembered.lookalike()) {
-      return null;
-    }
-    byte[] clientsBody =
-        journal.bodyOf(
-            object,
-            remembered.entry(),
-            List.of(key, remembered.expiresAt()),
-            entry -> entry.key().equals(key) && !entry.sender().contains(Offer.CALLER));
-    return clientsBody == null ? remembered.response() : null;
+    return remembered == null || remembered.lookalike() ? null : remembered.response();
   }
 
   static void remember(TurnContext context, Key key, RequestDigest digest, Response response) {

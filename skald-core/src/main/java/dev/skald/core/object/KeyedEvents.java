@@ -19,14 +19,13 @@ import java.util.List;
  * Finds the answers that format 4 has stored for a webhook's event, under the client's key {@code
  * webhook:ROUTE:HANDLER:ID}, whatever the route and the handler were called then.
  */
-final class KeyedEvents {
+public final class KeyedEvents {
   private static final int MOST_EMPTY_PAGES = 16;
 
   private KeyedEvents() {}
 
   /** Reads one key for each route and handler that the object has had events from. */
-  static Response recall(TurnContext context, ClientCalls clients, Request.RecallEvent request)
-      throws Failure {
+  public static Response recall(TurnContext context, Request.RecallEvent request) throws Failure {
     Key all = ClientCalls.keyOf(request.address(), Offer.CALLER);
     List<String> appliedBy = new ArrayList<>();
     int refused = 0;
@@ -48,7 +47,8 @@ final class KeyedEvents {
         continue;
       }
       String prefix = Offer.CALLER + parts[0] + ":" + parts[1] + ":";
-      Response answer = clients.answerToEvent(request.address(), prefix + request.eventId());
+      Response answer =
+          ClientCalls.answerToEvent(context, request.address(), prefix + request.eventId());
       if (answer != null && !request.others().contains(parts[0])) {
         if (answer.code().succeeded()) {
           appliedBy.add(parts[0]);

@@ -123,10 +123,6 @@ public final class ObjectEngine {
     return reader.read(address);
   }
 
-  public Response recall(Request.RecallEvent request) throws Failure {
-    return KeyedEvents.recall(context, clients, request);
-  }
-
   public ObjectReader reader() {
     return reader;
   }

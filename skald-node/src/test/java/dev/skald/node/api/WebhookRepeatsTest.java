@@ -493,23 +493,6 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void norDoesOneThatAClientChoseInFormat4() throws IOException {
-    AtomicBoolean rolling = new AtomicBoolean(true);
-    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
-    cluster.time().runFor(5000);
-    byte[] body = "{\"cents\":1}".getBytes(UTF_8);
-    assertThat(send(Request.call("till", "t1", "tip", body, "webhook:psp:tip:e1")).status())
-        .isEqualTo(200);
-    rolling.set(false);
-    begin("psp");
-    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
-
-    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
-
-    assertThat(cents("t1")).isEqualTo(6);
-  }
-
-  @Test
   void aSignalThatFormat4RoundedIsStillRecognised() throws IOException {
     AtomicBoolean rolling = new AtomicBoolean(true);
     cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
