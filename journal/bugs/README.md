@@ -366,6 +366,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A paused handler holds its object's later schedules](paused-handler-holds-other-schedules.md)
 - [Bills ran on past an ending that a saga put off](bills-pass-put-off-ending.md)
 - [A late schedule could not be set again](late-schedule-refuses-its-own-event.md)
+- [A turn overwrote the state that a late firing had left](turn-overwrites-late-firing.md)
 - [A put-off deletion held the signal that its saga awaited](put-off-ending-holds-saga-signal.md)
 - [An interval or a single time that was set again lost its late occurrences](interval-set-again-drops-late-bills.md)
 - [Over 32 schedules of an object fired out of order](many-schedules-fire-out-of-order.md)
@@ -589,6 +590,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [In mid-roll, an old node took a new webhook's id for its own](added-webhook-swallows-event.md)
 - [The client token could make up a payment](client-token-forges-webhook-signal.md)
 - [A client's key hid a signed event](client-key-swallows-event.md)
+- [A webhook's untaken round hid a delivery under its former name](untaken-round-hides-delivery.md)
 - [A client's early signal hid a payment](early-client-signal-hides-payment.md)
 - [A kept fallback refunded a payment that an undo had refunded](kept-fallback-refunds-twice.md)
 - [A paid sale was undone, and nothing gave the money back](paid-sale-undone-without-refund.md)

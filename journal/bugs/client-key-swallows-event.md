@@ -10,8 +10,9 @@
 
 **Rejected.** Refusing such keys, since a program that relays webhooks itself may well use them.
 
-The tester then showed it with a key from before format 5, whose row does not say who chose it. The object's journal does, so the search now reads that call's entry.
+**What failed.** The tester then showed it with a key from before format 5, whose row does not say who chose it. We read that from the object's journal, and another tester broke it within minutes.
+0.4.0's manual gives the key's shape, so a client may have delivered the event itself under that key, and the provider's repeat then paid twice. The search also read whole journals. We took it back.
 
-**Not covered.** Such a key that has outlived its journal entry, as after a raise of the `retention`, or that format 2 wrote.
+**Not covered.** A client's key of that shape from before format 5: `earlier-client-key-swallows-event`.
 
-**Test.** `WebhookRepeatsTest.aClientsKeyThatLooksLikeOneOfFormat4HidesNoEvent` and the one after it, the check of this name, and `earlier-client-key-swallows-event`.
+**Test.** `WebhookRepeatsTest.aClientsKeyThatLooksLikeOneOfFormat4HidesNoEvent`, and the check of this name.

@@ -257,6 +257,28 @@ class LateSchedulesTest {
       }
     }
 
+    @Exposed
+    record PayAt(Instant at) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("payout", at, new PayNext());
+        return new Plan(plan.bills + "/", false);
+      }
+    }
+
+    /** Makes one of three payouts that are due together. */
+    record PayNext() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        if (plan.bills.replace("/", "").length() < 3) {
+          turn.schedule("payout", turn.dueAt(), this);
+          turn.send(new Bill("a"), "payee");
+          return new Plan(plan.bills + "p", false);
+        }
+        return plan;
+      }
+    }
+
     record Idle() implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
@@ -337,6 +359,21 @@ class LateSchedulesTest {
 
     assertThat(billsAfter(0)).isEqualTo("/a/");
     assertThat(billsAfter(60_000)).isEqualTo("/a/b");
+  }
+
+  @Test
+  void aCallSeesALateFiringThatSetsItsOwnTimeAgain() {
+    Instant due = Instant.ofEpochMilli(cluster.time().trueMillis() + 50_000);
+    send("payAt", new Plan.PayAt(due));
+    send("crowd", new Plan.Crowd(due.minusSeconds(1)), "q");
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
+    assertThat(billsAfter(51_000)).isEqualTo("/");
+
+    send("payAt", new Plan.PayAt(due));
+
+    assertThat(billsAfter(60_000)).isEqualTo("/p/pp");
+    assertThat(Json.tree(ask(Request.read("plan", "payee")).body()).at("/state/bills").asString())
+        .isEqualTo("aaa");
   }
 
   @Test

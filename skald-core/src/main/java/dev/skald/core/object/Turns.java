@@ -188,7 +188,9 @@ final class Turns {
     if (resets.isEmpty()) {
       return done;
     }
-    if (fireLate(object, resets)) { // The handler must see the state that this leaves.
+    Head before = object.journal;
+    boolean nearer = fireLate(object, resets);
+    if (nearer || !object.journal.equals(before)) { // The handler must see what any firing left.
       done = runOnce(object, handler, body, invocation);
       resets = order.resetsBy(object, done.turn());
     }
@@ -196,7 +198,9 @@ final class Turns {
     return done;
   }
 
-  /** Fires those schedules' late occurrences until one can't. Returns whether any did. */
+  /**
+   * Fires those schedules' late occurrences until one can't. Returns whether any is out of the way.
+   */
   private boolean fireLate(ObjectRow object, List<ScheduleOrder.Reset> resets) {
     boolean fired = false;
     long life = object.life;
