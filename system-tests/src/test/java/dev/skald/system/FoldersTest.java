@@ -67,6 +67,10 @@ class FoldersTest {
         Files.writeString(config, text.replace("[http]", "[http]\ntls = true"));
       }
 
+      assertThat(Cli.run("upgrade", "--dir", cluster.dir(), "--timeout", "20").err())
+          .contains("n1", "run skald restart first");
+      Cli.succeed("status", "--dir", cluster.dir());
+
       Cli.succeed("restart", "--dir", cluster.dir(), "--timeout", "60");
       Cli.succeed("status", "--dir", cluster.dir());
       assertThat(Cli.succeed("add-node", "--dir", cluster.dir()).out()).contains("https://");

@@ -139,6 +139,7 @@ public final class UpgradeCommand extends RollingCommand {
 
   private void deploy(LocalCluster local, ClusterFile after, RollProgress progress)
       throws IOException, InterruptedException {
+    requireSameSchemes(local);
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
       preflight.requireRollable();
@@ -165,6 +166,16 @@ public final class UpgradeCommand extends RollingCommand {
                 + (words.isEmpty()
                     ? "Restart the nodes that up did not start."
                     : "Put it on the nodes that were left out."));
+      }
+    }
+  }
+
+  /** Such a node would look as if the new code did not start. */
+  private static void requireSameSchemes(LocalCluster local) throws IOException {
+    for (ClusterFile.Node node : local.file().nodes()) {
+      if (local.startedByUp(node) && !node.asConfigured().equals(node)) {
+        throw new ConfigException(
+            "http.tls has changed in %s's file, so run skald restart first".formatted(node.name()));
       }
     }
   }
