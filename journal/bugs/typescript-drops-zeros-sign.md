@@ -9,3 +9,5 @@
 **Cost.** None measured. Both zeros have one hash, so a repeat still matches.
 
 **Tests.** `WholeValuesTest.aZeroKeepsItsSignWithoutAFraction`, and `test_a_negative_zero_suits_an_int_and_keeps_its_sign_in_a_double`.
+
+**Still open.** A `-0` that comes before its object's type tag loses its sign. Jackson holds such tokens in a buffer of its own, as whole numbers. `WholeValuesTest.aZeroKeepsItsSignWhereverItsTagIs` shows it.

@@ -22,6 +22,7 @@ import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
+import dev.skald.testsupport.OpenBug;
 import java.net.URI;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -254,6 +255,28 @@ class WholeValuesTest {
         .asString(UTF_8)
         .isEqualTo(
             "{\"wide\":-0.0,\"narrow\":-0.0,\"maybe\":-0.0,\"many\":[-0.0,0.0],\"whole\":0}");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Reading {
+    record Angle(double degrees) implements Reading {}
+  }
+
+  @Test
+  void aZeroKeepsItsSignWhereverItsTagIs() {
+    Codec<Reading> codec = Codec.of(Reading.class);
+    Reading negative = new Reading.Angle(-0.0);
+    assertThat(codec.fromClient("{\"@type\":\"Angle\",\"degrees\":-0}".getBytes(UTF_8)))
+        .isEqualTo(negative);
+    assertThat(codec.fromClient("{\"degrees\":-0.0,\"@type\":\"Angle\"}".getBytes(UTF_8)))
+        .isEqualTo(negative);
+
+    Reading late = codec.fromClient("{\"degrees\":-0,\"@type\":\"Angle\"}".getBytes(UTF_8));
+
+    OpenBug.expect(
+        "Jackson holds what precedes a tag as a whole number",
+        () -> assertThat(late).isEqualTo(negative),
+        () -> assertThat(late).isEqualTo(new Reading.Angle(0)));
   }
 
   @Test
