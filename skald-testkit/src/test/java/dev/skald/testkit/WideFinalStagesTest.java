@@ -29,6 +29,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -213,6 +214,41 @@ class WideFinalStagesTest {
     assertThat(sim.stalled()).isEmpty();
     assertThatThrownBy(() -> run.result(String.class))
         .hasMessageContainingAll("410", "the saga completed", "1100002 bytes");
+  }
+
+  @Test
+  void aResultThatIsFarTooLargeIsNotReadWhole() {
+    Saga<Run, Object> saga =
+        Saga.of(
+            "banners",
+            Run.class,
+            plan ->
+                plan.pointOfNoReturn()
+                    .finish("count", (run, done) -> new Desk.Count(run.readers).to("list"))
+                    .map(WideFinalStagesTest::banners));
+    Sim sim = Sim.of(app(saga));
+    int before = RECEIPTS_MADE.get();
+    SagaRun<Object> run = sim.start(saga, "m", new Run(200, 0));
+    sim.advance(Duration.ofSeconds(5));
+
+    assertThat(sim.stalled()).isEmpty();
+    assertThatThrownBy(() -> run.result(Object.class)).hasMessageContaining("the saga completed");
+    assertThat(RECEIPTS_MADE.get() - before).isLessThan(100);
+  }
+
+  /** Like a step's results, each is made when it is looked at. */
+  private static List<String> banners(int count) {
+    return new AbstractList<>() {
+      @Override
+      public String get(int index) {
+        return new Receipt(index) + "x".repeat(100_000);
+      }
+
+      @Override
+      public int size() {
+        return count;
+      }
+    };
   }
 
   @Test

@@ -498,19 +498,33 @@ final class Planner {
   private byte[] resultOf(SagaRow saga, SagaModel model) throws Failure {
     Result<?> result = model.saga().result();
     Object value = result == null ? null : NoResult.hidden(new Done(saga, model).value(result));
+    byte[] shown = value == null ? Bytes.EMPTY : shown(value);
     saga.resultHash = value == null ? 0 : catalog.answerTypes().hashOfValue(value);
     saga.resultClasses =
         value == null || context.agreement().format() < CLASSES_FORMAT
             ? List.of()
             : catalog.keptResults().namesIn(value);
-    return value == null ? Bytes.EMPTY : encodeResult(saga, value);
+    return value == null ? Bytes.EMPTY : encodeResult(saga, value, shown);
+  }
+
+  /** It comes first, since all else reads the whole result, which may not fit in memory. */
+  private static byte[] shown(Object result) throws Failure {
+    int most = 2 * Request.MAX_BODY; // A near miss is told its size.
+    byte[] json = Json.writeAnswerUpTo(result, most);
+    if (json == null) {
+      throw new Failure(
+          ResultCode.TOO_LARGE,
+          "the saga's result has over %d bytes, and the limit is %d"
+              .formatted(most, Request.MAX_BODY));
+    }
+    return checkSize("the saga's result", json);
   }
 
   /**
    * A callback must get the result as it was, even one that a repeated start brings after the end.
    * Clients get it as its annotations show it. Each form has the limit on size to itself.
    */
-  private byte[] encodeResult(SagaRow saga, Object value) throws Failure {
+  private byte[] encodeResult(SagaRow saga, Object value, byte[] shown) throws Failure {
     ReplyTo replyTo = saga.hasCallback ? originOf(saga).replyTo() : null;
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
@@ -519,9 +533,7 @@ final class Planner {
             ? CallbackResults.store(catalog, callback.resultCodec(), value)
             : catalog.storeUndeclared(value);
     boolean onlyShown = callback == null && stored.length > Request.MAX_BODY;
-    return Stored.shownAs(
-        onlyShown ? Bytes.EMPTY : checkSize("the saga's result", stored),
-        checkSize("the saga's result", Json.writeAnswer(value)));
+    return Stored.shownAs(onlyShown ? Bytes.EMPTY : checkSize("the saga's result", stored), shown);
   }
 
   /** Use it only inside the application's code. */

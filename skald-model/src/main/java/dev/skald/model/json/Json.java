@@ -2,8 +2,10 @@ package dev.skald.model.json;
 
 import dev.skald.model.wire.Bytes;
 import java.lang.reflect.Type;
+import java.util.AbstractCollection;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -86,6 +88,19 @@ public final class Json {
     return validText(writeWith(ANSWERS, itemsIfContainer(value, items -> items)));
   }
 
+  /** As {@link #writeAnswer}, or null as soon as that proves to have more than so many bytes. */
+  public static byte @Nullable [] writeAnswerUpTo(@Nullable Object value, int most) {
+    BoundedBytes out = new BoundedBytes(most);
+    try {
+      ANSWERS.writeValue(out, itemsIfContainer(value, items -> items));
+    } catch (JacksonException e) {
+      if (!out.overflowed()) {
+        throw Problems.writing(e);
+      }
+    }
+    return out.overflowed() ? null : validText(out.toBytes());
+  }
+
   /** As {@link #write}, with times as RFC 3339 has them, and in the same order on every JVM. */
   public static byte[] writeForService(@Nullable Object value) {
     return writeByClass(SERVICES, value, ServiceJson::ordered);
@@ -124,14 +139,29 @@ public final class Json {
     return switch (value) {
       case Optional<?> optional -> itemsAsRoots(optional.orElse(null), order);
       case Object[] items -> itemsAsRoots(Arrays.asList(items), order);
-      case Collection<?> items ->
-          order.apply(items).stream().map(item -> itemsAsRoots(item, order)).toList();
+      case Collection<?> items -> asRoots(order.apply(items), order);
       case Map<?, ?> map -> {
         Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
         map.forEach((key, item) -> copy.put(key, itemsAsRoots(item, order)));
         yield copy;
       }
       case null, default -> value;
+    };
+  }
+
+  /** A view, since a step's results are decoded only as they are looked at. */
+  private static Collection<@Nullable Object> asRoots(
+      Collection<?> items, UnaryOperator<Collection<?>> order) {
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<@Nullable Object> iterator() {
+        return items.stream().<@Nullable Object>map(item -> itemsAsRoots(item, order)).iterator();
+      }
+
+      @Override
+      public int size() {
+        return items.size();
+      }
     };
   }
 
