@@ -51,16 +51,16 @@ Deleting undos then broke a fourth time, on [a guess about an object's age](bugs
 In the third wave, two testers did nothing but compare ordinary programs and upgrades with 0.4.0. They found 16 regressions in an hour, most in fixes that earlier testers had passed.
 The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-sagas.md), came from reading results lazily to save memory. One change, sending a webhook's message as a stored value, caused five.
 
+Two leads were no bugs. With 12,600 other steps on one object, earlier or later and with restarts, every saga whose undo deletes was undone in the test kit.
+`--repeat` on a failed Adyen reversal sends no new one, since it repeats only a call's last action. Against the mock, the saga stayed `compensating` and was listed again.
+
 ## Leads that nobody has run
 
-- A webhook's own untaken round may hide another route's taken one, after a rollback. An id that two former webhooks have had gets 409 for good, even if nobody took it.
-- In format 4, `harmless` may be forgotten when a successor is read back, so plain declines could stall in mid-roll. PayPal's partial capture is `harmless`, so resolving its refund needs no `--undone`.
-- With over 10,000 other undoable steps on its object, an undo that deletes may wait for good. The test kit did not show it with 36,000 steps of nine sagas.
+- PayPal's partial capture is `harmless`, so resolving its refund needs no `--undone`.
 - Nobody has tried `--keep` on a bucket whose later backups have no code.
-- `--repeat` on a failed Adyen reversal may send no new reversal. A node that goes silent just before its long time-out is logged may pass a limit in flight.
+- A node that goes silent just before its long time-out is logged may pass a limit in flight.
 - A derived `@JsonIgnore` component may be refused if its `toString` changes with use.
 - Only the later of two losses that 0.4.0 recorded may be listed.
-- `skald upgrade` does not follow HTTPS that was switched on by hand. A `-0` before `@type` loses its sign.
 - Calls of 2 MB to three slow services finished 40 in 20 s with [their new bound](bugs/large-calls-fill-the-heap.md), against 144. That was one run.
 - The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
 - `slow3` and `newsplits3` (seed 311, on four cores, at 53ce1624) broke rules of timing, with timers up to 82 s late, and none of safety. Nobody has compared that with 0.4.0.

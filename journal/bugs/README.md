@@ -302,6 +302,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An upgrade and a tree of sagas waited for each other](upgrade-and-tree-wait-for-each-other.md)
 - [An upgrade waited for work that it never stopped](upgrade-never-drains-replaced-step.md)
 - [A final stage of over 4 MiB never ended](wide-final-stage-never-ends.md)
+- [A saga with a huge result was quarantined](huge-result-quarantines-saga.md)
 - [`bulk resolve` refused the rows of `stalled --json`](bulk-resolve-refuses-listed-rows.md)
 - [`upgrade` let a step gain a result that a decided saga lacked](decided-saga-gets-made-up-result.md)
 - [An undo's deletion erased what an earlier undo gave back](deleting-undo-erases-what-is-given-back.md)
@@ -829,6 +830,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An audit blamed the cluster for reads that it sent to a dead node](audit-gives-up-on-dead-node.md)
 - [`skald up` timed out if HTTPS had been switched on by hand](up-times-out-on-https.md)
 - [`restart`, `status` and `add-node` ignored HTTPS that was switched on by hand](restart-times-out-on-https.md)
+- [`upgrade` stopped half-way if HTTPS had been switched on by hand](upgrade-times-out-on-https.md)
 
 ## The test kit and the simulation
 
