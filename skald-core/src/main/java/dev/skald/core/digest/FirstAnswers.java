@@ -32,7 +32,8 @@ public record FirstAnswers(TurnContext context) {
    *
    * @param build the hash of the migrations that its build had, or 0 if none are known
    */
-  public Response ofCall(Address object, Handler handler, Response first, long build)
+  public Response ofCall(
+      Address object, Handler handler, RequestDigest call, Response first, long build)
       throws Failure {
     KeptResults kept = context.catalog.keptResults();
     JavaType type = handler.resultCodec().type();
@@ -46,7 +47,9 @@ public record FirstAnswers(TurnContext context) {
         "the call was applied",
         first.body(),
         () -> {
-          if (kept.hasGainedMigration(type, build)
+          if (call.isOfEarlierRelease()) {
+            kept.requirePresentForm(type, first.body());
+          } else if (kept.hasGainedMigration(type, build)
               && kept.mayBeOutdated(type, first.body(), hash)) {
             if (kept.predatesItsBuild(type, hash, build)) {
               throw new UnreadableException("its handler had a result of another type");
@@ -55,7 +58,8 @@ public record FirstAnswers(TurnContext context) {
                 ResultCode.OK,
                 kept.ofCall(type, first.body(), hash),
                 context.catalog.answerTypes().hashOf(type));
-          } else if (open && kept.fitsLaterOldType(first.body(), build)) {
+          }
+          if (open && kept.fitsLaterOldType(first.body(), build)) {
             throw new UnreadableException(MAY_HOLD);
           }
           return first;
@@ -63,7 +67,13 @@ public record FirstAnswers(TurnContext context) {
   }
 
   /** The result that a saga has stored under that version of its plan. */
-  public Response ofSaga(Address saga, int version, byte[] result, List<String> classes, long hash)
+  public Response ofSaga(
+      Address saga,
+      RequestDigest start,
+      int version,
+      byte[] result,
+      List<String> classes,
+      long hash)
       throws Failure {
     byte[] stored =
         LargeResults.mayLackClientsForm(result, classes, hash)
@@ -80,12 +90,22 @@ public record FirstAnswers(TurnContext context) {
     if (changed.isEmpty() && !lacksClass && !open) {
       return first;
     }
+    // One that began before format 4 may have ended in it, with a hash that means what it says.
+    boolean hashless =
+        start.isOfEarlierRelease() && hash == 0 && classes.isEmpty() && !Stored.isVersioned(stored);
     return migrate(
         saga,
         "the saga completed",
         first.body(),
         () -> {
-          if (lacksClass && kept.fitsOldType(stored, hash)) {
+          if (hashless) {
+            return kept.ofHashlessSaga(declared, stored)
+                .map(
+                    json ->
+                        new Response(
+                            ResultCode.OK, json, context.catalog.answerTypes().hashOf(declared)))
+                .orElse(first);
+          } else if (lacksClass && kept.fitsOldType(stored, hash)) {
             throw new UnreadableException(
                 "a migration may apply to it, so its plan must declare its class with returning");
           }

@@ -46,7 +46,8 @@ public record RequestDigest(int version, int shape, int handler, long text, long
     return (handler == 0 ? out : out.i32(handler)).i64(value);
   }
 
-  boolean isOfEarlierRelease() {
+  /** Whether the request came to a release up to 0.3.0. */
+  public boolean isOfEarlierRelease() {
     return version == EARLIER_RELEASE;
   }
 

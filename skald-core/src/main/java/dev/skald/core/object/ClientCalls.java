@@ -144,7 +144,7 @@ final class ClientCalls {
       return handler == null || earlier.migrations() == migrationsHash()
           ? earlier.response()
           : new FirstAnswers(context)
-              .ofCall(address, handler, earlier.response(), earlier.migrations());
+              .ofCall(address, handler, earlier.digest(), earlier.response(), earlier.migrations());
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
     Response response = runOrRefuse(object, request, body);

@@ -31,7 +31,8 @@ import tools.jackson.databind.node.ArrayNode;
 
 /**
  * Takes the results that are kept for clients through the migrations that have come since. A
- * result's type hash tells how many it has had.
+ * result's type hash tells how many it has had. One from before format 4 has no hash, though it
+ * reads as 0.
  */
 public final class KeptResults {
   /** How many more migrations a newer build is supposed to know of, at most. */
@@ -289,7 +290,10 @@ public final class KeptResults {
     if (codec == null) {
       throw new UnreadableException("a migrated record lies inside it");
     }
-    int version = requireEarlierVersion(codec, hash);
+    return migrateFrom(requireEarlierVersion(codec, hash), codec, type, json);
+  }
+
+  private static byte[] migrateFrom(int version, Codec<Object> codec, JavaType type, byte[] json) {
     if (Masks.mayBeIn(codec.earlier(version).stored().model())) {
       throw new UnreadableException("answers may mask or round a part of it");
     }
@@ -308,6 +312,38 @@ public final class KeptResults {
       return Json.writeAnswer(codec.fromStore(withVersion(stored, codec, hash)));
     }
     return ofCall(Json.type(json[0] == '[' ? type.arrayType() : type), json, hash);
+  }
+
+  /**
+   * Migrates a saga's result from before format 4, or gives nothing if it needs no migration. Only
+   * a count above 0 tells its version, since 0.4.0 dropped the count from the rows that it rewrote.
+   */
+  public Optional<byte[]> ofHashlessSaga(Class<?> declared, byte[] stored) {
+    Codec<Object> codec = migrated.get(declared);
+    byte[] json = Stored.json(stored);
+    int count = Stored.version(stored, 0);
+    if (codec == null || count == 0) {
+      requirePresentForm(Json.type(declared), json);
+      return Optional.empty();
+    }
+    return count < codec.version()
+        ? Optional.of(migrateFrom(count, codec, codec.type(), json))
+        : Optional.empty();
+  }
+
+  /**
+   * Throws an {@link UnreadableException} unless the fields of a result with no hash show that it
+   * has missed no migration. This runs the application's code.
+   */
+  public void requirePresentForm(JavaType type, byte[] json) {
+    JsonNode tree = requireNonNull(AnswerJson.tree(json));
+    for (Codec<Object> part : migrated.values()) {
+      List<JavaType> old =
+          IntStream.range(0, part.version()).mapToObj(each -> part.earlier(each).type()).toList();
+      if (holds(type, part) && !Resemblance.isOnlyPresent(tree, type, part.type(), old)) {
+        throw new UnreadableException("the release that stored it did not keep its version");
+      }
+    }
   }
 
   /** A record in an {@code Optional} is stored with a 0, however many migrations it has had. */

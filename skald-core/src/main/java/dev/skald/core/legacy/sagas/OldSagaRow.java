@@ -142,8 +142,11 @@ public final class OldSagaRow {
       return;
     }
     // A record with no migrations had no count, so a 0 is the application's in any format.
-    boolean counted = OldHeader.versionOf(result, OldHeader.Form.MESSAGE) > 0;
-    byte[] json = counted && format == 3 ? OldHeader.untagged(result) : result;
-    out.bytes(Stored.shownAs(Bytes.EMPTY, json)).varint(0).bool(counted && format == 2);
+    int count = OldHeader.versionOf(result, OldHeader.Form.MESSAGE);
+    out.bytes(
+        count > 0 && format == 3
+            ? Stored.withVersion(Stored.shownAs(Bytes.EMPTY, OldHeader.untagged(result)), count)
+            : Stored.shownAs(Bytes.EMPTY, result));
+    out.varint(0).bool(count > 0 && format == 2);
   }
 }

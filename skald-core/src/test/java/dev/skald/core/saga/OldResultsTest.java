@@ -1,0 +1,162 @@
+package dev.skald.core.saga;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.skald.api.App;
+import dev.skald.api.Command;
+import dev.skald.api.Reply;
+import dev.skald.api.Saga;
+import dev.skald.api.Turn;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.LoneShard;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.digest.FirstAnswers;
+import dev.skald.core.digest.RequestDigest;
+import dev.skald.core.metrics.Counters;
+import dev.skald.core.port.Observer;
+import dev.skald.core.request.Response;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.SlowCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.Handler;
+import dev.skald.model.deploy.Agreement;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Results from before format 4 have no type hash, whatever migrations they have had. */
+class OldResultsTest {
+  record Receipt(long amount, List<String> notes) {
+    @JsonProperty
+    boolean free() {
+      return amount == 0;
+    }
+  }
+
+  record Euros(long amount, List<String> notes) {}
+
+  record Price(long euros) {}
+
+  record Till() {
+    record Pay() implements Command<Till, Receipt> {
+      @Override
+      public Reply<Till, Receipt> apply(Till till, Turn<Till> turn) {
+        return turn.reply(till, new Receipt(5, List.of()));
+      }
+    }
+  }
+
+  private static final String FIELDS = "\"amount\":5,\"notes\":[]";
+  private static final String FIVE = "{" + FIELDS + "}";
+  private static final String DERIVED = "{" + FIELDS + ",\"free\":false}";
+  private static final Address SALE = new Address("sale", "s");
+  private static final App SHOP =
+      App.named("shop")
+          .object("till", new Till())
+          .saga(
+              Saga.<String, Receipt>of(
+                      "sale",
+                      String.class,
+                      plan ->
+                          plan.pointOfNoReturn()
+                              .finish("pay", (key, done) -> new Till.Pay().to(key)))
+                  .returning(Receipt.class));
+  private static final App RENAMED =
+      SHOP.migration(Receipt.class, Price.class, old -> new Receipt(100 * old.euros, List.of()));
+  private static final App RESCALED = rescaled(SHOP);
+
+  private static App rescaled(App app) {
+    return app.migration(
+        Receipt.class, Euros.class, old -> new Receipt(100 * old.amount, old.notes));
+  }
+
+  @Test
+  void aCallsResultThatMayBeInEitherFormIsRefused() {
+    assertThat(repeat(RESCALED, FIVE)).isEqualTo("410");
+    assertThat(repeat(RESCALED, DERIVED)).isEqualTo("410");
+    assertThat(repeat(RESCALED, "{" + FIELDS + ",\"removed\":1}")).isEqualTo("410");
+    assertThat(repeat(RENAMED, "{\"euros\":5}")).isEqualTo("410");
+  }
+
+  @Test
+  void oneThatCanOnlyBeInThePresentFormIsGivenAsItIs() {
+    assertThat(repeat(SHOP, FIVE)).isEqualTo(FIVE);
+    assertThat(repeat(RENAMED, FIVE)).isEqualTo(FIVE);
+    assertThat(repeat(RENAMED, DERIVED)).isEqualTo(DERIVED);
+    assertThat(repeat(RENAMED, "null")).isEqualTo("null");
+  }
+
+  @Test
+  void aSagasResultGoesByTheCountThatFormat3Stored() {
+    String counted = "{\"@version\":1," + FIELDS + "}";
+
+    assertThat(outcome(RESCALED, counted)).isEqualTo(FIVE);
+    assertThat(outcome(rescaled(RENAMED), counted)).contains("\"amount\":500,");
+  }
+
+  /** As in a row that 0.4.0 has rewritten. */
+  @Test
+  void andByItsFieldsIfItHasNone() {
+    assertThat(outcome(RESCALED, FIVE)).isEqualTo("410");
+    assertThat(outcome(RENAMED, FIVE)).isEqualTo(FIVE);
+  }
+
+  private static String repeat(App app, String json) {
+    FirstAnswers answers = answersOf(app);
+    Handler pay = requireNonNull(answers.context().catalog.object("till")).handler("pay");
+    try {
+      return text(
+          answers.ofCall(
+              new Address("till", "t"),
+              requireNonNull(pay),
+              RequestDigest.ofEarlierRelease(11, 0),
+              Response.ok(json.getBytes(UTF_8)),
+              0));
+    } catch (Failure failure) {
+      return text(failure.toResponse());
+    }
+  }
+
+  /** Of a saga that ended in format 3, and whose row has since been written again. */
+  private static String outcome(App app, String json) {
+    Output row = new Output(128).i64(Long.MAX_VALUE).u8(3).i64(11).varint(0);
+    row.string("").string("").string(json).varint(0);
+    row.varint(1000).varint(10).bool(false).i64(21).varint(1);
+    SagaRow old = new SagaRow(SALE).restore(new Input(row.toBytes()));
+    old.writeTo(row.clear());
+    SagaRow saga = new SagaRow(SALE).restore(new Input(row.toBytes()));
+    try {
+      return text(
+          answersOf(app)
+              .ofSaga(
+                  SALE,
+                  saga.digest,
+                  saga.endedVersion,
+                  saga.result,
+                  saga.resultClasses,
+                  saga.resultHash));
+    } catch (Failure failure) {
+      return text(failure.toResponse());
+    }
+  }
+
+  private static String text(Response answer) {
+    return answer.status() == 200 ? new String(answer.body(), UTF_8) : "" + answer.status();
+  }
+
+  private static FirstAnswers answersOf(App app) {
+    return new FirstAnswers(
+        new TurnContext(
+            new LoneShard(Topology.even(1, 1).shards().getFirst()).replica(),
+            new Catalog(app),
+            () -> Agreement.INITIAL,
+            new SlowCode(),
+            Observer.NONE,
+            new Counters()));
+  }
+}
