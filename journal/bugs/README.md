@@ -368,6 +368,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Bills ran on past an ending that a saga put off](bills-pass-put-off-ending.md)
 - [A late schedule could not be set again](late-schedule-refuses-its-own-event.md)
 - [A turn overwrote the state that a late firing had left](turn-overwrites-late-firing.md)
+- [Late bills were dropped when their schedule was set again](many-changes-drop-failed-bills.md)
 - [A put-off deletion held the signal that its saga awaited](put-off-ending-holds-saga-signal.md)
 - [An interval or a single time that was set again lost its late occurrences](interval-set-again-drops-late-bills.md)
 - [Over 32 schedules of an object fired out of order](many-schedules-fire-out-of-order.md)

@@ -16,3 +16,5 @@ Otherwise its effects are thrown away, and it waits as before. So it passes no o
 **What is left.** The saga still times out if another occurrence lies between the deletion and the signal, or if that turn also sends or calls. So it does if the step has left the journal or was taken in format 4, or if the object has over 32 schedules. The schedule is listed as stalled meanwhile.
 
 **Tests.** `LateSchedulesTest.aSignalPassesTheDeletion*` and `unlessItIsAnotherSagas*`, and the check of this name.
+
+An independent tester showed that a signal for that saga's parent still waits, as `put-off-ending-holds-parents-signal`. The object's journal names only the child that took the step.

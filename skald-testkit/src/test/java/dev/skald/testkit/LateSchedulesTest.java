@@ -557,6 +557,18 @@ class LateSchedulesTest {
   }
 
   @Test
+  void soDoesOneWhoseHandlerThrows() {
+    runToTenPastTheMinute();
+    for (int i = 0; i <= 256; i++) {
+      send("pace", new Plan.Pace(1, true));
+      cluster.time().runFor(1300);
+    }
+
+    byte[] slower = Json.write(new Plan.Pace(1000, false));
+    assertThat(ask(Request.call("plan", "p", "pace", slower, "")).status()).isEqualTo(429);
+  }
+
+  @Test
   void aTimeOutSlidesDuringAPauseAndFiresOnlyAtItsNewTime() {
     leaveTimeOutPaused();
     send("use", new Plan.Use("x"));

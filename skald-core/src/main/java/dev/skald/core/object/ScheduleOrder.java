@@ -121,7 +121,8 @@ final class ScheduleOrder {
       }
       if (late.schedule().canChangeTo(reset.given, context.rows.format())) {
         kept.add(reset.timer.name());
-      } else if (isOwed(late) && !onlyMoves(late, reset.given)) {
+      } else if (late.schedule().isContinuedBy(reset.given, context.rows.format())
+          || (isOwed(late) && !onlyMoves(late, reset.given))) {
         throw Failure.notNow(
             "it replaces a schedule that is due, whose handler %s must run first, unless the turn cancels it before it sets it"
                 .formatted(late.schedule().handler()));

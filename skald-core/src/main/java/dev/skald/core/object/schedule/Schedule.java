@@ -251,13 +251,14 @@ public record Schedule(
     return handler.equals(other.handler) && Arrays.equals(body, other.body);
   }
 
-  /** Whether both recur with the same event, and that format's row can hold both. */
+  /** Whether both recur with the same event, in a format that keeps changes. */
+  public boolean isContinuedBy(Schedule next, int format) {
+    return format >= CHANGES_FORMAT && !isSingle() && !next.isSingle() && hasEventOf(next);
+  }
+
+  /** Whether the other continues it, and its row has room for that change. */
   public boolean canChangeTo(Schedule next, int format) {
-    return format >= CHANGES_FORMAT
-        && changes.size() < MOST_CHANGES
-        && !isSingle()
-        && !next.isSingle()
-        && hasEventOf(next);
+    return isContinuedBy(next, format) && changes.size() < MOST_CHANGES;
   }
 
   /** Its occurrences before {@code from}, and then those of {@code next}. */
