@@ -8,6 +8,6 @@
 
 **Not covered.** A mask that only cuts the string short, or whose record refuses the changed strings. Only the node knows of those, and an answer has no place to say so.
 
-**Cost.** A record of one string with a text of its own is made once for each character of a key. A program that displayed such masks must make the map's keys strings.
+**Cost.** A record of one string with a text of its own is made once for each character of a key, [up to a limit](search-for-masks-slows-large-maps.md). A program that displayed such masks must make the map's keys strings.
 
 **Tests.** `HiddenFieldsTest.aKeysMaskIsNotTakenForItsString` and `aKeysOwnTextIsReadIfItHidesNothing`.

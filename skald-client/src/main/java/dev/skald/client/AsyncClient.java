@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -217,7 +218,10 @@ public final class AsyncClient {
     if (FRESH_KEY.matcher(idempotencyKey).matches()) {
       doubts.add(identity); // It can only have come from an exception, perhaps another process's.
     }
-    return doubts.write(identity, () -> submit(message, key, idempotencyKey, false));
+    return doubts.send(
+        identity,
+        () ->
+            submit(message, key, idempotencyKey, false, answer -> doubts.watch(identity, answer)));
   }
 
   private <S> S stateIn(JsonNode answer, Class<S> type) {
@@ -247,9 +251,18 @@ public final class AsyncClient {
     return doubts.write(call.path(), () -> status(call));
   }
 
-  @SuppressWarnings("NullAway") // An event has no result, which is null in a future of Void.
   <R> CompletableFuture<R> submit(
       Message<?> message, String key, String idempotencyKey, boolean fresh) {
+    return submit(message, key, idempotencyKey, fresh, UnaryOperator.identity());
+  }
+
+  @SuppressWarnings("NullAway") // An event has no result, which is null in a future of Void.
+  private <R> CompletableFuture<R> submit(
+      Message<?> message,
+      String key,
+      String idempotencyKey,
+      boolean fresh,
+      UnaryOperator<CompletableFuture<R>> forCaller) {
     Handler handler = catalog.handlerOf(message);
     if (!handler.exposed()) {
       throw new IllegalArgumentException(
@@ -258,17 +271,22 @@ public final class AsyncClient {
     Address.checkKey("An object's key", key);
     Address address = catalog.address(handler.owner(), key);
     JavaType type = handler.resultType();
-    return batcher
-        .submit(
-            new Call(
-                address,
-                handler.name(),
-                body(handler.codec(), message),
-                idempotencyKey,
-                fresh,
-                transport.deadline()))
-        .thenApply(
-            result -> type == null ? null : types.<R>read(result.body(), result.typeHash(), type));
+    Call call =
+        new Call(
+            address,
+            handler.name(),
+            body(handler.codec(), message),
+            idempotencyKey,
+            fresh,
+            transport.deadline());
+    CompletableFuture<R> told =
+        forCaller.apply(
+            call.result.thenApply(
+                result ->
+                    type == null ? null : types.<R>read(result.body(), result.typeHash(), type)));
+    call.told = told;
+    batcher.submit(call);
+    return told;
   }
 
   private CompletableFuture<SagaStatus> status(HttpCall call) {

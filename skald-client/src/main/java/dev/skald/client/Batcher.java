@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -36,7 +35,7 @@ final class Batcher {
   }
 
   /** Queues a call, first waiting for room if there is none. */
-  CompletableFuture<Answer> submit(Call call) {
+  void submit(Call call) {
     budget.take(call.size());
     change(
         settled -> {
@@ -44,7 +43,6 @@ final class Batcher {
           line.add(call);
           offer(line);
         });
-    return call.result;
   }
 
   /** Changes the lines under the lock, then sends and completes outside it. */

@@ -34,6 +34,9 @@ final class Call {
   /** Its entry in a batch, without the closing brace. */
   private final byte[] entry;
 
+  /** The caller's future, which is done a little after {@link #result}. Set before it is queued. */
+  CompletableFuture<?> told = result;
+
   /** Its number in its line, from 1. */
   long place;
 
@@ -131,7 +134,7 @@ final class Call {
 
   /** Whether the caller can see its outcome. */
   boolean reported() {
-    return result.isDone();
+    return result.isDone() && told.isDone();
   }
 
   boolean settled() {

@@ -25,12 +25,20 @@ final class Doubts {
 
   /** Makes a write that its caller can repeat. {@code identity} is equal for all its repeats. */
   <T> CompletableFuture<T> write(Object identity, Supplier<CompletableFuture<T>> request) {
-    CompletableFuture<T> answer;
+    return watch(identity, send(identity, request));
+  }
+
+  /** The half of {@link #write} for a failure to send. */
+  <T> CompletableFuture<T> send(Object identity, Supplier<CompletableFuture<T>> request) {
     try {
-      answer = request.get();
+      return request.get();
     } catch (SkaldException notSent) {
       throw allowingForEarlierTries(identity, notSent);
     }
+  }
+
+  /** The half of {@link #write} for the answer. It returns the caller's future. */
+  <T> CompletableFuture<T> watch(Object identity, CompletableFuture<T> answer) {
     CompletableFuture<T> told =
         answer.exceptionally(
             failure -> {

@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -450,6 +451,31 @@ class CallsTest {
       IntStream.rangeClosed(2, 6).forEach(n -> append(client, n, true).join());
     }
     assertThat(cluster.numbers("a")).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCallIsHeldUntilTheFutureOfTheOneBeforeItHasFailed(boolean ownKey) {
+    cluster.handler = request -> Reply.problem(403);
+    try (SkaldClient client = connect()) {
+      AsyncClient async = client.async();
+      for (int round = 0; round < 300; round++) {
+        String key = "a" + round;
+        var first =
+            ownKey ? async.call(new Append(0), key, "first") : async.call(new Append(0), key);
+        List<CompletableFuture<Integer>> behind = new ArrayList<>();
+        while (!first.isDone()) {
+          var next = async.call(new Append(1), key, "next");
+          if (!first.isDone()) {
+            behind.add(next);
+          } else {
+            assertThatThrownBy(next::join); // So that the next round's first call travels alone.
+          }
+          LockSupport.parkNanos(1);
+        }
+        behind.forEach(next -> assertThatThrownBy(next::join).hasMessageContaining("held back"));
+      }
+    }
   }
 
   @Test

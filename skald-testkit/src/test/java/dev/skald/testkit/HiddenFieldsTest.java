@@ -24,9 +24,11 @@ import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -135,9 +137,11 @@ class HiddenFieldsTest {
     }
     record Cards(Map<Pan, Long> spent) {}
 
-    assertThatThrownBy(() -> answered(payees))
-        .isInstanceOf(IllegalStateException.class)
-        .hasMessageContainingAll("paid", "masked key");
+    for (int read = 0; read < 300; read++) {
+      assertThatThrownBy(() -> answered(payees))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContainingAll("paid", "masked key");
+    }
     assertThatThrownBy(() -> answered(new Cards(Map.of(new Pan("42424242"), 5L))))
         .hasMessageContainingAll("spent", "masked key");
   }
@@ -170,6 +174,33 @@ class HiddenFieldsTest {
         "It has the same JSON as a record of nulls",
         () -> assertThat(answered(order)).isEqualTo(order),
         () -> assertThat(answered(order)).isEqualTo(new Order(1, new Note(null))));
+  }
+
+  @Test
+  void theSearchForAMaskDoesNotGrowWithTheMap() {
+    record Order(String id) {
+      static final AtomicInteger MADE = new AtomicInteger();
+
+      Order {
+        MADE.incrementAndGet();
+        if (!id.startsWith("order-")) {
+          throw new IllegalArgumentException(id);
+        }
+      }
+
+      @Override
+      public String toString() {
+        return id;
+      }
+    }
+    record Book(Map<Order, Integer> open) {}
+    Map<Order, Integer> open = new HashMap<>();
+    for (int n = 0; n < 1000; n++) {
+      open.put(new Order("order-%030d".formatted(n)), n);
+    }
+
+    assertThat(answered(new Book(open))).isEqualTo(new Book(open));
+    assertThat(Order.MADE).hasValueLessThan(10 * open.size());
   }
 
   @Test

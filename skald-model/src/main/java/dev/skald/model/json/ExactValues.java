@@ -50,6 +50,12 @@ final class ExactValues extends ValueDeserializerModifier {
           Currency.class,
           Date.class);
 
+  /** Of one class's keys in one value. Each change makes a key, or costs an exception. */
+  private static final int MOST_CHANGES = 256;
+
+  /** The attribute that counts them. */
+  private record Changes(Class<?> keyType) {}
+
   /** A field of this type is written without the tag that an enum's interface may ask for. */
   private record Untagged(@Nullable Object value) {}
 
@@ -139,8 +145,12 @@ final class ExactValues extends ValueDeserializerModifier {
 
       // A mask is often its own mask. A second key with that text proves that it is one.
       private boolean sharesText(Object key, String text, DeserializationContext context) {
+        Changes changes = new Changes(type.getRawClass());
+        int made = context.getAttribute(changes) instanceof Integer count ? count : 0;
+        int end = Math.min(text.length(), MOST_CHANGES - made);
+        context.setAttribute(changes, made + end);
         StringBuilder changed = new StringBuilder(text);
-        for (int at = 0; at < text.length(); at++) {
+        for (int at = 0; at < end; at++) {
           changed.setCharAt(at, text.charAt(at) == '0' ? '1' : '0');
           try {
             Object other = standard.deserializeKey(changed.toString(), context);

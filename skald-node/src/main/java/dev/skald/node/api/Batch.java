@@ -15,9 +15,12 @@ import dev.skald.node.security.Scope.Verb;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -53,6 +56,9 @@ final class Batch {
 
   private static final Answer CROWDED =
       Answer.problem(429, "The shards that this batch needs have more work than they can take");
+
+  /** No call has this key. One that follows it gets 412, unless it is a repeat. */
+  private static final String NEVER_HANDLED = UUID.randomUUID().toString();
 
   private static final int REQUIRED_FIELDS = 3;
   private static final int BODY_FIELD = 7;
@@ -108,10 +114,32 @@ final class Batch {
     }
   }
 
+  private record Name(Address object, String idempotencyKey) {}
+
+  /**
+   * A call's {@code after} stops it only right behind a forbidden call. Further down the chain it
+   * may name a repeat, whose key is known although the forbidden call has not been handled.
+   */
   static Screened screen(List<Request.Call> calls, Caller caller) {
-    List<Request> allowed = new ArrayList<>(calls);
-    allowed.removeIf(call -> !mayMake(caller, (Request.Call) call));
+    List<Request> allowed = new ArrayList<>(calls.size());
+    Set<Name> forbidden = new HashSet<>();
+    Set<Name> behind = new HashSet<>();
+    for (Request.Call call : calls) {
+      boolean stopped = hasAfter(behind, call);
+      if (call.repeatable() && (stopped || hasAfter(forbidden, call))) {
+        behind.add(new Name(call.address(), call.idempotencyKey()));
+      }
+      if (mayMake(caller, call)) {
+        allowed.add(stopped ? call.following(NEVER_HANDLED) : call);
+      } else if (call.repeatable()) {
+        forbidden.add(new Name(call.address(), call.idempotencyKey()));
+      }
+    }
     return new Screened(calls, allowed, caller);
+  }
+
+  private static boolean hasAfter(Set<Name> names, Request.Call call) {
+    return !names.isEmpty() && names.contains(new Name(call.address(), call.after()));
   }
 
   private static boolean mayMake(Caller caller, Request.Call call) {

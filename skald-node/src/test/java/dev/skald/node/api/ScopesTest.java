@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
 import dev.skald.node.http.HttpServer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +149,54 @@ class ScopesTest extends ApiFixture {
         .doesNotContain("address");
     assertThat(ask("GET /v1/admin/stalled", tokenOf("admin"), "").body())
         .contains("coins", "address");
+  }
+
+  @Test
+  void aRepeatLetsNoCallPassOneThatIsForbidden() throws IOException {
+    Set<String> handled = new HashSet<>(Set.of("old", "older"));
+    core =
+        request -> {
+          Request.Call call = (Request.Call) request;
+          if (handled.contains(call.idempotencyKey()) || handled.contains(call.after())) {
+            handled.add(call.idempotencyKey());
+            return ok("{}");
+          }
+          return Response.problem(ResultCode.OUT_OF_ORDER, "too soon");
+        };
+
+    assertThat(chain("remind:x", "track:old", "track:older", "track:z"))
+        .containsExactly(403, 200, 200, 412);
+    assertThat(chain("remind:x", "remind:old", "track:z")).containsExactly(403, 403, 412);
+    assertThat(chain("remind:old", "track:y")).containsExactly(403, 200);
+    assertThat(chain("track:old", "track:z")).containsExactly(200, 200);
+  }
+
+  /** The statuses of a batch in which each "handler:key" follows the one before it. */
+  private List<Integer> chain(String... names) throws IOException {
+    List<String> calls = new ArrayList<>();
+    String after = "expired";
+    for (String name : names) {
+      String[] parts = name.split(":", 2);
+      Map<String, String> call =
+          Map.of(
+              "type",
+              "customer",
+              "key",
+              "k",
+              "handler",
+              parts[0],
+              "idempotencyKey",
+              parts[1],
+              "after",
+              after);
+      calls.add(new String(Json.writeRequest(call), UTF_8));
+      after = parts[1];
+    }
+    String body = ask("POST /v1/batch", tokenOf("marketing"), calls.toString()).body();
+    return Json.tree(body.getBytes(UTF_8))
+        .valueStream()
+        .map(a -> a.path("status").asInt())
+        .toList();
   }
 
   @Test
