@@ -331,6 +331,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [An ended saga kept wrong terms once its input had gone](ended-saga-keeps-wrong-terms.md)
 - [The upgrade from 0.4.0 gave a saga an input](old-saga-gains-input.md)
 - [A repeat was judged by migrations that its own build had](repeat-meets-its-own-builds-migration.md)
+- [A result from 0.3.0 was migrated twice](old-result-is-migrated-twice.md)
 - [A record in a `Map.Entry` skipped its migration](entry-result-skips-migration.md)
 - [A step that sent a new message undid a saga of 0.4.0](replaced-step-undoes-old-saga.md)
 - [A plan that searched a step's results was undone](searched-results-undo-saga.md)
@@ -543,6 +544,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [Records as keys were written one way and read another](map-keys-are-misread.md)
 - [A map keyed by records could be stored but not read](record-keyed-map-is-unreadable.md)
 - [The Java client took a key's mask for its string](client-takes-mask-for-key.md)
+- [The search for masked keys made a large map slow to read](search-for-masks-slows-large-maps.md)
 - [The Java client lost a record that was unwrapped inside a prefix](nested-unwrapped-record-is-lost.md)
 - [Another process's payment was said to have had no effect](reused-key-reported-as-no-effect.md)
 - [The Java client read a hidden number as zero](client-reads-hidden-number-as-zero.md)
@@ -558,6 +560,8 @@ an entry says so if its bug is still open. The independent testers are models.
 ## Other clients and Kafka
 
 - [`callAll` let a call pass one that had failed](call-all-passes-failed-call.md)
+- [A repeat let a call pass one that had got 403](duplicate-lets-call-pass-403.md)
+- [A call passed one whose future was about to fail](call-passes-failing-future.md)
 - [A query in `callAll` saw a later write](call-all-query-sees-later-write.md)
 - [A saga's dead letter started it after a deploy](dead-letter-saga-starts-later.md)
 - [Many dead letters killed the sink](dead-letters-kill-sink.md)
