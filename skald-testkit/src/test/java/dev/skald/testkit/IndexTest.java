@@ -14,6 +14,7 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.testkit.cluster.Hang;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -321,7 +322,10 @@ class IndexTest {
             .index(byStatus)
             .index(ofA));
 
-    assertThat(sim.find(byOrder, "a")).containsExactly("s");
+    OpenBug.expect(
+        "It keeps terms that this build can't derive, where the index should say that it can't tell",
+        () -> assertThatThrownBy(() -> sim.find(byOrder, "a")).hasMessageContaining("being filled"),
+        () -> assertThat(sim.find(byOrder, "a")).containsExactly("s"));
     assertThat(sim.find(byStatus, "completed")).containsExactly("s");
     assertThatThrownBy(() -> sim.find(ofA)).hasMessageContaining("still being filled");
   }

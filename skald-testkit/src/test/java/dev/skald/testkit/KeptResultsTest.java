@@ -18,6 +18,7 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -200,6 +201,30 @@ class KeptResultsTest {
         askOn(MIGRATED.migration(Note.class, String.class, Note::new), call("pay", "k")).body();
 
     assertThat(repeat).isEqualTo(Json.write(new Receipt(5)));
+  }
+
+  @Test
+  void norIfTheDeployAddsFourMigrations() {
+    record Note(String text) {}
+    record Memo(String text) {}
+    record Tag(String text) {}
+    record Label(String text) {}
+    askOn(
+        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
+        call("pay", "k"));
+    App next =
+        MIGRATED
+            .migration(Note.class, String.class, Note::new)
+            .migration(Memo.class, String.class, Memo::new)
+            .migration(Tag.class, String.class, Tag::new)
+            .migration(Label.class, String.class, Label::new);
+
+    byte[] repeat = askOn(next, call("pay", "k")).body();
+
+    OpenBug.expect(
+        "The migrations of the first answer's build are not found",
+        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(5))),
+        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(500))));
   }
 
   @Test
