@@ -13,4 +13,4 @@ The list is in the filling's row, among the ids that 0.4.0 drops, so it outlasts
 **Still open.** An index has another id than in 0.4.0 if its saga's input has a migration, or if a condition names a constant whose stored name is not its name in Java. It counts as new, and gives 409 until the sagas whose input had gone at the upgrade have expired (`upgrade-takes-migrated-index-away`).
 Their entries can't be carried over, since a term hashes the id together with values that are stored nowhere else. Keeping 0.4.0's id would bring back [the bug that changed it](retired-plan-empties-saga-index.md), as a 409 whenever a plan is retired or an input migrated.
 
-**Test.** `FillStateTest`, and `IndexFaultsTest.itThenAnswersThoughASagaThatItLeftOutHasLostItsInput`.
+**Test.** `FillStateTest`, and `IndexFaultsTest.itThenAnswersThoughASagaThatItLeftOutHasLostItsInput` and `itThenLeavesEndedSagasAsTheyWereIfTheirInputsCannotBeRead`.
