@@ -9,6 +9,7 @@ public class Shop {
   public record Note(String text) {}
 
   public record Wallet(long balance) {
+    @Exposed
     public record Deposit(long amount) implements Event<Wallet> {
       public Wallet apply(Wallet old, Turn<Wallet> turn) {
         return new Wallet(old.balance + amount);
