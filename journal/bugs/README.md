@@ -562,6 +562,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [`callAll` let a call pass one that had failed](call-all-passes-failed-call.md)
 - [A repeat let a call pass one that had got 403](duplicate-lets-call-pass-403.md)
 - [A call passed one whose future was about to fail](call-passes-failing-future.md)
+- [A call that waited for room passed one that failed meanwhile](blocked-call-passes-failed-one.md)
 - [A query in `callAll` saw a later write](call-all-query-sees-later-write.md)
 - [A saga's dead letter started it after a deploy](dead-letter-saga-starts-later.md)
 - [Many dead letters killed the sink](dead-letters-kill-sink.md)

@@ -36,13 +36,29 @@ final class Batcher {
 
   /** Queues a call, first waiting for room if there is none. */
   void submit(Call call) {
-    budget.take(call.size());
+    if (!budget.tryTake(call.size())) {
+      awaitRoom(call);
+    }
     change(
         settled -> {
           Line line = lines.computeIfAbsent(call.address, Line::new);
           line.add(call);
           offer(line);
         });
+  }
+
+  /** The caller can't have seen a failure that comes during this wait, so that holds its call. */
+  private void awaitRoom(Call call) {
+    Line line;
+    long stops;
+    synchronized (this) {
+      line = lines.get(call.address);
+      stops = line == null ? 0 : line.stops();
+    }
+    budget.take(call.size());
+    synchronized (this) {
+      call.held = line != null && line.stops() != stops;
+    }
   }
 
   /** Changes the lines under the lock, then sends and completes outside it. */

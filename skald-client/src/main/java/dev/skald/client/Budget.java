@@ -16,10 +16,23 @@ final class Budget {
     this.options = options;
   }
 
+  /** Takes room for one request, unless that would mean waiting. */
+  synchronized boolean tryTake(int bytes) {
+    if (mustWait(bytes)) {
+      return false;
+    }
+    take(bytes);
+    return true;
+  }
+
+  private boolean mustWait(int bytes) {
+    return !closed && used > 0 && used + bytes + OVERHEAD > options.maxQueuedBytes();
+  }
+
   /** Takes room for one request. Throws if there is none in time, or the client is closed. */
   synchronized void take(int bytes) {
     long deadline = System.nanoTime() + options.timeout().toNanos();
-    while (!closed && used > 0 && used + bytes + OVERHEAD > options.maxQueuedBytes()) {
+    while (mustWait(bytes)) {
       if (!await(deadline)) {
         throw new SkaldException("The client's queue is full", 429, false, "");
       }

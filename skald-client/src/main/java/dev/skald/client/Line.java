@@ -34,6 +34,7 @@ final class Line {
   private final Holdback holdback = new Holdback();
 
   private long added;
+  private long stops;
   private int inFlight;
   private int failures;
   private boolean resting;
@@ -70,6 +71,11 @@ final class Line {
 
   int failures() {
     return failures;
+  }
+
+  /** How many of its calls have failed with no verdict, and so held those behind them. */
+  long stops() {
+    return stops;
   }
 
   boolean canSend() {
@@ -167,6 +173,7 @@ final class Line {
 
   private void noteFailure(Call call) {
     if (call.awaitsRepeat() && !call.held) {
+      stops++;
       holdback.failed(
           call,
           Stream.concat(sent.stream(), waiting.stream())

@@ -27,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -514,6 +515,27 @@ class CallsTest {
 
       assertThatThrownBy(first::join).hasMessageContaining(Integer.toString(status));
       assertThatThrownBy(second::join).hasMessageContaining("held back");
+      append(client, 1, false).join();
+      append(client, 2, false).join();
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 2);
+  }
+
+  @RepeatedTest(10) // Whether the sender wakes before the first call's future fails is a race.
+  void norDoesOneThatWasWaitingForRoom() throws InterruptedException {
+    CountDownLatch queued = failFirstBatch(403);
+    options = options.withMaxQueuedBytes(1000);
+    try (SkaldClient client = connect()) {
+      var first = append(client, 1, false);
+      CompletableFuture<CompletableFuture<Integer>> second = new CompletableFuture<>();
+      Thread sender = Thread.ofPlatform().start(() -> second.complete(append(client, 2, false)));
+      while (sender.getState() != Thread.State.TIMED_WAITING && sender.isAlive()) {
+        Thread.sleep(5);
+      }
+      queued.countDown();
+
+      assertThatThrownBy(first::join).hasMessageContaining("403");
+      assertThatThrownBy(second.join()::join).hasMessageContaining("held back");
       append(client, 1, false).join();
       append(client, 2, false).join();
     }

@@ -1,0 +1,11 @@
+# A call that waited for room passed one that failed meanwhile
+
+**Found by** an independent tester. 0.4.0 fails too.
+
+**How it showed.** With the Java client's queue full, a call was passed 300 ms before an earlier one failed with 403. It was applied in 12 of 20 tries, where the manual promises 429.
+
+**Cause.** A call joins its object's line only once it has room. The failure freed that room, and the line was forgotten before the call came.
+
+**Fix.** A call that must wait notes its line, and is held if a call of that line fails with no verdict during the wait.
+
+**Test.** `CallsTest.norDoesOneThatWasWaitingForRoom`, and the check of this name.
