@@ -5,10 +5,12 @@
 **Cause.** A result from before format 4 has no type hash, and reads as 0. That is also the hash of a record that has had no migration.
 
 **Fix.** Such a result is known by its request's digest, which 0.4.0 also kept when it rewrote a row. Format 3 counted the migrations of a saga's record, and that count now decides.
-Any other result is never converted. It is given as written if the present type reads it and no old type reads any object in it. Otherwise it gets 410.
+Any other result is never converted. It gets 410 if its type holds a migrated record.
+
+**What failed.** We first gave it as written if no old type read it. An independent tester got 25 for 2500 at once, from a type tag or a derived field that the old type lacked: `tagged-old-result-skips-migration`.
 
 **Rejected.** Giving them all as written: the migration may be newer than the result. Taking a missing count for 0: 0.4.0 dropped the count from the rows that it rewrote. Taking a result that lacks one of an old type's fields for a new one: an older build may have lacked that field too.
 
-**Cost.** If a migration kept the fields' names or only removed some, the repeat of a call from 0.3.0 or earlier gets 410 until its key expires, even if the result was up to date. Nothing that was stored can tell.
+**Cost.** The repeat of such a call from 0.3.0 or earlier gets 410 until its key expires, even if the result was up to date. Nothing that was stored can tell.
 
 **Tests.** `OldResultsTest`, and `checks/finds/old-result-is-migrated-twice`.

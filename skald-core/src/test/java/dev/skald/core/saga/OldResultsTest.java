@@ -81,13 +81,12 @@ class OldResultsTest {
     assertThat(repeat(RESCALED, DERIVED)).isEqualTo("410");
     assertThat(repeat(RESCALED, "{" + FIELDS + ",\"removed\":1}")).isEqualTo("410");
     assertThat(repeat(RENAMED, "{\"euros\":5}")).isEqualTo("410");
+    assertThat(repeat(RENAMED, FIVE)).as("fields prove nothing").isEqualTo("410");
   }
 
   @Test
-  void oneThatCanOnlyBeInThePresentFormIsGivenAsItIs() {
+  void oneThatHoldsNoMigratedRecordIsGivenAsItIs() {
     assertThat(repeat(SHOP, FIVE)).isEqualTo(FIVE);
-    assertThat(repeat(RENAMED, FIVE)).isEqualTo(FIVE);
-    assertThat(repeat(RENAMED, DERIVED)).isEqualTo(DERIVED);
     assertThat(repeat(RENAMED, "null")).isEqualTo("null");
   }
 
@@ -101,9 +100,9 @@ class OldResultsTest {
 
   /** As in a row that 0.4.0 has rewritten. */
   @Test
-  void andByItsFieldsIfItHasNone() {
+  void andIsRefusedIfItHasNone() {
     assertThat(outcome(RESCALED, FIVE)).isEqualTo("410");
-    assertThat(outcome(RENAMED, FIVE)).isEqualTo(FIVE);
+    assertThat(outcome(RENAMED, FIVE)).isEqualTo("410");
   }
 
   private static String repeat(App app, String json) {

@@ -332,17 +332,13 @@ public final class KeptResults {
   }
 
   /**
-   * Throws an {@link UnreadableException} unless the fields of a result with no hash show that it
-   * has missed no migration. This runs the application's code.
+   * Throws an {@link UnreadableException} if a result with no hash may hold a migrated record. Its
+   * fields can't show whether it has missed a migration.
    */
   public void requirePresentForm(JavaType type, byte[] json) {
-    JsonNode tree = requireNonNull(AnswerJson.tree(json));
-    for (Codec<Object> part : migrated.values()) {
-      List<JavaType> old =
-          IntStream.range(0, part.version()).mapToObj(each -> part.earlier(each).type()).toList();
-      if (holds(type, part) && !Resemblance.isOnlyPresent(tree, type, part.type(), old)) {
-        throw new UnreadableException("the release that stored it did not keep its version");
-      }
+    if (!Resemblance.isBlank(requireNonNull(AnswerJson.tree(json)))
+        && migrated.values().stream().anyMatch(part -> holds(type, part))) {
+      throw new UnreadableException("the release that stored it did not keep its version");
     }
   }
 

@@ -6,12 +6,10 @@ import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Tells whether the JSON of an answer could have been written for a type. */
 final class Resemblance {
@@ -27,33 +25,7 @@ final class Resemblance {
     return fits(json, type, now) || json.valueStream().anyMatch(part -> holds(part, type, now));
   }
 
-  /** Whether {@code type} reads it, and nothing in it could be an old form of {@code part}. */
-  static boolean isOnlyPresent(JsonNode json, JavaType type, JavaType part, List<JavaType> old) {
-    return (isBlank(json) || fits(json, type, type))
-        && old.stream().noneMatch(each -> holdsObject(json, each, part));
-  }
-
-  private static boolean holdsObject(JsonNode json, JavaType old, JavaType now) {
-    if (json instanceof ObjectNode object) {
-      // An old type need not repeat what answers derive.
-      ObjectNode own = object.deepCopy();
-      if (now.isRecordType() && !fits(object, old, now)) {
-        RecordField.derivedOf(now).forEach(field -> own.remove(field.name()));
-      }
-      if (own.isEmpty() ? mayBeEmpty(old) : fits(own, old, now)) {
-        return true;
-      }
-    }
-    return json.valueStream().anyMatch(inner -> holdsObject(inner, old, now));
-  }
-
-  private static boolean mayBeEmpty(JavaType type) {
-    return !type.isRecordType()
-        || RecordField.of(type).isEmpty()
-        || AnswerTypes.UNMIGRATED.hashOf(type) != 0;
-  }
-
-  private static boolean isBlank(JsonNode json) {
+  static boolean isBlank(JsonNode json) {
     return json.isNull() || (json.isContainer() && json.isEmpty());
   }
 
