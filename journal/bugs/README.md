@@ -106,6 +106,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A plain refusal of a resend settled a charge that was in progress](refused-resend-passes-conflict.md)
 - [A plain refusal of a resend settled a charge that had got 422](refused-resend-passes-busy-answer.md)
 - [Two declines stalled after their tokens were renewed](renewed-tokens-stall-decline.md)
+- [A decline stalls after an attempt that failed at its login](failed-login-stalls-decline.md)
 - [An action that warned of a slow charge never had its result accepted](slow-warning-stalls-saga.md)
 - [A finding from before a hand-over was recorded after it](stale-finding-passes-hand-over.md)
 - [A callback heard twice that its call's outcome was unknown](unknown-callback-runs-twice.md)
@@ -598,6 +599,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The client token could make up a payment](client-token-forges-webhook-signal.md)
 - [A client's key hid a signed event](client-key-swallows-event.md)
 - [A webhook's untaken round hid a delivery under its former name](untaken-round-hides-delivery.md)
+- [A delivered event's repeat gets 409 after a deploy that redirects it](redirected-event-gets-409.md)
 - [A client's early signal hid a payment](early-client-signal-hides-payment.md)
 - [A kept fallback refunded a payment that an undo had refunded](kept-fallback-refunds-twice.md)
 - [A paid sale was undone, and nothing gave the money back](paid-sale-undone-without-refund.md)

@@ -81,7 +81,11 @@ public record FirstAnswers(TurnContext context) {
                 saga, result, () -> new LargeResults(context.catalog).withClientsForm(result, hash))
             : result;
     KeptResults kept = context.catalog.keptResults();
-    SagaModel plan = context.catalog.saga(saga.type(), version);
+    // Formats 1 and 2 did not store the version.
+    SagaModel plan =
+        version == 0
+            ? context.catalog.saga(saga.type())
+            : context.catalog.saga(saga.type(), version);
     Class<?> declared = plan == null ? Object.class : plan.saga().resultType();
     Response first = new Response(ResultCode.OK, Stored.json(stored), hash);
     boolean lacksClass = kept.lacksClass(declared, classes, stored);

@@ -105,6 +105,12 @@ class OldResultsTest {
     assertThat(outcome(RENAMED, FIVE)).isEqualTo("410");
   }
 
+  @Test
+  void soIsOneWhoseRowNamesNoPlan() {
+    assertThat(outcome(RESCALED, FIVE, 0)).isEqualTo("410");
+    assertThat(outcome(SHOP, FIVE, 0)).isEqualTo(FIVE);
+  }
+
   private static String repeat(App app, String json) {
     FirstAnswers answers = answersOf(app);
     Handler pay = requireNonNull(answers.context().catalog.object("till")).handler("pay");
@@ -121,11 +127,15 @@ class OldResultsTest {
     }
   }
 
-  /** Of a saga that ended in format 3, and whose row has since been written again. */
   private static String outcome(App app, String json) {
+    return outcome(app, json, 1);
+  }
+
+  /** Of a saga whose row has since been written again. Only format 3 names its plan's version. */
+  private static String outcome(App app, String json, int version) {
     Output row = new Output(128).i64(Long.MAX_VALUE).u8(3).i64(11).varint(0);
     row.string("").string("").string(json).varint(0);
-    row.varint(1000).varint(10).bool(false).i64(21).varint(1);
+    row.varint(1000).varint(10).bool(false).i64(21).varint(version);
     SagaRow old = new SagaRow(SALE).restore(new Input(row.toBytes()));
     old.writeTo(row.clear());
     SagaRow saga = new SagaRow(SALE).restore(new Input(row.toBytes()));

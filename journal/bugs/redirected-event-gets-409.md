@@ -1,0 +1,11 @@
+# A delivered event's repeat gets 409 after a deploy that redirects it
+
+**Found by** an independent tester. 0.4.0 answers 200, and credits twice.
+
+**How it showed.** A deploy changed only where a webhook's function sends events. A repeat of a delivered event then got 409, with no second effect.
+
+**Cause.** One build may not give an id two meanings, and a build is known by its manifest. A change within a function leaves that the same.
+
+**Not fixed.** Answering 200 would also hide two different events that share an id, which loses the second. Telling the cases apart needs a digest of the code itself, which an embedded node lacks. We did not try that.
+
+**Test.** The check of this name, which is expected to fail.
