@@ -30,9 +30,10 @@ The highest rate of checkouts a second, on one machine of 32 cores, in runs that
 | de5ceff7 | 45,367 three times | 201 to 202 | 47,376; 49,474; 47,376 | 187 to 197 |
 | 4505f9c2 | 43,444; 41,602; 39,838 | 208 to 221 | 28,170; 43,444; 33,500 | 211 to 292 |
 | eaba4c68 | 43,444; 47,376; 43,444 | 194 to 215 | 45,367; 47,376; 47,376 | 191 to 201 |
+| d099e6d5 | 30,720; 47,376; 45,367 | 199 to 265 | 33,500; 39,838; 47,376 | 197 to 247 |
 
 The first row is a loss of about 4%. The second shows little: the host was contended, most of all in 0.4.0's two slow runs. Its two quietest runs, one of each commit, were equal.
-The third's medians differ by 8%, but its ranges overlap.
+The third's medians differ by 8%, but its ranges overlap. In the fourth, the host was contended for the first three runs. The last of each commit, both quiet, were 45,367 against 47,376.
 
 ## Fixes bred bugs
 
@@ -51,6 +52,10 @@ Deleting undos then broke a fourth time, on [a guess about an object's age](bugs
 In the third wave, two testers did nothing but compare ordinary programs and upgrades with 0.4.0. They found 16 regressions in an hour, most in fixes that earlier testers had passed.
 The worst, [a roll that undid a tenth of its sagas](bugs/passed-on-results-undo-sagas.md), came from reading results lazily to save memory. One change, sending a webhook's message as a stored value, caused five.
 
+The fourth wave was no different. Testers found regressions in the fixes for late schedules, splits, webhooks' keys and old results, each within about ten minutes of its landing.
+One [paid 428 of 3,001 payees more than once](bugs/turn-overwrites-late-firing.md) with no fault, though it had passed the suite, 3,000 seeds and eleven older checks. The simulation has no handler that sets its own time again.
+Three cures were again to do less: [hold calls for less time](bugs/slow-call-undoes-others-in-split.md), [read no journal](bugs/client-key-swallows-event.md), and [judge no result by its fields](bugs/old-result-is-migrated-twice.md).
+
 Two leads were no bugs. With 12,600 other steps on one object, earlier or later and with restarts, every saga whose undo deletes was undone in the test kit.
 `--repeat` on a failed Adyen reversal sends no new one, since it repeats only a call's last action. Against the mock, the saga stayed `compensating` and was listed again.
 
@@ -65,3 +70,6 @@ Two leads were no bugs. With 12,600 other steps on one object, earlier or later 
 - The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
 - `slow3` and `newsplits3` (seed 311, on four cores, at 53ce1624) broke rules of timing, with timers up to 82 s late, and none of safety. Nobody has compared that with 0.4.0.
 - A payment for a sale that has expired gets 410, and never its fallback. A parked callback of `turn.signal` may hold up that saga's steps on the same object.
+- A signal that passes a put-off deletion may also cancel it, so that bills run on. Nodes' logs keep erased keys and the text of exceptions. A password in the `traces` URL is plain in a folder's backups.
+- An accepted 412, and then a plain decline that is returned as a result, stalls. No real restore has reached a child's `RESUMED` report.
+- A present `Optional` of an unwrapped record that omits every field can't be sent. `status` prints `http://` for a node that was switched to HTTPS.
