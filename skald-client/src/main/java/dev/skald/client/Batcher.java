@@ -47,17 +47,20 @@ final class Batcher {
         });
   }
 
-  /** The caller can't have seen a failure that comes during this wait, so that holds its call. */
+  /**
+   * The caller can't have seen a failure that is reported during this wait, so that holds its call.
+   */
   private void awaitRoom(Call call) {
     Line line;
     long stops;
     synchronized (this) {
       line = lines.get(call.address);
       stops = line == null ? 0 : line.stops();
+      call.held = line != null && line.wouldHold(call);
     }
     budget.take(call.size());
     synchronized (this) {
-      call.held = line != null && line.stops() != stops;
+      call.held |= line != null && line.stops() != stops;
     }
   }
 

@@ -3,6 +3,7 @@ package dev.skald.client;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Line}'s failed calls and those held behind them, in the order in which to repeat them.
@@ -27,21 +28,30 @@ final class Holdback {
   }
 
   void added(Call call) {
-    while (!toRepeat.isEmpty() && toRepeat.getFirst().hasVerdict()) {
-      toRepeat.removeFirst(); // It was on its way when it was held.
-    }
-    Call oldest = toRepeat.peekFirst();
-    if (oldest == null) {
-      return;
-    }
-    if (oldest.idempotencyKey.equals(call.idempotencyKey)) {
-      toRepeat.removeFirst();
-    } else if (!oldest.reported()) {
+    Call oldest = oldest();
+    if (wouldHold(call)) {
       call.held = true;
       toRepeat.addLast(call);
+    } else if (oldest != null && oldest.idempotencyKey.equals(call.idempotencyKey)) {
+      toRepeat.removeFirst();
     } else if (isReported()) {
       toRepeat.clear();
     }
+  }
+
+  /** Whether a new call would pass one of which the caller has yet to be told. */
+  boolean wouldHold(Call call) {
+    Call oldest = oldest();
+    return oldest != null
+        && !oldest.idempotencyKey.equals(call.idempotencyKey)
+        && !oldest.reported();
+  }
+
+  private @Nullable Call oldest() {
+    while (!toRepeat.isEmpty() && toRepeat.getFirst().hasVerdict()) {
+      toRepeat.removeFirst(); // It was on its way when it was held.
+    }
+    return toRepeat.peekFirst();
   }
 
   boolean isReported() {

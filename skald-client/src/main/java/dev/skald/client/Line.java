@@ -78,6 +78,10 @@ final class Line {
     return stops;
   }
 
+  boolean wouldHold(Call call) {
+    return holdback.wouldHold(call);
+  }
+
   boolean canSend() {
     if (waiting.isEmpty() || resting || mustRewind) {
       return false;

@@ -543,6 +543,21 @@ class CallsTest {
   }
 
   @Test
+  void norOneThatBeganToWaitBeforeItsCallerWasTold() {
+    Line line = new Line(new Address("list", "a"));
+    Call first = new Call(line.address, "append", new byte[0], "first", true, 0);
+    line.add(first);
+    line.expire(1, new ArrayList<>());
+    Call next = new Call(line.address, "append", new byte[0], "next", true, 0);
+
+    assertThat(line.wouldHold(next)).isTrue();
+    assertThat(line.wouldHold(new Call(line.address, "append", new byte[0], "first", false, 0)))
+        .isFalse();
+    first.complete();
+    assertThat(line.wouldHold(next)).isFalse();
+  }
+
+  @Test
   void noCallPassesOneThatRanOutOfTime() throws InterruptedException {
     CountDownLatch queued = failFirstBatch(429);
     options = options.withTimeout(Duration.ofSeconds(2));
