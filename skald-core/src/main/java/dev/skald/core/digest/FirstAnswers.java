@@ -81,22 +81,21 @@ public record FirstAnswers(TurnContext context) {
                 saga, result, () -> new LargeResults(context.catalog).withClientsForm(result, hash))
             : result;
     KeptResults kept = context.catalog.keptResults();
-    // Formats 1 and 2 did not store the version.
-    SagaModel plan =
-        version == 0
-            ? context.catalog.saga(saga.type())
-            : context.catalog.saga(saga.type(), version);
+    SagaModel plan = context.catalog.saga(saga.type(), version);
     Class<?> declared = plan == null ? Object.class : plan.saga().resultType();
     Response first = new Response(ResultCode.OK, Stored.json(stored), hash);
+    // One that began before format 4 may have ended in it, with a hash that means what it says.
+    boolean hashless =
+        start.isOfEarlierRelease() && hash == 0 && classes.isEmpty() && !Stored.isVersioned(stored);
+    if (hashless && plan == null) {
+      return ofUnknownPlan(saga, first);
+    }
     boolean lacksClass = kept.lacksClass(declared, classes, stored);
     List<Class<?>> changed = kept.changedClasses(declared, classes, hash);
     boolean open = kept.isOpen(classes);
     if (changed.isEmpty() && !lacksClass && !open) {
       return first;
     }
-    // One that began before format 4 may have ended in it, with a hash that means what it says.
-    boolean hashless =
-        start.isOfEarlierRelease() && hash == 0 && classes.isEmpty() && !Stored.isVersioned(stored);
     return migrate(
         saga,
         "the saga completed",
@@ -126,6 +125,23 @@ public record FirstAnswers(TurnContext context) {
                   kept.ofSaga(changed, stored, hash),
                   context.catalog.answerTypes().hashOfAll(changed))
               : first;
+        });
+  }
+
+  /** Formats 1 and 2 did not name a saga's version, and one that format 3 named may be gone. */
+  private Response ofUnknownPlan(Address saga, Response first) throws Failure {
+    return migrate(
+        saga,
+        "the saga completed",
+        first.body(),
+        () -> {
+          for (SagaModel plan : context.catalog.plansOf(saga.type())) {
+            context
+                .catalog
+                .keptResults()
+                .requirePresentForm(Json.type(plan.saga().resultType()), first.body());
+          }
+          return first;
         });
   }
 

@@ -79,6 +79,7 @@ class OldResultsTest {
   void aCallsResultThatMayBeInEitherFormIsRefused() {
     assertThat(repeat(RESCALED, FIVE)).isEqualTo("410");
     assertThat(repeat(RESCALED, DERIVED)).isEqualTo("410");
+    assertThat(repeat(RESCALED, "{}")).isEqualTo("410");
     assertThat(repeat(RESCALED, "{" + FIELDS + ",\"removed\":1}")).isEqualTo("410");
     assertThat(repeat(RENAMED, "{\"euros\":5}")).isEqualTo("410");
     assertThat(repeat(RENAMED, FIVE)).as("fields prove nothing").isEqualTo("410");
@@ -109,6 +110,13 @@ class OldResultsTest {
   void soIsOneWhoseRowNamesNoPlan() {
     assertThat(outcome(RESCALED, FIVE, 0)).isEqualTo("410");
     assertThat(outcome(SHOP, FIVE, 0)).isEqualTo(FIVE);
+  }
+
+  @Test
+  void orAPlanThatIsGone() {
+    assertThat(outcome(RESCALED, FIVE, 7)).isEqualTo("410");
+    assertThat(outcome(rescaled(RENAMED), "{\"@version\":1," + FIELDS + "}", 7)).isEqualTo("410");
+    assertThat(outcome(SHOP, FIVE, 7)).isEqualTo(FIVE);
   }
 
   private static String repeat(App app, String json) {

@@ -336,8 +336,9 @@ public final class KeptResults {
    * fields can't show whether it has missed a migration.
    */
   public void requirePresentForm(JavaType type, byte[] json) {
-    if (!Resemblance.isBlank(requireNonNull(AnswerJson.tree(json)))
-        && migrated.values().stream().anyMatch(part -> holds(type, part))) {
+    JsonNode tree = requireNonNull(AnswerJson.tree(json));
+    boolean empty = tree.isNull() || (type.isContainerType() && tree.isEmpty());
+    if (!empty && migrated.values().stream().anyMatch(part -> holds(type, part))) {
       throw new UnreadableException("the release that stored it did not keep its version");
     }
   }

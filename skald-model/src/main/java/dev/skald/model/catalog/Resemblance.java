@@ -25,7 +25,7 @@ final class Resemblance {
     return fits(json, type, now) || json.valueStream().anyMatch(part -> holds(part, type, now));
   }
 
-  static boolean isBlank(JsonNode json) {
+  private static boolean isBlank(JsonNode json) {
     return json.isNull() || (json.isContainer() && json.isEmpty());
   }
 
