@@ -7,5 +7,8 @@
 **Cause.** A call joins its object's line only once it has room. The failure freed that room, and the line was forgotten before the call came.
 
 **Fix.** A call that must wait notes its line, and is held if a call of that line fails with no verdict during the wait.
+A second tester showed the same for a failure that had come, but had yet to be reported: `blocked-call-passes-failing-future`. That holds it too.
+
+**Not covered.** Behind an unknown outcome, such a call gets 429, where the manual says 412.
 
 **Test.** `CallsTest.norDoesOneThatWasWaitingForRoom`, and the check of this name.

@@ -8,6 +8,8 @@
 
 **Fix.** A turn that continues a schedule whose row is full gets 429, whatever became of its handler.
 
+**Cost.** That also refuses a call that would mend the handler, if it sets the schedule too: `full-schedule-refuses-its-mending`. We prefer that to dropping the bills.
+
 **Not fixed.** The map's order. A stored map keeps its order, which a handler may rely on. Ignoring it would make a cron that is set again with another order keep its old event.
 
 **Tests.** `LateSchedulesTest.soDoesOneWhoseHandlerThrows`, and the check of this name. `reordered-event-drops-late-bills` is expected to fail.

@@ -8,7 +8,8 @@
 Any other result is never converted. It gets 410 if its type holds a migrated record.
 
 **What failed.** We first gave it as written if no old type read it. An independent tester got 25 for 2500 at once, from a type tag or a derived field that the old type lacked: `tagged-old-result-skips-migration`.
-A saga that ended on 0.2.0 names no version of its plan, so its `returning` was never read: `oldest-result-ignores-returning`. It now goes by the newest version's.
+A saga that ended on 0.2.0 names no version of its plan, so its `returning` was never read: `oldest-result-ignores-returning`. Going by the newest version's broke too, as did a version that had been removed, and a record stored as `{}`.
+A result whose plan is unknown now gets 410 if any version declares a migrated record. That also refuses some sound ones: `newer-plan-refuses-old-result`.
 
 **Rejected.** Giving them all as written: the migration may be newer than the result. Taking a missing count for 0: 0.4.0 dropped the count from the rows that it rewrote. Taking a result that lacks one of an old type's fields for a new one: an older build may have lacked that field too.
 
