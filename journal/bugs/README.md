@@ -849,6 +849,7 @@ an entry says so if its bug is still open. The independent testers are models.
 - [The log's property tests failed about once in ten runs of CI](log-property-fails-now-and-then.md)
 - [The test kit sent headers that a node refuses](test-kit-sends-forbidden-headers.md)
 - [`PoisonTest` needed a stall to end before an election](poison-test-races.md)
+- [`ErasureTest` timed out once on a crowded machine](erasure-test-starves.md)
 - [The simulated disk flipped one bit twice, and so mended it](bit-flipped-back.md)
 - [A late handler's retry was lost with its leader](late-retry-lost-with-leader.md)
 - [The audit took a former leader's permit for a leak](audit-before-attempt-ends.md)
