@@ -4,7 +4,7 @@ Independent testers, which are models, showed 96 bugs of 0.4.0 on real processes
 
 ## Where it stands
 
-Of those 96 checks, four still fail. The others have each passed once, though not all on one commit. One of them, `internal-version-shuts-out-signals`, [had to open its signal](bugs/client-token-forges-webhook-signal.md).
+Of those 96 checks, four still fail in the project's copies. The others have passed in one sweep of all 413 checks, at 7f19e635 and f3531eb7. One of them, `internal-version-shuts-out-signals`, [had to open its signal](bugs/client-token-forges-webhook-signal.md).
 Two pass only because the harm is now listed: `restore-completes-refunded-checkout` and `restore-charges-card-and-fallback`.
 
 | still open | why |
@@ -69,6 +69,7 @@ Two leads were no bugs. With 12,600 other steps on one object, earlier or later 
 - Calls of 2 MB to three slow services finished 40 in 20 s with [their new bound](bugs/large-calls-fill-the-heap.md), against 144. That was one run.
 - The history checker's `slow3` (seed 805, on three cores) has intervals out of phase, since they are still catching up. An overloaded `newsplits3` missed firings, perhaps those of late schedules that were set again.
 - `slow3` and `newsplits3` (seed 311, on four cores, at 53ce1624) broke rules of timing, with timers up to 82 s late, and none of safety. Nobody has compared that with 0.4.0.
+- `newchaos3` (seed 1111, at a3070f91, on three crowded cores) had intervals out of phase by a median of 259 ms, against a limit of 250. 0.4.0 passed that rule. Each ran once.
 - A payment for a sale that has expired gets 410, and never its fallback. A parked callback of `turn.signal` may hold up that saga's steps on the same object.
 - A signal that passes a put-off deletion may also cancel it, so that bills run on. Nodes' logs keep erased keys and the text of exceptions. A password in the `traces` URL is plain in a folder's backups.
 - An accepted 412, and then a plain decline that is returned as a result, stalls. No real restore has reached a child's `RESUMED` report.

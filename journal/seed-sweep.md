@@ -90,3 +90,14 @@ We first blamed the evening out of event loops, which was new. A print of each p
 
 The profile is flat. No method has 2% of the samples, the nodes' loops have 73%, and the audit of the disks has 7%.
 Huge pages, compact headers and a fixed heap gave 317 ms a seed against 323, over the first 800 seeds of a starved JVM. Nothing was changed.
+
+## Sweeps for 0.5.0
+
+At ffcf624c, 100,000 seeds from 460,000,000 took 262 ms of CPU each, and two failed. Both replay at 5544ea31. Neither showed lost data or a wrong answer, and we had no time to trace either. We don't know whether 0.4.0 has them.
+
+| seed | what its trace shows |
+| --- | --- |
+| 460073365 | A shard never gets a leader. One replica's log was damaged at 2.4 s, and a second's store at 4.7 s, just after the other two had lost power. At the end that second one waits for a sound peer, and the other two are a few entries short of catching up. It may be [the known wait](bugs/two-sound-replicas-wait.md). |
+| 460078946 | After the faults, a read of the feed gets no answer for 5 s. Its leader falls silent for 1.9 s as the read comes, and loses the shard. Our guess is that the simulated disk's cold reads hold its loop. |
+
+Earlier, at d099e6d5, 15,000 seeds from 450,000,000 had passed.
