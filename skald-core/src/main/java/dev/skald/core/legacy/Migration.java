@@ -30,6 +30,9 @@ public final class Migration {
   public static final String NO_PREFIXES =
       "It places keys by prefix, and an earlier release stored this data. Upgrade without placeByPrefix, and add new types with it afterwards.";
 
+  /** The steps convert rows to the encodings of this format, which every later release reads. */
+  private static final int RESULTING_FORMAT = 4;
+
   private static final Key PROGRESS = Key.of(Table.MIGRATION.key());
 
   /** These keep a batch from holding up the loop's other shards. */
@@ -102,7 +105,7 @@ public final class Migration {
   }
 
   public static boolean isDue(CommittedState state) {
-    return state.format() < Format.oldestWritten();
+    return state.format() <= Format.unmigrated();
   }
 
   /** The log entry that follows {@code state}, which must hold all that has been proposed. */
@@ -133,7 +136,7 @@ public final class Migration {
       }
     }
     rows.delete(PROGRESS);
-    format = Format.oldestWritten();
+    format = RESULTING_FORMAT;
     return rows.seal(time);
   }
 

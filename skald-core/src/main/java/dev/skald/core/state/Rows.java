@@ -75,9 +75,11 @@ public final class Rows {
   private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
 
-  /** Leaves the shard's format as it is, so that a migration that is due stays due. */
+  /** For a store that no leader runs. A migration that is due stays due. */
   public Rows(CommittedState committed) {
-    this(committed, Format::unmigrated);
+    this(
+        committed,
+        committed.format() <= Format.unmigrated() ? Format::unmigrated : Format::oldestWritten);
   }
 
   /** {@code format} gives the format version that the cluster has agreed to write. */
@@ -101,6 +103,11 @@ public final class Rows {
    */
   public int format() {
     return Math.max(format.getAsInt(), committed.format());
+  }
+
+  /** Whether the cluster has agreed on that format version, so that every node can read it. */
+  public boolean writes(int version) {
+    return format() >= version;
   }
 
   /** The format version of the last committed batch. */

@@ -52,8 +52,8 @@ public record Agreement(
     Set<String> everywhere = readParts(in);
     Set<String> staying = readParts(in);
     long retentionMillis = in.remaining() > 0 ? in.varlong() : 0;
-    // Builds of an older format can't run beside this one, so what they lacked no longer counts.
-    if (format < Format.oldestWritten()) {
+    // Builds of such a format can't run beside this one, so what they lacked no longer counts.
+    if (format <= Format.unmigrated()) {
       return new Agreement(
           revision,
           Format.oldestWritten(),
@@ -73,7 +73,7 @@ public record Agreement(
     long until = format < KeptKeys.LEDGER_FORMAT ? Long.MAX_VALUE : in.varlong();
     return new Agreement(
         revision,
-        format,
+        Math.max(format, Format.oldestWritten()),
         everywhere,
         staying,
         retentionMillis,
@@ -95,6 +95,11 @@ public record Agreement(
   public Agreement revised(long revision, Placements placements, PlanRoutes routes) {
     return new Agreement(
         revision, format, everywhere, staying, retentionMillis, keys, outdated, placements, routes);
+  }
+
+  /** Whether the cluster has agreed on that format version, so that every node can read it. */
+  public boolean writes(int version) {
+    return format >= version;
   }
 
   /** For how long a node whose own retention is that must remember keys and ended sagas. */

@@ -2,13 +2,18 @@ package dev.skald.model.wire;
 
 /**
  * The versions of the encoding of everything that nodes store and send each other. Release 0.1.0
- * has version 1, 0.2.0 has version 2, and so on up to 0.5.0, which has version 5. {@code
+ * has version 1, 0.2.0 has version 2, and so on up to 0.6.0, which has version 6. {@code
  * docs/compatibility.md} has the policy.
  *
  * <p>A node writes the version that its cluster has agreed on, which may be below {@link #newest}.
  * The bounds are methods, so that the compiler copies them into no other class.
  */
 public final class Format {
+  /**
+   * The first version with {@link Fields}. Nothing that 0.5.0 can't read is written until {@code
+   * writes(Format.V6)} holds, of a leader's rows or of a node's agreement.
+   */
+  public static final int V6 = 6;
 
   private Format() {}
 
@@ -19,17 +24,20 @@ public final class Format {
 
   /** The oldest version that this release writes and sends, until its cluster agrees on a newer. */
   public static int oldestWritten() {
-    return 4;
+    return 5;
   }
 
-  /** What a shard's batches bear until the last of its migration from an earlier version. */
+  /**
+   * The last version whose rows a leader must rewrite before it serves. A shard's batches bear it
+   * until that is done. Later versions' rows are converted as they are read.
+   */
   public static int unmigrated() {
-    return oldestWritten() - 1;
+    return 3;
   }
 
   /** The newest version that this release reads and writes. */
   public static int newest() {
-    return 5;
+    return 6;
   }
 
   public static boolean isReadable(int version) {

@@ -36,6 +36,20 @@ public final class Input {
     return end - at;
   }
 
+  /** Reads what {@link Output#fields} wrote, which may be nothing. An item always follows. */
+  public Fields fields() {
+    require(1);
+    if (bytes[at] != Fields.MARK_FIRST) {
+      return Fields.NONE;
+    }
+    require(2);
+    if (bytes[at + 1] != Fields.MARK_SECOND) {
+      return Fields.NONE;
+    }
+    at += 2;
+    return Fields.read(this);
+  }
+
   public int u8() {
     return bytes[skip(1)] & 0xFF;
   }

@@ -12,6 +12,9 @@ public final class Output {
   private byte[] bytes;
   private int size;
 
+  /** Where the item after the last {@link #fields} starts, so that tests can check its kind. */
+  private int afterFields = -1;
+
   public Output(int capacity) {
     bytes = new byte[capacity];
   }
@@ -27,12 +30,13 @@ public final class Output {
 
   public Output clear() {
     size = 0;
+    afterFields = -1;
     return this;
   }
 
   /** Empties a buffer that lives long, and gives up its array if that has grown large. */
   public void release() {
-    size = 0;
+    clear();
     if (bytes.length > LARGEST_KEPT) {
       bytes = new byte[1024];
     }
@@ -41,6 +45,7 @@ public final class Output {
   /** Takes back what was written after {@code size}, or takes in what was put in {@link #array}. */
   public Output resize(int size) {
     this.size = Objects.checkIndex(size, bytes.length + 1);
+    afterFields = -1;
     return this;
   }
 
@@ -53,7 +58,16 @@ public final class Output {
     return size == bytes.length ? bytes : toBytes();
   }
 
+  /** Writes nothing if there are none. {@link Fields} says which items may follow. */
+  public Output fields(Fields fields) {
+    assert size != afterFields : Fields.MISPLACED;
+    fields.writeTo(this);
+    afterFields = size;
+    return this;
+  }
+
   public Output u8(int value) {
+    assert size != afterFields || (value & 0x80) == 0 : Fields.MISPLACED;
     reserve(1);
     bytes[size++] = (byte) value;
     return this;
@@ -64,6 +78,7 @@ public final class Output {
   }
 
   public Output i32(int value) {
+    assert size != afterFields : Fields.MISPLACED;
     reserve(4);
     Bytes.setInt(bytes, size, value);
     size += 4;
@@ -71,6 +86,7 @@ public final class Output {
   }
 
   public Output i64(long value) {
+    assert size != afterFields : Fields.MISPLACED;
     reserve(8);
     Bytes.setLong(bytes, size, value);
     size += 8;
@@ -124,6 +140,7 @@ public final class Output {
   }
 
   public Output raw(byte[] value, int from, int length) {
+    assert size != afterFields : Fields.MISPLACED;
     reserve(length);
     System.arraycopy(value, from, bytes, size, length);
     size += length;

@@ -1,0 +1,48 @@
+package dev.skald.model.wire;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import java.util.Arrays;
+import java.util.Map;
+
+/**
+ * Every field that has been added to an encoding with {@link Fields}. A tag is stored, so never
+ * change or reuse one that has been released. Each constant names its encoding and its value.
+ */
+public enum Field {
+  /** On no encoding. Tests of {@link Fields} use it. */
+  FIRST_PROBE(0),
+
+  // 1 to 19: objects, schedules and their turns.
+
+  // 20 to 39: sagas.
+
+  // 40 to 59: outside calls.
+
+  // 60 to 79: requests, answers and webhooks.
+
+  // 80 to 99: replication, channels and the directory.
+
+  // 100 to 119: backups and recovery.
+
+  /** On no encoding. Tests of {@link Fields} use it. */
+  SECOND_PROBE(127);
+
+  /** The class fails to load if two fields share a tag. */
+  private static final Map<Integer, Field> BY_TAG =
+      Arrays.stream(values()).collect(toUnmodifiableMap(field -> field.tag, field -> field));
+
+  final int tag;
+
+  Field(int tag) {
+    this.tag = tag;
+  }
+
+  static Field withTag(int tag) {
+    Field field = BY_TAG.get(tag);
+    if (field == null) {
+      throw new MalformedException("the field with tag " + tag + " needs a newer release of Skald");
+    }
+    return field;
+  }
+}
