@@ -1,5 +1,6 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** Rendering ends the process, as a crash in native code does. Archiving is sound, and blocks for a second. */
@@ -35,6 +36,6 @@ public class Photos {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("photos").object("photo", new Photo(0))
-        .service(Service.of("database", Database.class, new Database())));
+        .service(Service.of("database", Database.class, new Database()).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -2,6 +2,7 @@ import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** A step charges through a blocking client. If its token has expired, it makes the same charge again at once. */
@@ -45,6 +46,6 @@ public class Orders {
         config ->
             App.named("orders")
                 .saga(order)
-                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider"))))));
+                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

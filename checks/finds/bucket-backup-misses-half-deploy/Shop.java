@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 
 /** Build 2 gives a charge another name. */
 public class Shop {
@@ -35,6 +36,6 @@ public class Shop {
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop")
         .object("account", new Account(0))
-        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards"))))));
+        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

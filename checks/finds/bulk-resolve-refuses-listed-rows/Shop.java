@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 
 /** Build 1 has two versions of the plan, and build 2 has one. */
 public class Shop {
@@ -29,6 +30,6 @@ public class Shop {
     Skald.run(args, config -> App.named("shop")
         .saga(checkout(1))
         .saga(checkout(2)) // build 1
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider"))))));
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

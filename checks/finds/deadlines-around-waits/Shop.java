@@ -57,7 +57,7 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").object("stock", new Stock(0))
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))))
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(buy("after", plan -> {
           plan.awaitSignal("a", Word.class, DAY);
           charge(plan);

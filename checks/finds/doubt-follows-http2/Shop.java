@@ -31,6 +31,6 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").saga(ORDER)
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

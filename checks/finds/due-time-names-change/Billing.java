@@ -41,6 +41,6 @@ public class Billing {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("billing").object("account", new Account(0))
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 
@@ -33,6 +34,6 @@ public class Shop {
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop")
         .saga(bill(1, "charge"))
-        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards"))))));
+        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

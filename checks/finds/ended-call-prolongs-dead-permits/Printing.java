@@ -59,7 +59,7 @@ public class Printing {
     return App.named("printing")
         .object("job", new Job(0))
         .saga(order)
-        .service(Service.of("printer", Printer.class, printer).withLimits(0, 4));
+        .service(Service.of("printer", Printer.class, printer).withKeyLifetime(Duration.ofHours(3)).withLimits(0, 4));
   }
 
   public static void main(String[] args) {

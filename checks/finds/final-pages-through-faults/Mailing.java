@@ -39,7 +39,7 @@ public class Mailing {
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("mailing")
         .object("tray", new Tray(0))
-        .service(Service.of("bank", Trees.Bank.class, new Trees.Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Trees.Bank.class, new Trees.Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(MAILING));
   }
 }

@@ -3,6 +3,7 @@ import dev.skald.node.Skald;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 
@@ -52,6 +53,6 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").saga(ORDER)
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.*;
 
 /** A card terminal answers a charge only once the till has looked up its prompt, and confirmed it. */
@@ -37,6 +38,6 @@ public class Orders {
         config ->
             App.named("orders")
                 .saga(order)
-                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider"))))));
+                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

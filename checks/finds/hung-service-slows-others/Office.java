@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 
 /** Two services that have nothing to do with each other: an archive of documents, and mail. */
 public class Office {
@@ -49,7 +50,7 @@ public class Office {
   public static void main(String[] args) {
     String url = System.getProperty("url");
     Skald.run(args, config -> App.named("office").object("desk", new Desk())
-        .service(Service.of("archive", Archive.class, new Archive(url + "/archive")))
-        .service(Service.of("mail", Mail.class, new Mail(url + "/mail"))));
+        .service(Service.of("archive", Archive.class, new Archive(url + "/archive")).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("mail", Mail.class, new Mail(url + "/mail")).withKeyLifetime(Duration.ofHours(3))));
   }
 }

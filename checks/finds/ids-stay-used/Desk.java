@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** Clients and handlers start orders, and a desk makes named payouts. */
@@ -60,6 +61,6 @@ public class Desk {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("desk").object("clerk", new Clerk(0, 0)).saga(ORDER)
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 
 /** Sends 2 MB to one of eight services. */
@@ -39,13 +40,13 @@ public class Uploads {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("uploads").object("box", new Box(0))
-        .service(Service.of("s0", S0.class, new S0()))
-        .service(Service.of("s1", S1.class, new S1()))
-        .service(Service.of("s2", S2.class, new S2()))
-        .service(Service.of("s3", S3.class, new S3()))
-        .service(Service.of("s4", S4.class, new S4()))
-        .service(Service.of("s5", S5.class, new S5()))
-        .service(Service.of("s6", S6.class, new S6()))
-        .service(Service.of("s7", S7.class, new S7())));
+        .service(Service.of("s0", S0.class, new S0()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s1", S1.class, new S1()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s2", S2.class, new S2()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s3", S3.class, new S3()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s4", S4.class, new S4()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s5", S5.class, new S5()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s6", S6.class, new S6()).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("s7", S7.class, new S7()).withKeyLifetime(Duration.ofHours(3))));
   }
 }

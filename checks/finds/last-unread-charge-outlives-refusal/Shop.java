@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -32,7 +33,7 @@ public class Shop {
   public static void main(String[] args) {
     Saga<Cart, String> checkout = Saga.of("checkout", Cart.class, plan -> plan.step("pay", (cart, done) -> new Bank.Pay(done.id())));
     Skald.run(args, config -> App.named("shop")
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(checkout));
   }
 }

@@ -47,6 +47,6 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").saga(SALE)
-        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards"))))));
+        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

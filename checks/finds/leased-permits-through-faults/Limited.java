@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 
 /** Three services: one limited in rate, one in flight, and one with tiny limits of both kinds. */
 public class Limited {
@@ -60,9 +61,9 @@ public class Limited {
   static App app(URI host) {
     return App.named("limited")
         .object("job", new Job(0))
-        .service(Service.of("rated", Rated.class, new Rated(host.resolve("/rated"))).withLimits(100, 0))
-        .service(Service.of("narrow", Narrow.class, new Narrow(host.resolve("/narrow"))).withLimits(0, 40))
-        .service(Service.of("tiny", Tiny.class, new Tiny(host.resolve("/tiny"))).withLimits(2, 1));
+        .service(Service.of("rated", Rated.class, new Rated(host.resolve("/rated"))).withKeyLifetime(Duration.ofHours(3)).withLimits(100, 0))
+        .service(Service.of("narrow", Narrow.class, new Narrow(host.resolve("/narrow"))).withKeyLifetime(Duration.ofHours(3)).withLimits(0, 40))
+        .service(Service.of("tiny", Tiny.class, new Tiny(host.resolve("/tiny"))).withKeyLifetime(Duration.ofHours(3)).withLimits(2, 1));
   }
 
   public static void main(String[] args) {

@@ -124,6 +124,6 @@ public class Market {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("market").object("account", new Account(0)).saga(ORDER)
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -71,6 +71,6 @@ public class Loads {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("loads").object("box", new Box(0, 0, "")).saga(SPREAD)
-        .service(Service.of("post", Post.class, new Post(System.getProperty("post")))));
+        .service(Service.of("post", Post.class, new Post(System.getProperty("post"))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** The manual's hand-over: register the customer, and then charge. */
@@ -42,6 +43,6 @@ public class Billing {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("billing").saga(ORDER).service(
-        Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

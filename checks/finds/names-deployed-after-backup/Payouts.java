@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 
 /** A seller is paid by a call, which has a name in build 2. */
 public class Payouts {
@@ -33,6 +34,6 @@ public class Payouts {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("payouts").object("seller", new Seller()).service(
-        Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay"))))));
+        Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** A step that pays for a gift card, and hands the payment over to the action that issues it. */
@@ -48,8 +49,8 @@ public class Gifts {
     Skald.run(
         args,
         config -> {
-          var issuer = Service.of("issuer", Issuer.class, new Issuer(URI.create(config.app("provider"))));
-          return App.named("gifts").saga(GIFT).service(issuer.withKeys(KeyPolicy.DEFAULT.withoutLateEffects()));
+          var issuer = Service.of("issuer", Issuer.class, new Issuer(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3));
+          return App.named("gifts").saga(GIFT).service(issuer.withKeys(KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3)).withoutLateEffects()));
         });
   }
 }

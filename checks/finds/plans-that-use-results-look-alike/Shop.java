@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 
@@ -70,7 +71,7 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").object("till", new Till(0)).saga(bill(1)).saga(bill(2))
-        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards")))))
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("bank"))))));
+        .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("cards")))).withKeyLifetime(Duration.ofHours(3)))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("bank")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

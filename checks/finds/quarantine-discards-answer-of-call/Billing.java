@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /** An account charges a card, and has a query that can be slow. */
@@ -48,6 +49,6 @@ public class Billing {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("billing").object("account", new Account(""))
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider"))))));
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

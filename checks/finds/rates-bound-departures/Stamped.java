@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** Two limited services, whose requests say when their attempts began. */
@@ -40,8 +41,8 @@ public class Stamped {
   static App app(URI host) {
     return App.named("stamped")
         .object("job", new Job(0))
-        .service(Service.of("rated", Rated.class, new Rated(host.resolve("/rated"))).withLimits(100, 0))
-        .service(Service.of("tiny", Tiny.class, new Tiny(host.resolve("/tiny"))).withLimits(2, 1));
+        .service(Service.of("rated", Rated.class, new Rated(host.resolve("/rated"))).withKeyLifetime(Duration.ofHours(3)).withLimits(100, 0))
+        .service(Service.of("tiny", Tiny.class, new Tiny(host.resolve("/tiny"))).withKeyLifetime(Duration.ofHours(3)).withLimits(2, 1));
   }
 
   public static void main(String[] args) {

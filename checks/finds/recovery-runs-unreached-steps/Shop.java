@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
@@ -54,6 +55,6 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").object("hall", new Hall(100_000)).saga(BOOKING)
-        .service(Service.of("tickets", Tickets.class, new Tickets(URI.create(config.app("tickets"))))));
+        .service(Service.of("tickets", Tickets.class, new Tickets(URI.create(config.app("tickets")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.*;
 
 /** A charge that is sent again with a new token after a 401, and hands over to a spare card if it is declined. */
@@ -59,6 +60,6 @@ public class Orders {
         config ->
             App.named("orders")
                 .saga(order)
-                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider"))))));
+                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -3,6 +3,7 @@ import dev.skald.node.Skald;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -43,6 +44,6 @@ public class Orders {
         config ->
             App.named("orders")
                 .saga(order)
-                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")), spent))));
+                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")), spent)).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** A step that books a room and a flight at once. The agency answers a booking with 201 or 303. */
@@ -38,6 +39,6 @@ public class Trips {
         config ->
             App.named("trips")
                 .saga(trip)
-                .service(Service.of("agency", Agency.class, new Agency(URI.create(config.app("provider"))))));
+                .service(Service.of("agency", Agency.class, new Agency(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -42,6 +42,6 @@ public class Bills {
         config ->
             App.named("bills")
                 .saga(bill)
-                .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("provider"))))));
+                .service(Service.of("cards", Cards.class, new Cards(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 
 /** A final step is an HttpAction whose body holds the time, which the manual allows. */
@@ -27,7 +28,7 @@ public class Shop {
       return plan.finish("capture", (cart, done) -> new Bank.Capture(done.id()));
     });
     Skald.run(args, config -> App.named("shop")
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(checkout));
   }
 }

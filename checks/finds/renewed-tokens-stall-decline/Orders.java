@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.*;
 
 /** Two bookings at once, each of which is sent again with a new token after a 401. */
@@ -46,6 +47,6 @@ public class Orders {
         config ->
             App.named("orders")
                 .saga(order)
-                .service(Service.of("travel", Travel.class, new Travel(URI.create(config.app("provider"))))));
+                .service(Service.of("travel", Travel.class, new Travel(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -84,7 +84,7 @@ public class Vault {
         config ->
             App.named("vault")
                 .object("safe", new Safe(""))
-                .service(Service.of("office", Office.class, new Office(URI.create(config.app("provider")))))
+                .service(Service.of("office", Office.class, new Office(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
                 .saga(KEEP));
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** A step that charges a card or, failing that, spends a voucher. A folder stands in for a database. */
@@ -45,6 +46,6 @@ public class Orders {
         config ->
             App.named("orders")
                 .saga(order)
-                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")), spent))));
+                .service(Service.of("billing", Billing.class, new Billing(URI.create(config.app("provider")), spent)).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -36,6 +36,6 @@ public class Shop {
         .object("customer", new Customer(0))
         .saga(checkout) // build 1,3
         .placeByPrefix("checkout") // build 1
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider"))))));
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

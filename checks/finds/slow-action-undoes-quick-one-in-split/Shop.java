@@ -38,7 +38,7 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop")
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(Saga.of("statement", Nothing.class, plan ->
             plan.pointOfNoReturn().action("make", (in, done) -> new Bank.Statement(done.id()))))
         .saga(Saga.of("checkout", Nothing.class, plan ->

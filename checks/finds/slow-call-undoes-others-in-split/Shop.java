@@ -27,7 +27,7 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop")
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(Saga.of("checkout", Nothing.class, plan ->
             plan.step("charge", (in, done) -> new Bank.Charge(done.id())).within(Duration.ofSeconds(5)))));
   }

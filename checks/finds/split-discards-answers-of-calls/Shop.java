@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 
 /** A checkout reserves stock and charges a card. A decline is a plain refusal. */
@@ -39,7 +40,7 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop").object("stock", new Stock(0))
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(Saga.of("checkout", Nothing.class, plan -> {
           plan.step("reserve", (in, done) -> new Stock.Reserve().to("lamp"));
           return plan.step("charge", (in, done) -> new Bank.Charge(done.id()));

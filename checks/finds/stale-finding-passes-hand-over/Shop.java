@@ -45,7 +45,7 @@ public class Shop {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("shop")
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("api")), URI.create(config.app("books")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("api")), URI.create(config.app("books")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(BUY));
   }
 }

@@ -1,6 +1,7 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -31,7 +32,7 @@ public class Printing {
         Saga.of("order", Order.class, plan -> plan.step("print", (in, done) -> new Printer.Print(done.id())));
     return App.named("printing")
         .saga(order)
-        .service(Service.of("printer", Printer.class, printer).withLimits(100, 0));
+        .service(Service.of("printer", Printer.class, printer).withKeyLifetime(Duration.ofHours(3)).withLimits(100, 0));
   }
 
   public static void main(String[] args) {

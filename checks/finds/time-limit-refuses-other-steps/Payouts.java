@@ -17,7 +17,7 @@ public class Payouts {
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("payouts")
         .object("box", new Trees.Box(0))
-        .service(Service.of("bank", Trees.Bank.class, new Trees.Bank(URI.create(config.app("provider")))).withLimits(20, 0))
+        .service(Service.of("bank", Trees.Bank.class, new Trees.Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)).withLimits(20, 0))
         .saga(plan("plain", false))
         .saga(plan("limited", true)));
   }

@@ -83,7 +83,7 @@ public class Dunning {
     });
     return App.named("dunning")
         .object("wallet", new Wallet(0, 0))
-        .service(Service.of("bank", Bank.class, new Bank(bank)))
+        .service(Service.of("bank", Bank.class, new Bank(bank)).withKeyLifetime(Duration.ofHours(3)))
         .saga(bill)
         .saga(parent)
         .saga(plan("rush", Duration.ofMillis(250)));

@@ -54,7 +54,7 @@ public class Billing {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("billing").object("cases", new Cases(0))
-        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))))
+        .service(Service.of("pay", Pay.class, new Pay(URI.create(config.app("pay")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(bill(1)).saga(bill(2)));
   }
 }

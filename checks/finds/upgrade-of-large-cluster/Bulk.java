@@ -119,7 +119,7 @@ public class Bulk {
     Skald.run(args, config -> App.named("bulk")
         .object("account", new Account(0, 0, 0, 0, 0))
         .object("gate", new Gate())
-        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))))
+        .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider")))).withKeyLifetime(Duration.ofHours(3)))
         .saga(ORDER));
   }
 }

@@ -78,6 +78,6 @@ public final class Market {
   public static void main(String[] args) {
     Bank bank = new Bank(URI.create(System.getProperty("bank")));
     App app = App.named("market").object("seller", new Seller(0, 0)).saga(PAYOUT).saga(PAYROLL);
-    Skald.run(args, config -> app.service(Service.of("bank", Bank.class, bank)));
+    Skald.run(args, config -> app.service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
   }
 }

@@ -12,6 +12,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Tidewell;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,9 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
     App app =
         Lab.addTo(
             Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
-            Service.of("post", Post.class, post).withLimits(RATE_PER_CALL * callLimit, callLimit));
+            Service.of("post", Post.class, post)
+                .withKeyLifetime(Duration.ofHours(3))
+                .withLimits(RATE_PER_CALL * callLimit, callLimit));
     Cluster cluster = new Cluster(indexed ? Indexes.addTo(app) : app, layout, seed, reader);
     Lab.open(cluster.time());
     LogWatch.watch(cluster);

@@ -13,6 +13,7 @@ import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
 import dev.skald.simulation.load.Operator;
 import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,7 +35,9 @@ class BadNeighboursTest {
           app ->
               app.object("pest", new Pest(0, 0))
                   .saga(Pest.POKE)
-                  .service(Service.of("sluggard", Pest.Sluggard.class, new Pest.Sluggard())));
+                  .service(
+                      Service.of("sluggard", Pest.Sluggard.class, new Pest.Sluggard())
+                          .withKeyLifetime(Duration.ofHours(3))));
   private final Shop.Stream checkouts = shop.checkouts(shop::anyKey, shop::anyKey, 0).rate(500);
 
   @Test

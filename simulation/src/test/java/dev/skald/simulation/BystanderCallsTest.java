@@ -21,6 +21,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +105,8 @@ class BystanderCallsTest {
       new Cluster(
           App.named("shop")
               .object("clerk", new Clerk())
-              .service(Service.of("bank", Bank.class, new Bank())),
+              .service(
+                  Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3))),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -128,7 +130,10 @@ class BystanderCallsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void everyRequestOfABusyShardIsSentOnceAndSettled(int limitInFlight) {
-    Service<Bank> bank = Service.of("bank", Bank.class, new Bank()).withLimits(0, limitInFlight);
+    Service<Bank> bank =
+        Service.of("bank", Bank.class, new Bank())
+            .withKeyLifetime(Duration.ofHours(3))
+            .withLimits(0, limitInFlight);
     Cluster busy =
         new Cluster(
             App.named("shop").object("clerk", new Clerk()).service(bank),

@@ -132,7 +132,9 @@ record GeneratedShop(long build, boolean careless, Random random) {
           });
 
   App app() {
-    return App.named("shop").service(Service.of("shop", GeneratedShop.class, this)).saga(BUY);
+    return App.named("shop")
+        .service(Service.of("shop", GeneratedShop.class, this).withKeyLifetime(Duration.ofHours(3)))
+        .saga(BUY);
   }
 
   static Purchase purchase(int number) {

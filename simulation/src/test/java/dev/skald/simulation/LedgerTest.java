@@ -358,7 +358,7 @@ class LedgerTest {
   private static App app(Till till) {
     return App.named("shop")
         .object("counter", new Counter(0))
-        .service(Service.of("till", Till.class, till))
+        .service(Service.of("till", Till.class, till).withKeyLifetime(Duration.ofHours(3)))
         .saga(BUY)
         .saga(ITEM)
         .saga(BASKET)

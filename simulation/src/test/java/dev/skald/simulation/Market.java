@@ -224,6 +224,7 @@ final class Market {
             .saga(debit)
             .service(
                 Service.of("payments", Gateway.class, new Gateway())
+                    .withKeyLifetime(Duration.ofHours(3))
                     .withLimits(maxPerSecond, maxInFlight));
     cluster = new Cluster(app, layout, seed, null);
     time = cluster.time();

@@ -103,7 +103,8 @@ public final class PrintShop {
             .object("job", new Job())
             .service(
                 options.apply(
-                    Service.of("printer", Printer.class, new Printer(() -> binder.call()))));
+                    Service.of("printer", Printer.class, new Printer(() -> binder.call()))
+                        .withKeyLifetime(Duration.ofHours(3))));
     cluster = new Cluster(app, layout, seed, null);
     time = cluster.time();
     time.runUntil(cluster::healthy, 60_000);

@@ -213,7 +213,7 @@ class RepeatedCallsTest {
   private final Bank bank = new Bank();
   private final Cluster cluster =
       new Cluster(
-          shop().service(Service.of("bank", Bank.class, bank)),
+          shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -761,7 +761,11 @@ class RepeatedCallsTest {
                 .fetch(Http.get(CHARGES))
                 .thenCompose(found -> post(attempt, "/charges", "-pay"));
     answers(200);
-    restartOn(deploy ? shop().service(Service.of("bank", Bank.class, bank)) : cluster.app());
+    restartOn(
+        deploy
+            ? shop()
+                .service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3)))
+            : cluster.app());
     pass(5);
 
     assertThat(posts()).hasSize(1);
@@ -825,7 +829,8 @@ class RepeatedCallsTest {
     bank.run = run;
     answers(200);
     seen.clear();
-    restartOn(shop().service(Service.of("bank", Bank.class, bank)));
+    restartOn(
+        shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
     pass(5);
   }
 
@@ -1126,7 +1131,7 @@ class RepeatedCallsTest {
     assertThat(barred.status()).isEqualTo(409);
     assertThat(Json.tree(barred.body()).toString()).contains("may yet apply");
 
-    KeyPolicy declared = KeyPolicy.DEFAULT.withoutLateEffects();
+    KeyPolicy declared = KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3)).withoutLateEffects();
     restartOn(shop().service(Service.of("bank", Bank.class, bank).withKeys(declared)));
     pass(60);
     String oldKey = keys().getLast();
@@ -1220,7 +1225,12 @@ class RepeatedCallsTest {
   void norIfAnAttemptThatWasNotCountedHasFailedBefore() {
     Duration delay = Duration.ofSeconds(20);
     Retry slow = new Retry(delay, delay, timeout);
-    App whole = shop().service(Service.of("bank", Bank.class, bank).withRetry(slow));
+    App whole =
+        shop()
+            .service(
+                Service.of("bank", Bank.class, bank)
+                    .withKeyLifetime(Duration.ofHours(3))
+                    .withRetry(slow));
     restartOn(whole);
     answers(UNREACHABLE, SILENT);
     timeout = Duration.ofSeconds(40);
@@ -1246,7 +1256,8 @@ class RepeatedCallsTest {
     answers(500);
     tell(1, false);
     pass(1);
-    restartOn(shop().service(Service.of("bank", Bank.class, bank)));
+    restartOn(
+        shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
 
     recordAtSecondLook("clerk", "c", Map.of("applied", false));
   }
@@ -1340,7 +1351,8 @@ class RepeatedCallsTest {
     restartOn(shop());
     pass(30);
     assertThat(stalled().toString()).contains("has no action");
-    restartOn(shop().service(Service.of("bank", Bank.class, bank)));
+    restartOn(
+        shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
     pass(30);
 
     assertThat(seen).hasSize(1);

@@ -6,13 +6,15 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a {@link Service} treats idempotency keys, as its documentation says.
  *
  * @param header the header in which it reads a request's key
- * @param lifetime the shortest time for which it remembers a key. A call that is still unknown at
- *     nine tenths of this is not repeated, and waits for an operator.
+ * @param lifetime the shortest time for which it remembers a key, or null if that has not been
+ *     declared. A call that is still unknown at nine tenths of this is not repeated, and waits for
+ *     an operator. So with zero, or null, a call in doubt is never repeated.
  * @param sharedByHosts whether each of its hosts knows the keys that the others have seen. If not,
  *     a call in doubt is repeated only to the host that it first went to.
  * @param lateEffects whether it may yet apply a request that it has answered with a failure. If so,
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  */
 public record KeyPolicy(
     String header,
-    Duration lifetime,
+    @Nullable Duration lifetime,
     boolean sharedByHosts,
     boolean lateEffects,
     boolean failuresAreFinal,
@@ -44,11 +46,11 @@ public record KeyPolicy(
           "transfer-encoding",
           "upgrade");
 
-  /** {@code Idempotency-Key}, for 3 hours: no longer than any of the providers below keeps one. */
+  /** Sends keys as {@code Idempotency-Key}. Add the service's {@link #withLifetime lifetime}. */
   public static final KeyPolicy DEFAULT =
       new KeyPolicy(
           "Idempotency-Key",
-          Duration.ofHours(3),
+          null,
           false,
           false,
           false,
@@ -63,10 +65,13 @@ public record KeyPolicy(
   public static final KeyPolicy ADYEN = DEFAULT.withLifetime(Duration.ofDays(7));
 
   /** PayPal reads {@code PayPal-Request-Id}. Its Vault API keeps one for only 3 hours. */
-  public static final KeyPolicy PAYPAL = DEFAULT.withHeader("PayPal-Request-Id");
+  public static final KeyPolicy PAYPAL =
+      DEFAULT.withHeader("PayPal-Request-Id").withLifetime(Duration.ofHours(3));
 
   public KeyPolicy {
-    Names.checkPositive("The key lifetime", lifetime);
+    if (lifetime != null && lifetime.isNegative()) {
+      throw new IllegalArgumentException("The key lifetime can't be negative");
+    }
     if (!HEADER.matcher(header).matches() || TAKEN.contains(header.toLowerCase(Locale.ROOT))) {
       throw new IllegalArgumentException(
           "\"" + header + "\" can't be the name of an idempotency key's header");

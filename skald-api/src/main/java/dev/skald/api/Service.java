@@ -40,14 +40,17 @@ public record Service<P>(
     }
   }
 
-  /** With the default retries, no limits, and {@link KeyPolicy#DEFAULT}. */
+  /**
+   * Has the default retries and no limits. Add {@link #withKeyLifetime} or {@link #withKeys}: until
+   * then no call in doubt is repeated, and the test kit refuses the service.
+   */
   public static <P> Service<P> of(String name, Class<P> type, P instance) {
     return new Service<>(name, type, instance, Retry.DEFAULT, 0, 0, KeyPolicy.DEFAULT, null, null);
   }
 
-  /** How long the service remembers a key. */
+  /** How long the service is known to remember a key, which is zero unless it was declared. */
   public Duration keyLifetime() {
-    return keys.lifetime();
+    return Objects.requireNonNullElse(keys.lifetime(), Duration.ZERO);
   }
 
   public Service<P> withRetry(Retry retry) {
@@ -58,7 +61,10 @@ public record Service<P>(
     return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 
-  /** Declares how long the service remembers a key, and leaves the rest of {@link #keys} alone. */
+  /**
+   * Declares how long the service remembers a key, and leaves the rest of {@link #keys} alone. Give
+   * zero for one that takes every repeat for a new request.
+   */
   public Service<P> withKeyLifetime(Duration lifetime) {
     return withKeys(keys.withLifetime(lifetime));
   }

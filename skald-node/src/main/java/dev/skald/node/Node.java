@@ -228,6 +228,7 @@ final class Node {
         uri,
         config.loops(),
         config.memory().total() >> 20);
+    resultOf(catalog).services().forEach(each -> each.missingDeclaration().ifPresent(LOG::warn));
     if (alone(config)) {
       LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
     }

@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
@@ -146,7 +147,8 @@ public class PoisonTest {
         config ->
             App.named("poison")
                 .object("taster", new Taster(0))
-                .service(Service.of("lab", Lab.class, new Lab())));
+                .service(
+                    Service.of("lab", Lab.class, new Lab()).withKeyLifetime(Duration.ofHours(3))));
   }
 
   @TempDir Path dir;

@@ -32,6 +32,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -124,7 +125,9 @@ public class SkaldTest {
   private static final App APP =
       App.named("counting")
           .object("counter", new Counter(0))
-          .service(Service.of("supplier", Supplier.class, new Supplier()))
+          .service(
+              Service.of("supplier", Supplier.class, new Supplier())
+                  .withKeyLifetime(Duration.ofHours(3)))
           .saga(
               Saga.of(
                   "bump",

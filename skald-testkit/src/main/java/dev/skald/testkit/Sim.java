@@ -20,6 +20,7 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.deploy.PlanRoutes;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
@@ -84,7 +85,16 @@ public final class Sim {
   private boolean keepsAnswers;
   private long calls;
 
-  private record Build(App app, Catalog catalog) {}
+  private record Build(App app, Catalog catalog) {
+    Build {
+      for (ServiceModel service : catalog.services()) {
+        Optional<String> missing = service.missingDeclaration();
+        if (missing.isPresent()) {
+          throw new IllegalArgumentException(missing.get());
+        }
+      }
+    }
+  }
 
   private Sim(Cluster cluster, Set<Fault> faults) {
     this.cluster = cluster;

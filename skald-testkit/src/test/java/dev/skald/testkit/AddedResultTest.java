@@ -108,7 +108,8 @@ class AddedResultTest {
         .service(
             nextBank
                 ? Service.of("bank", NextBank.class, new NextBank())
-                : Service.of("bank", Bank.class, new Bank()));
+                    .withKeyLifetime(Duration.ofHours(3))
+                : Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)));
   }
 
   @BeforeEach

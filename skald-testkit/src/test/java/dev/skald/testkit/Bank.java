@@ -52,7 +52,8 @@ final class Bank {
         .saga(PAYOUT)
         .saga(APPROVED_DEBIT)
         .service(
-            Service.of("wires", Wires.class, new Wires(URI.create("https://wires.example/v1"))));
+            Service.of("wires", Wires.class, new Wires(URI.create("https://wires.example/v1")))
+                .withKeyLifetime(Duration.ofHours(3)));
   }
 
   record Payout(String wallet, long cents) {}

@@ -144,7 +144,9 @@ class ChangedSchedulesTest {
     App app =
         App.named("leases")
             .object("lease", new Lease())
-            .service(Service.of("till", Till.class, new Till(keys)));
+            .service(
+                Service.of("till", Till.class, new Till(keys))
+                    .withKeyLifetime(Duration.ofHours(3)));
     Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), seed, null, backup);
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(5000); // It agrees on its format.

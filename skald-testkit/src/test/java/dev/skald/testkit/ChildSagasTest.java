@@ -186,7 +186,7 @@ class ChildSagasTest {
     App app =
         App.named("market")
             .object("seller", new Seller(0, false))
-            .service(Service.of("bank", Bank.class, bank));
+            .service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3)));
     for (Saga<?, ?> saga : sagas) {
       app = app.saga(saga);
     }

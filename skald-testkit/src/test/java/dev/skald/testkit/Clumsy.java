@@ -37,7 +37,7 @@ record Clumsy(Map<String, Integer> tags) {
                 "echo",
                 String.class,
                 plan -> plan.awaitSignal("say", String.class, Duration.ofDays(1))))
-        .service(Service.of("flaky", Flaky.class, flaky));
+        .service(Service.of("flaky", Flaky.class, flaky).withKeyLifetime(Duration.ofHours(3)));
   }
 
   enum Mistake {

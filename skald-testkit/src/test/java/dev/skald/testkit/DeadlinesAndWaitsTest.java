@@ -50,7 +50,11 @@ class DeadlinesAndWaitsTest {
 
   private final Set<String> closed = ConcurrentHashMap.newKeySet();
   private final App app =
-      App.named("shop").service(Service.of("depot", Depot.class, new Depot(closed))).saga(ORDER);
+      App.named("shop")
+          .service(
+              Service.of("depot", Depot.class, new Depot(closed))
+                  .withKeyLifetime(Duration.ofHours(3)))
+          .saga(ORDER);
   private final Sim sim = Sim.of(app);
 
   @Test

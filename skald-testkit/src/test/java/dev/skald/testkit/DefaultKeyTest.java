@@ -53,7 +53,7 @@ class DefaultKeyTest {
       Sim.of(
           App.named("party")
               .object("host", new Host(0))
-              .service(Service.of("mail", Mail.class, mail)));
+              .service(Service.of("mail", Mail.class, mail).withKeyLifetime(Duration.ofHours(3))));
   private final List<String> keys = new ArrayList<>();
 
   @BeforeEach

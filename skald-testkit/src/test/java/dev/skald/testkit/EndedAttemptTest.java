@@ -78,7 +78,9 @@ class EndedAttemptTest {
     return new Cluster(
         App.named("shop")
             .object("order", new Order())
-            .service(Service.of("bank", Bank.class, new Bank(stages, attempts))),
+            .service(
+                Service.of("bank", Bank.class, new Bank(stages, attempts))
+                    .withKeyLifetime(Duration.ofHours(3))),
         new Layout(nodes, 1, 1, Settings.DEFAULT),
         1,
         null,

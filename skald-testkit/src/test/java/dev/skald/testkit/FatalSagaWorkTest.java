@@ -127,7 +127,8 @@ class FatalSagaWorkTest {
           App.named("shop")
               .object("stock", new Stock(0))
               .object("till", new Till(0))
-              .service(Service.of("bank", Bank.class, new Bank()))
+              .service(
+                  Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)))
               .saga(BUY)
               .saga(SETTLE),
           new Layout(1, 1, 1, Settings.DEFAULT),

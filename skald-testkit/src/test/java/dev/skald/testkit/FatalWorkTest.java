@@ -114,7 +114,9 @@ class FatalWorkTest {
       new Cluster(
           App.named("albums")
               .object("album", new Album(0))
-              .service(Service.of("printer", Printer.class, new Printer())),
+              .service(
+                  Service.of("printer", Printer.class, new Printer())
+                      .withKeyLifetime(Duration.ofHours(3))),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);

@@ -71,7 +71,10 @@ class HandOverInUpgradeTest {
 
   private final Cluster cluster =
       new Cluster(
-          App.named("shop").saga(PLAN).service(Service.of("bank", Bank.class, new Bank())),
+          App.named("shop")
+              .saga(PLAN)
+              .service(
+                  Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3))),
           new Layout(3, 1, 3, Settings.DEFAULT),
           1,
           null);

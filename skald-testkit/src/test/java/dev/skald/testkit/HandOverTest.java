@@ -128,8 +128,11 @@ class HandOverTest {
       Sim.of(
               App.named("shop")
                   .saga(SALE)
-                  .service(Service.of("bank", Bank.class, bank))
-                  .service(Service.of("mail", Mail.class, new Mail())))
+                  .service(
+                      Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3)))
+                  .service(
+                      Service.of("mail", Mail.class, new Mail())
+                          .withKeyLifetime(Duration.ofHours(3))))
           .serve("bank.test", this::answer);
 
   /** Each path's answers in turn, of which the last is kept. Any other path gets 200. */
@@ -369,7 +372,9 @@ class HandOverTest {
   private static App nextBuild() {
     return App.named("shop")
         .saga(sale(new NextBank.Pay()))
-        .service(Service.of("bank", NextBank.class, new NextBank()));
+        .service(
+            Service.of("bank", NextBank.class, new NextBank())
+                .withKeyLifetime(Duration.ofHours(3)));
   }
 
   @Test

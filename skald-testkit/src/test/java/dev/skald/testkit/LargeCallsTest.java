@@ -84,7 +84,9 @@ class LargeCallsTest {
     App app =
         App.named("mailing")
             .object("mailing", new Mailing())
-            .service(Service.of("mail", Mail.class, new Mail(new byte[2 << 20])));
+            .service(
+                Service.of("mail", Mail.class, new Mail(new byte[2 << 20]))
+                    .withKeyLifetime(Duration.ofHours(3)));
     Cluster cluster =
         new Cluster(
             app, new Layout(1, 1, 1, new Settings(Duration.ofHours(1), 4 << 20, 64)), 1, null);

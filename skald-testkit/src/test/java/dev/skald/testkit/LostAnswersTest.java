@@ -69,7 +69,9 @@ class LostAnswersTest {
               App.named("office")
                   .saga(SEND)
                   .saga(SEARCH)
-                  .service(Service.of("mail", Mail.class, new Mail())))
+                  .service(
+                      Service.of("mail", Mail.class, new Mail())
+                          .withKeyLifetime(Duration.ofHours(3))))
           .serve(
               "mail.test",
               request -> {

@@ -247,7 +247,8 @@ class LostPaymentsTest {
             .saga(BOOKING)
             .service(
                 Service.of("cards", Cards.class, cards)
-                    .withKeys(KeyPolicy.DEFAULT.withoutLateEffects()));
+                    .withKeys(
+                        KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3)).withoutLateEffects()));
     Cluster started = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null, backup);
     started.time().runUntil(started::healthy, 60_000);
     started.time().runFor(3000);

@@ -340,7 +340,8 @@ class MessagesAcrossBuildsTest {
         Sim.of(
             BEFORE
                 .object("scales", new Scales())
-                .service(Service.of("mail", Mail.class, new Mail()))
+                .service(
+                    Service.of("mail", Mail.class, new Mail()).withKeyLifetime(Duration.ofHours(3)))
                 .saga(before));
     sim.start(before, "s", true);
     sim.advance(Duration.ofSeconds(1));
@@ -348,7 +349,9 @@ class MessagesAcrossBuildsTest {
     sim.upgrade(
         BEFORE
             .object("scales", new NextScales())
-            .service(Service.of("mail", NextMail.class, new NextMail()))
+            .service(
+                Service.of("mail", NextMail.class, new NextMail())
+                    .withKeyLifetime(Duration.ofHours(3)))
             .saga(mailing(new NextMail.Notify(), new NextScales.Weigh())));
 
     assertThat(sim.saga(before, "s").result(Scales.Grams.class)).isEqualTo(new Scales.Grams(1000));
@@ -374,7 +377,8 @@ class MessagesAcrossBuildsTest {
         Sim.of(
             BEFORE
                 .object("scales", new Scales())
-                .service(Service.of("mail", Mail.class, new Mail()))
+                .service(
+                    Service.of("mail", Mail.class, new Mail()).withKeyLifetime(Duration.ofHours(3)))
                 .saga(before));
     sim.start(before, "s", true);
     sim.advance(Duration.ofSeconds(1));
@@ -382,7 +386,9 @@ class MessagesAcrossBuildsTest {
     sim.upgrade(
         BEFORE
             .object("scales", new NextScales())
-            .service(Service.of("mail", NextMail.class, new NextMail()))
+            .service(
+                Service.of("mail", NextMail.class, new NextMail())
+                    .withKeyLifetime(Duration.ofHours(3)))
             .saga(weighingFirst(new NextScales.Weigh(), new NextMail.Notify())));
 
     assertThat(sim.saga(before, "s").result(String.class)).isEqualTo("sent");

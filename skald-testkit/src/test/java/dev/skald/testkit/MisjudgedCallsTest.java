@@ -63,6 +63,7 @@ class MisjudgedCallsTest {
               .saga(SALE)
               .service(
                   Service.of("bank", Bank.class, new Bank(attempt -> action.apply(attempt)))
+                      .withKeyLifetime(Duration.ofHours(3))
                       .withRetry(
                           new Retry(
                               Duration.ofSeconds(1),

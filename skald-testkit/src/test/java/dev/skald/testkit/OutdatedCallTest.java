@@ -54,7 +54,11 @@ class OutdatedCallTest {
 
   @Test
   void aSagaWhoseCallCannotYetBeReadOutlastsItsDeadline() {
-    App old = App.named("shop").saga(SALE).service(Service.of("bank", Bank.class, new Bank()));
+    App old =
+        App.named("shop")
+            .saga(SALE)
+            .service(
+                Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)));
     Cluster cluster = new Cluster(old, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
     cluster
         .outside()

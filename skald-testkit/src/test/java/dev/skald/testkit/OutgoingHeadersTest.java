@@ -55,7 +55,9 @@ class OutgoingHeadersTest {
       Sim.of(
               App.named("office")
                   .object("desk", new Desk())
-                  .service(Service.of("mail", Mail.class, new Mail())))
+                  .service(
+                      Service.of("mail", Mail.class, new Mail())
+                          .withKeyLifetime(Duration.ofHours(3))))
           .serve(
               "mail.test",
               request -> {

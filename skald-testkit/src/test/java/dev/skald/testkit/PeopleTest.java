@@ -140,7 +140,7 @@ class PeopleTest {
   private static App app() {
     return App.named("people")
         .object("desk", new Desk(List.of()))
-        .service(Service.of("bank", Bank.class, new Bank()))
+        .service(Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)))
         .saga(SALE)
         .saga(PRIVATE);
   }

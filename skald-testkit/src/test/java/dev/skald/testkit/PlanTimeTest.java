@@ -18,6 +18,7 @@ import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,8 +76,11 @@ class PlanTimeTest {
     <O> Agency(Function<Plan<Integer>, Result<O>> plan) {
       App app =
           App.named("agency")
-              .service(Service.of("hotel", Hotel.class, new Hotel(this::after)).withLimits(0, 1))
-              .service(Service.of("till", Till.class, till))
+              .service(
+                  Service.of("hotel", Hotel.class, new Hotel(this::after))
+                      .withKeyLifetime(Duration.ofHours(3))
+                      .withLimits(0, 1))
+              .service(Service.of("till", Till.class, till).withKeyLifetime(Duration.ofHours(3)))
               .saga(STAY)
               .saga(Saga.of("trip", Integer.class, plan));
       cluster = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);

@@ -20,6 +20,7 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testsupport.OpenBug;
 import java.net.URI;
+import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,8 @@ class PlannedChangesTest {
           App.named("shop")
               .saga(SALE)
               .saga(REPORT)
-              .service(Service.of("bank", Bank.class, new Bank())),
+              .service(
+                  Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3))),
           new Layout(4, 1, 1, Settings.DEFAULT),
           1,
           null);

@@ -105,7 +105,8 @@ class PlansTest {
     return Sim.of(
         App.named("club")
             .object("wallet", new Wallet(0))
-            .service(Service.of("mail", Mail.class, new Mail(sent)))
+            .service(
+                Service.of("mail", Mail.class, new Mail(sent)).withKeyLifetime(Duration.ofHours(3)))
             .saga(saga));
   }
 

@@ -113,7 +113,7 @@ final class Releases {
           .object("card", new Card(0))
           .saga(BUY)
           .saga(HELD)
-          .service(Service.of("till", Till.class, new Till()));
+          .service(Service.of("till", Till.class, new Till()).withKeyLifetime(Duration.ofHours(3)));
     }
 
     private V1() {}
@@ -334,7 +334,7 @@ final class Releases {
               ObjectType.of("card", new Card(0))
                   .withMigration(new V1.Card(0), old -> new Card(100 * old.spent())))
           .saga(HELD)
-          .service(Service.of("till", Till.class, new Till()))
+          .service(Service.of("till", Till.class, new Till()).withKeyLifetime(Duration.ofHours(3)))
           .migration(Order.class, V1.Order.class, old -> new Order(old.card(), 100 * old.amount()))
           .migration(Receipt.class, V1.Receipt.class, old -> new Receipt(100 * old.amount()))
           .migration(Visit.class, V1.Visit.class, old -> new Visit(old.count()))

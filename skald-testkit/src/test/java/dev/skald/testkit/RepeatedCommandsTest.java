@@ -21,6 +21,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.SecondLook;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,8 @@ class RepeatedCommandsTest {
             .object("seller", new Seller())
             .service(
                 Service.of("bank", Bank.class, new Bank(attempts))
-                    .withKeys(KeyPolicy.DEFAULT.withoutLateEffects())
+                    .withKeys(
+                        KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3)).withoutLateEffects())
                     .withRetry(Retry.DEFAULT.withMaxAttempts(1))),
         new Layout(nodes, 1, 1, Settings.DEFAULT),
         1,

@@ -20,6 +20,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,7 @@ class ResolvedResultTest {
               .object("gauge", new Gauge(""))
               .service(
                   Service.of("sensor", Sensor.class, new Sensor())
+                      .withKeyLifetime(Duration.ofHours(3))
                       .withRetry(Retry.DEFAULT.withMaxAttempts(1))),
           new Layout(1, 1, 1, Settings.DEFAULT),
           1,

@@ -129,6 +129,7 @@ class RestoredChildTimeTest {
             .saga(trip(part))
             .service(
                 Service.of("bank", Bank.class, bank)
+                    .withKeyLifetime(Duration.ofHours(3))
                     .withRetry(
                         new Retry(
                             Duration.ofSeconds(1), Duration.ofSeconds(1), Duration.ofMinutes(10))));

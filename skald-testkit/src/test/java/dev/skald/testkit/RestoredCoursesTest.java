@@ -140,7 +140,8 @@ class RestoredCoursesTest {
     for (Saga<?, ?> saga : sagas) {
       app = app.saga(saga);
     }
-    return app.service(Service.of("cards", Cards.class, new Cards(ledger)));
+    return app.service(
+        Service.of("cards", Cards.class, new Cards(ledger)).withKeyLifetime(Duration.ofHours(3)));
   }
 
   private static Cluster start(App app, @Nullable Snapshot backup) {

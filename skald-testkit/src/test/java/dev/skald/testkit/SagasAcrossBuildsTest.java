@@ -293,14 +293,22 @@ class SagasAcrossBuildsTest {
 
   @Test
   void aBuildThatCouldNotRefundARunningSagaIsRefused() {
-    Sim sim = Sim.of(withPlans(PAID).service(Service.of("cards", Cards.class, new Cards())));
+    Sim sim =
+        Sim.of(
+            withPlans(PAID)
+                .service(
+                    Service.of("cards", Cards.class, new Cards())
+                        .withKeyLifetime(Duration.ofHours(3))));
     sim.start(PAID, "p", "");
     sim.advance(Duration.ofSeconds(1));
 
     assertThatThrownBy(
             () ->
                 sim.upgrade(
-                    withPlans(PAID).service(Service.of("cards", NoCards.class, new NoCards()))))
+                    withPlans(PAID)
+                        .service(
+                            Service.of("cards", NoCards.class, new NoCards())
+                                .withKeyLifetime(Duration.ofHours(3)))))
         .hasMessageContaining("action cards.charge");
   }
 

@@ -61,7 +61,7 @@ class SavedRequestsTest {
   /** How many requests fail before the bank is well. */
   private int failures = 1;
 
-  private KeyPolicy keys = KeyPolicy.DEFAULT;
+  private KeyPolicy keys = KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3));
 
   @Test
   void theKeyGoesInTheHeaderThatTheServiceDeclares() {
@@ -108,7 +108,7 @@ class SavedRequestsTest {
 
   @Test
   void unlessItsHostsShareKeys() {
-    keys = KeyPolicy.DEFAULT.withSharedHosts();
+    keys = keys.withSharedHosts();
     start(plain(SavedRequestsTest::failingOver));
 
     assertThat(hosts()).containsExactly("east.test", "west.test");

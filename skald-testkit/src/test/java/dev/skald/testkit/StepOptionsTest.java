@@ -23,6 +23,7 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.testkit.SagaRun.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -134,7 +135,7 @@ class StepOptionsTest {
   private static App app(Cards cards, Saga<?, ?> saga) {
     return App.named("shop")
         .object("account", new Account(0, ""))
-        .service(Service.of("cards", Cards.class, cards))
+        .service(Service.of("cards", Cards.class, cards).withKeyLifetime(Duration.ofHours(3)))
         .saga(saga);
   }
 

@@ -159,13 +159,21 @@ class UpgradeCheckTest {
   @Test
   void anActionKeepsItsUndoWhileASagaMayNeedIt() {
     Saga<String, String> buy = twice(new Bank.Charge(), Duration.ofDays(1));
-    Sim sim = Sim.of(OLD.saga(buy).service(Service.of("bank", Bank.class, new Bank())));
+    Sim sim =
+        Sim.of(
+            OLD.saga(buy)
+                .service(
+                    Service.of("bank", Bank.class, new Bank())
+                        .withKeyLifetime(Duration.ofHours(3))));
     sim.start(buy, "a", "");
 
     assertThatThrownBy(
             () ->
                 sim.upgrade(
-                    OLD.saga(buy).service(Service.of("bank", NextBank.class, new NextBank()))))
+                    OLD.saga(buy)
+                        .service(
+                            Service.of("bank", NextBank.class, new NextBank())
+                                .withKeyLifetime(Duration.ofHours(3)))))
         .hasMessageContainingAll("action bank.charge", "kind");
   }
 
@@ -192,7 +200,10 @@ class UpgradeCheckTest {
   @Test
   @SuppressWarnings("unchecked") // Both plans take a string.
   void aTreeThatHasBegunToUseALeavingActionMayFinish() {
-    App app = tree(new Bank.Charge()).service(Service.of("bank", Bank.class, new Bank()));
+    App app =
+        tree(new Bank.Charge())
+            .service(
+                Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)));
     Saga<String, ?> all = (Saga<String, ?>) app.sagas().getLast();
     Sim sim = Sim.of(app);
     SagaRun<?> run = sim.start(all, "t", "");

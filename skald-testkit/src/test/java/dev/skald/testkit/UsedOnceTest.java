@@ -153,7 +153,8 @@ class UsedOnceTest {
       App.named("bank")
           .object("desk", new Desk(List.of()))
           .saga(PAY)
-          .service(Service.of("bank", Bank.class, new Bank(paid)));
+          .service(
+              Service.of("bank", Bank.class, new Bank(paid)).withKeyLifetime(Duration.ofHours(3)));
 
   @Test
   void anIdGets410AfterTheRetentionThroughASplitAndARestore() throws IOException {

@@ -198,7 +198,11 @@ class ValuesTest {
 
   @Test
   void anApplicationWhoseUndoCouldNotReadItsResultDoesNotStart() {
-    App app = App.named("shop").service(Service.of("provider", Provider.class, new Provider()));
+    App app =
+        App.named("shop")
+            .service(
+                Service.of("provider", Provider.class, new Provider())
+                    .withKeyLifetime(Duration.ofHours(3)));
 
     assertThatThrownBy(() -> Sim.of(app))
         .hasMessageContainingAll("Payment can't be stored", "app.storeAs(Payment.class");
@@ -308,7 +312,8 @@ class ValuesTest {
   void aResultThatItsUndoCouldNotUseIsShownAtItsFirstUse() {
     Saga<Stops, Object> saga =
         Saga.of("enrol", Stops.class, plan -> plan.step("a", (in, done) -> new Registry.Enrol()));
-    Service<Registry> registry = Service.of("registry", Registry.class, new Registry());
+    Service<Registry> registry =
+        Service.of("registry", Registry.class, new Registry()).withKeyLifetime(Duration.ofHours(3));
     Sim sim = Sim.of(App.named("school").service(registry).saga(saga));
 
     SagaRun<Object> run = sim.start(saga, "e", new Stops(List.of()));

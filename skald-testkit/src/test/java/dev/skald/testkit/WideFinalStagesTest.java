@@ -383,7 +383,8 @@ class WideFinalStagesTest {
         Sim.of(
             app(saga)
                 .object("gate", new Gate(false, 0))
-                .service(Service.of("ferry", Ferry.class, ferry)));
+                .service(
+                    Service.of("ferry", Ferry.class, ferry).withKeyLifetime(Duration.ofHours(3))));
     sim.send(new Gate.Open(), "main");
     return sim;
   }

@@ -113,7 +113,8 @@ class TracesTest {
             .object("clerk", new Clerk())
             .saga(POST)
             .saga(ERRAND)
-            .service(Service.of("mail", Mail.class, new Mail(uri)));
+            .service(
+                Service.of("mail", Mail.class, new Mail(uri)).withKeyLifetime(Duration.ofHours(3)));
     try (Skald node = Skald.embedded(app, dir, 0);
         SkaldClient client = SkaldClient.connect(app, List.of(node.uri()), node.token())) {
       TraceState state = TraceState.builder().put("vendor", "a b").build();

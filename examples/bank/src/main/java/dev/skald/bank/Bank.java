@@ -5,6 +5,7 @@ import dev.skald.api.ObjectType;
 import dev.skald.api.Service;
 import dev.skald.node.Skald;
 import java.net.URI;
+import java.time.Duration;
 
 /** The application, and the main class of its nodes. */
 public final class Bank {
@@ -15,7 +16,9 @@ public final class Bank {
         .object(ObjectType.of("account", Account.CLOSED))
         .saga(Transfer.SAGA)
         .saga(Wire.SAGA)
-        .service(Service.of("clearing", Clearing.class, new Clearing(clearingHouse)));
+        .service(
+            Service.of("clearing", Clearing.class, new Clearing(clearingHouse))
+                .withKeyLifetime(Duration.ofHours(3)));
   }
 
   public static void main(String[] args) {

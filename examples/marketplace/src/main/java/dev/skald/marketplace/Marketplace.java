@@ -16,8 +16,11 @@ public final class Marketplace {
         .object("wallet", new Wallet(0))
         .object("seller", new Seller(0))
         .object("ticket", new Ticket(""))
-        .service(Service.of("bank", Bank.class, new Bank(partners)))
-        .service(Service.of("courier", Courier.class, new Courier(partners)))
+        .service(
+            Service.of("bank", Bank.class, new Bank(partners)).withKeyLifetime(Duration.ofHours(3)))
+        .service(
+            Service.of("courier", Courier.class, new Courier(partners))
+                .withKeyLifetime(Duration.ofHours(3)))
         .saga(Order.WITHOUT_REVIEW)
         .saga(Order.SAGA)
         .saga(Purchase.SAGA)

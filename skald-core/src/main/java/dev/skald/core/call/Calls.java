@@ -361,14 +361,22 @@ public final class Calls implements CallIntake {
     flights.removeLast();
   }
 
+  private static String whyNotRepeated(ServiceQueue calls) {
+    return calls.oldestKeyMillis == 0
+        ? "it is not repeated, since "
+            + calls.name
+            + " is not declared to remember keys. If it does, deploy a build that has"
+            + " Service.withKeyLifetime. Otherwise"
+        : "it is no longer repeated, since " + calls.name + " may soon forget its key";
+  }
+
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
     String last = call.history().lastFailure();
     String reason =
         ages.mayHaveAnotherKey(call)
             ? Restores.KEY_UNKNOWN
-            : "it is no longer repeated, since "
-                + calls.name
-                + " may soon forget its key: look it up there"
+            : whyNotRepeated(calls)
+                + ": look it up there"
                 + (context.restores.doubts(call.epoch())
                     ? " by what it does, since it may have gone on under other keys after the backup"
                     : "")

@@ -25,6 +25,9 @@ final class KeyAges {
   /** A first attempt must be able to leave, however short the life of keys. */
   private static final long FIRST_ATTEMPT_MILLIS = 1000;
 
+  /** No repeat can overtake an attempt that is never repeated, but an operator's finding can. */
+  private static final long ONLY_ATTEMPT_MILLIS = 5 * 60_000;
+
   private final Context context;
 
   /** The monotonic times of first attempts, by idempotency key. */
@@ -65,7 +68,7 @@ final class KeyAges {
   /** Whether the service might take a repeat of this call for a new one. */
   boolean mayBeForgotten(ServiceQueue service, Call call) {
     return mayHaveAnotherKey(call)
-        || (call.history().inDoubt() && most(call) >= service.oldestKeyMillis)
+        || (call.history().inDoubt() && Math.max(0, most(call)) >= service.oldestKeyMillis)
         || hasOldRefusal(service, call);
   }
 
@@ -84,6 +87,9 @@ final class KeyAges {
 
   /** For how long from now an attempt at this call, as it was before that, may still leave. */
   long millisLeft(ServiceQueue service, Call call) {
+    if (service.oldestKeyMillis == 0) {
+      return ONLY_ATTEMPT_MILLIS;
+    }
     // Half of the margin is for the commit and the connection, and half for the way there.
     long left = Math.min(service.oldestKeyMillis, Long.MAX_VALUE / 4) / 18 * 19;
     return call.history().inDoubt() ? left - most(call) : Math.max(left, FIRST_ATTEMPT_MILLIS);

@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.Service;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
   private final LoneShard loop = new LoneShard(Topology.even(1, 1).shardOf(0));
   private final Lease lease =
-      loop.newContext().env.leases().of(Service.of("mail", String.class, "").withLimits(100, 0), 0);
+      loop.newContext()
+          .env
+          .leases()
+          .of(
+              Service.of("mail", String.class, "")
+                  .withKeyLifetime(Duration.ofHours(3))
+                  .withLimits(100, 0),
+              0);
   private final Lease.Claim claim = lease.join(loop, 0);
 
   private void grant(long askedAt, long total, long now) {

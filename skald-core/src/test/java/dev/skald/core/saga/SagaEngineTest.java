@@ -138,7 +138,8 @@ public class SagaEngineTest {
       new Catalog(
           App.named("travel")
               .object("seat", new Seat(false))
-              .service(Service.of("bank", Bank.class, new Bank()))
+              .service(
+                  Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)))
               .saga(
                   Saga.of(
                       "booking",

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One service, and the actions declared in its type. */
@@ -67,6 +68,18 @@ public final class ServiceModel {
 
   public @Nullable ActionModel action(String name) {
     return actions.get(name);
+  }
+
+  /** What the application must add to this service's declaration, if anything. */
+  public Optional<String> missingDeclaration() {
+    return service.keys().lifetime() != null
+        ? Optional.empty()
+        : Optional.of(
+            "Service "
+                + service.name()
+                + " does not declare how long it remembers an idempotency key, so no call in doubt"
+                + " can be repeated. Add withKeyLifetime(...) or withKeys(...) to its Service.of(...),"
+                + " as the service's documentation says");
   }
 
   /** The age from which a call is no longer repeated, since the service may soon forget its key. */

@@ -31,7 +31,9 @@ public final class Library {
         .object("member", new Member(0, 0, List.of()))
         .object("loan", new Loan(null, null))
         .saga(Saga.of("borrow", Borrow.class, Library::plan))
-        .service(Service.of("courier", Courier.class, new Courier(courier)));
+        .service(
+            Service.of("courier", Courier.class, new Courier(courier))
+                .withKeyLifetime(Duration.ofHours(3)));
   }
 
   private static Result<Void> plan(Plan<Borrow> plan) {

@@ -54,7 +54,7 @@ class BusinessMetersTest {
       App.named("shop")
           .saga(order(1))
           .saga(order(2))
-          .service(Service.of("bank", Bank.class, new Bank()));
+          .service(Service.of("bank", Bank.class, new Bank()).withKeyLifetime(Duration.ofHours(3)));
 
   private static Saga<Integer, String> order(int version) {
     return Saga.of(

@@ -18,6 +18,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,8 @@ class HttpCallerTest {
   /** So many connections, from the first, answer nothing more. */
   private volatile int deadUpTo;
 
-  private Service<?> service = Service.of("pay", String.class, "");
+  private Service<?> service =
+      Service.of("pay", String.class, "").withKeyLifetime(Duration.ofHours(3));
   private final List<String> lookedUp = new CopyOnWriteArrayList<>();
   private volatile InetAddress[] addresses = {};
   private ServerSocket server;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ class OddHostTest {
     try (ServerSocket proxy = new ServerSocket(0, 10, LOOPBACK)) {
       Service<?> service =
           Service.of("hooks", String.class, "")
+              .withKeyLifetime(Duration.ofHours(3))
               .withProxy(URI.create("http://127.0.0.1:" + proxy.getLocalPort()));
       var answer =
           new HttpCaller(loops.first(), 3, 64 << 20, spills)

@@ -53,6 +53,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,8 @@ class SecureCallsTest {
   private final List<Channel> connections = new CopyOnWriteArrayList<>();
   private final List<String> paths = new CopyOnWriteArrayList<>();
   private final AtomicInteger toTurnAway = new AtomicInteger();
-  private Service<?> service = Service.of("pay", String.class, "");
+  private Service<?> service =
+      Service.of("pay", String.class, "").withKeyLifetime(Duration.ofHours(3));
   private File authority;
   private File certificate;
   private File key;
@@ -115,7 +117,10 @@ class SecureCallsTest {
         .hasCauseInstanceOf(NotSentException.class)
         .hasMessageContaining("SSL");
 
-    service = Service.of("trusting", String.class, "").withTls(clientTls(false));
+    service =
+        Service.of("trusting", String.class, "")
+            .withKeyLifetime(Duration.ofHours(3))
+            .withTls(clientTls(false));
     assertThatThrownBy(post(URI.create("https://localhost:" + uri.getPort()))::get)
         .hasMessageContaining("SSL");
     assertThat(paths).isEmpty();
@@ -129,7 +134,8 @@ class SecureCallsTest {
     SSLContext own = SSLContext.getInstance("TLS");
     // An X509ExtendedTrustManager that ignores the connection, as one that pins a key may.
     own.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-    service = Service.of("pinning", String.class, "").withTls(own);
+    service =
+        Service.of("pinning", String.class, "").withKeyLifetime(Duration.ofHours(3)).withTls(own);
 
     assertThatThrownBy(post(URI.create("https://localhost:" + uri.getPort()))::get)
         .hasCauseInstanceOf(NotSentException.class)
@@ -175,7 +181,10 @@ class SecureCallsTest {
     service = service.withTls(clientTls(false));
     assertThatThrownBy(post(uri)::get).hasCauseInstanceOf(IOException.class);
 
-    service = Service.of("known", String.class, "").withTls(clientTls(true));
+    service =
+        Service.of("known", String.class, "")
+            .withKeyLifetime(Duration.ofHours(3))
+            .withTls(clientTls(true));
     assertThat(post(uri).get().status()).isEqualTo(200);
     assertThat(paths).hasSize(1);
   }

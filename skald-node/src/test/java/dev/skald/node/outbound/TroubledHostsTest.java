@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,10 @@ class TroubledHostsTest {
 
   private void send(String service, String host, ServerSocket server) {
     URI uri = URI.create("http://" + host + ".test:" + server.getLocalPort());
-    caller.send(Service.of(service, String.class, ""), Http.get(uri), 60_000);
+    caller.send(
+        Service.of(service, String.class, "").withKeyLifetime(Duration.ofHours(3)),
+        Http.get(uri),
+        60_000);
   }
 
   private void expectConnections(ServerSocket server, int count) throws IOException {

@@ -20,7 +20,9 @@ public record Nuisance(long turns) {
 
   public static App addTo(App app) {
     return app.object("nuisance", new Nuisance(0))
-        .service(Service.of("sluggard", Sluggard.class, new Sluggard()));
+        .service(
+            Service.of("sluggard", Sluggard.class, new Sluggard())
+                .withKeyLifetime(Duration.ofHours(3)));
   }
 
   private Nuisance counted() {

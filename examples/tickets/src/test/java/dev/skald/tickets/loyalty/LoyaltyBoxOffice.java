@@ -10,6 +10,7 @@ import dev.skald.tickets.Payments;
 import dev.skald.tickets.Sale;
 import dev.skald.tickets.Show;
 import java.net.URI;
+import java.time.Duration;
 
 /** The box office's next build, in which each sale also awards a loyalty point. */
 public final class LoyaltyBoxOffice {
@@ -39,7 +40,9 @@ public final class LoyaltyBoxOffice {
     return App.named("tickets")
         .object("show", new Show(0, 0, 0))
         .object("customer", new Customer(0, 0, 0))
-        .service(Service.of("payments", Payments.class, new Payments(provider)))
+        .service(
+            Service.of("payments", Payments.class, new Payments(provider))
+                .withKeyLifetime(Duration.ofHours(3)))
         .saga(OLD_SALE)
         .saga(SALE);
   }
