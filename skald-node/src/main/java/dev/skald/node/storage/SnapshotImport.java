@@ -60,11 +60,13 @@ final class SnapshotImport {
     for (Store.Part part : parts) {
       require(Files.size(pathOf(part)) == part.size(), "a part is incomplete");
       Folders.sync(pathOf(part));
+      if (part.name().endsWith(".sst")) {
+        settings.verify(pathOf(part));
+      }
     }
     Folders.sync(folder);
     ManifestCheck.requireComplete(folder);
     try (Database database = Database.inspect(folder, settings, Position.NONE)) {
-      database.rocks.verifyChecksum();
       return database.position();
     }
   }

@@ -23,6 +23,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -46,6 +47,7 @@ public final class RocksSettings implements AutoCloseable {
 
   private static final int LZ4_ACCELERATION = 4;
   private static final int WINDOWS_A_RETENTION = 4;
+  private static final long CHECK_CACHE_BYTES = 1 << 20;
 
   /** Large files are deleted in steps, since a disk that discards their blocks holds up syncs. */
   private static final long DELETED_BYTES_A_SECOND = 256 << 20;
@@ -68,6 +70,7 @@ public final class RocksSettings implements AutoCloseable {
   final EnvOptions fileWriting;
   final IngestExternalFileOptions ingestion;
 
+  private final BloomFilter bloom;
   private final List<AbstractNativeReference> owned = new ArrayList<>();
 
   public RocksSettings(StorageLimits limits) {
@@ -96,7 +99,7 @@ public final class RocksSettings implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(2);
-    BloomFilter bloom = own(new BloomFilter(10));
+    bloom = own(new BloomFilter(10));
     // Large files have partitioned filters and indexes, so that a cache miss costs one block.
     rows =
         family(
@@ -132,11 +135,17 @@ public final class RocksSettings implements AutoCloseable {
     ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
   }
 
-  /** Checks every block of a table's file. */
+  /**
+   * Checks every block of a table's file. RocksDB checks an index or a filter only as it loads it
+   * into a cache, so the check needs a cache, and one that has never held this table.
+   */
   public void verify(Path table) throws RocksDBException {
-    try (SstFileReader reader = new SstFileReader(rowFiles)) {
+    try (Cache empty = new LRUCache(CHECK_CACHE_BYTES, 0);
+        Options options = new Options(rowFiles).setTableFormatConfig(rowTable(empty, bloom));
+        SstFileReader reader = new SstFileReader(options)) {
       reader.open(table.toString());
       reader.verifyChecksum();
+      GlobalSequence.requireZero(table, reader.getTableProperties());
     }
   }
 

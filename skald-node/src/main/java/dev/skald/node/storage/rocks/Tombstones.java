@@ -28,7 +28,8 @@ final class Tombstones {
       if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
         throw e;
       }
-      // This is the property rocksdb.iterator.internal-key, for which Java has no call.
+      // Java has no call for the property rocksdb.iterator.internal-key. key() reads the same
+      // field, though RocksDB promises that only of a valid iterator. DeletedRowsTest pins it.
       return iterator.key();
     }
   }
