@@ -34,7 +34,7 @@ final class LogWriter {
   private boolean sealScheduled;
   private long frames;
 
-  /** It stays here until its frame is durable. */
+  /** It stays here until its frame, and the seal after that, are durable. */
   private volatile @Nullable Relocation relocation;
 
   private volatile @Nullable String trouble;
@@ -217,11 +217,15 @@ final class LogWriter {
     if (!frame.isEmpty() && frame.getFirst().kind() != Write.Kind.OPENING) {
       batch.clear();
       if (relocating) {
-        relocation = null;
-        pool.wake();
-      } else {
-        onSynced.run();
+        // The originals stay until a frame follows. A full disk may have no next segment for it.
+        encode(target, List.of());
+        writeFrame();
+        return;
       }
+      onSynced.run();
+    } else if (frame.isEmpty() && relocating) {
+      relocation = null;
+      pool.wake();
     }
     nextFrame();
   }

@@ -44,6 +44,12 @@ final class SegmentCatalog {
   /** The last segment into which committed entries were relocated. */
   private long carriedInto;
 
+  /**
+   * Whether the last frame is a {@link Relocation}. Recovery would take damage to it for a torn
+   * write, and drop it unnoticed, so nothing is trimmed until another frame follows it.
+   */
+  private boolean endsWithCopies;
+
   /** Never falls, or damage that one start passed over could cut the log at a later one. */
   private long neededFrom;
 
@@ -122,6 +128,7 @@ final class SegmentCatalog {
       offset += write.size();
     }
     segment.end = end;
+    endsWithCopies = !writes.isEmpty() && writes.getFirst().kind() == Write.Kind.COPY;
   }
 
   synchronized List<EntryPlaces.Place> places(ShardIndex shard, long from, long to, int maxBytes) {
@@ -180,6 +187,7 @@ final class SegmentCatalog {
     long wantedAllowance = Math.min(allowance * WANTED_FACTOR, room / 2);
     List<Segment> trimmed = new ArrayList<>();
     while (segments.size() > 1
+        && !endsWithCopies
         && (mustGo(segments.getFirst())
             ? canGo(segments.getFirst(), false, weight <= room / 2)
             : weight > allowance

@@ -244,6 +244,42 @@ class SharedLogTest {
     assertThat(refused).isGreaterThan(500);
   }
 
+  @Test
+  void noFlippedBitSilentlyLosesRelocatedEntriesWheneverTheProcessEnds() {
+    busy.trim(1, 1);
+    idle.trim(1, 1);
+    append(idle, 3);
+
+    for (SimStorage.Image afterOneCrash : imagesDuringErasure()) {
+      assertThatNoFlipSilentlyLosesEntries(afterOneCrash);
+      disk.restore(afterOneCrash);
+      start(true);
+      busy.trim(1, 1);
+      idle.trim(1, 1);
+      imagesDuringErasure().forEach(this::assertThatNoFlipSilentlyLosesEntries);
+    }
+  }
+
+  /** The disk before each change that erasure makes to it. */
+  private List<SimStorage.Image> imagesDuringErasure() {
+    List<SimStorage.Image> images = new ArrayList<>();
+    disk.logDisk().beforeChange = () -> images.add(disk.copy());
+    eraseThrice();
+    assertThat(disk.logDisk().list()).doesNotContain("000000000002.log");
+    return images;
+  }
+
+  private void assertThatNoFlipSilentlyLosesEntries(SimStorage.Image image) {
+    for (int flips = 0; flips < 10; flips++) {
+      disk.restore(image);
+      disk.damageLog();
+      start(false);
+      if (!idle.rebuilding() && idle.term() > 0) { // Either shows the loss to its replica.
+        assertThat(read(idle, 2)).extracting(Log.Entry::index).containsExactly(2L, 3L, 4L);
+      }
+    }
+  }
+
   private void start(boolean onlyCopy) {
     Storage storage = disk.start(onlyCopy);
     busy = storage.openLog(0, time.loop);
