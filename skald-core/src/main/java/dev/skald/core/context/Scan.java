@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one page of a search that has no index, by reading a bounded number of rows and bytes. So a
+ * Makes one page of a search that has no index, within bounds on its rows, bytes and time. So a
  * page holds up the shard's other work only briefly, and it may be empty before the end.
  */
 public final class Scan {
@@ -68,7 +68,8 @@ public final class Scan {
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
     KeyPage keys = keysOf(source, table, cursor);
-    return page(List.of(), keys, 1, isFull, field, describe, Cursors.before(context.shard.end()));
+    return page(
+        context, List.of(), keys, 1, isFull, field, describe, Cursors.before(context.shard.end()));
   }
 
   /**
@@ -86,6 +87,7 @@ public final class Scan {
     KeyPage keys = keysOf(context.rows::page, table, cursor);
     List<JsonObject> head = Cursors.decode(cursor).length <= Integer.BYTES ? unstored : List.of();
     return page(
+        context,
         head,
         keys,
         1,
@@ -101,22 +103,29 @@ public final class Scan {
     return endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
   }
 
-  /**
-   * All types share the table, so a cursor must not spell out the row at which the page happened to
-   * stop. It gives the start of that row's hash, and no more of it than it needs to make progress.
-   */
   private static KeyPage endingBetweenHashes(KeyPage page, Key from) {
     Key stop = page.next();
-    for (int kept = Table.OWNER_AT - 1; stop != null && kept <= Table.OWNER_AT; kept++) {
+    Key next = stop == null ? null : betweenHashes(from, stop);
+    return next == null
+        ? page
+        : new KeyPage(page.keys().stream().filter(key -> key.compareTo(next) < 0).toList(), next);
+  }
+
+  /**
+   * All types share the table, so a cursor must not spell out the row at which the page happened to
+   * stop. This gives the start of that row's hash, and no more of it than is needed to get past
+   * {@code from}. It gives null if the two have one hash.
+   */
+  private static @Nullable Key betweenHashes(Key from, Key stop) {
+    for (int kept = Table.OWNER_AT - 1; kept <= Table.OWNER_AT; kept++) {
       // A cursor that has only a hash would be taken for the start of a shard.
       byte[] place = Arrays.copyOf(Arrays.copyOf(stop.bytes(), kept), Table.OWNER_AT + 1);
       Key next = Key.of(new Output(place.length).raw(place));
       if (next.compareTo(from) > 0 && next.compareTo(stop) <= 0) {
-        return new KeyPage(
-            page.keys().stream().filter(key -> key.compareTo(next) < 0).toList(), next);
+        return next;
       }
     }
-    return page;
+    return null;
   }
 
   /** Goes through the rows whose keys start with {@code prefix}. */
@@ -131,10 +140,11 @@ public final class Scan {
     int length = prefix.size();
     Key end = Key.of(prefix).endOfPrefix();
     KeyPage keys = context.rows.page(after(prefix, cursor), end, ROWS_EXAMINED);
-    return page(List.of(), keys, length, rows -> rows >= limit, field, describe, null);
+    return page(context, List.of(), keys, length, rows -> rows >= limit, field, describe, null);
   }
 
   private static Response page(
+      BatchContext context,
       List<JsonObject> head,
       KeyPage page,
       int prefixLength,
@@ -144,16 +154,22 @@ public final class Scan {
       byte @Nullable [] afterLast) {
     List<Key> keys = page.keys();
     List<JsonObject> rows = new ArrayList<>();
-    int at = 0;
-    for (int bytes = 0; at < keys.size() && !isFull.test(rows.size()) && bytes < PAGE_BYTES; at++) {
-      JsonObject row = describe.apply(keys.get(at));
+    PageTimer timer = new PageTimer(context.loop);
+    Key rest = null;
+    for (int at = 0, bytes = 0; at < keys.size() && rest == null; at++) {
+      Key key = keys.get(at);
+      JsonObject row = describe.apply(key);
       if (row != null) {
         rows.add(row);
         bytes += row.size();
       }
+      if (at + 1 < keys.size()
+          && (isFull.test(rows.size()) || bytes >= PAGE_BYTES || timer.ranOut())) {
+        // A cursor may spell out a row that the reader has seen, or one under its own prefix.
+        rest = row != null || prefixLength > 1 ? key.next() : betweenHashes(key, keys.get(at + 1));
+      }
     }
-    // A full page ends with a row that the reader may see, which the next one may not be.
-    Key rest = at < keys.size() ? keys.get(at - 1).next() : page.next();
+    rest = rest == null ? page.next() : rest;
     byte[] next = rest != null ? placeOf(rest, prefixLength) : afterLast;
     rows.addAll(0, head);
     return Response.ok(Cursors.page(field, rows, next));

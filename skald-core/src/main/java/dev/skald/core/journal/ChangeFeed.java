@@ -1,6 +1,7 @@
 package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
+import dev.skald.core.context.PageTimer;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * FeedCursor}.
  */
 public final class ChangeFeed {
-  /** A page stops at the end of the batch in which it reaches one of these, or its limit. */
+  /** A page stops at the end of the batch in which it reaches one of these, or any other limit. */
   private static final int BATCHES_EXAMINED = 256;
 
   private static final int BYTES_EXAMINED = 512 << 10;
@@ -89,7 +90,11 @@ public final class ChangeFeed {
     List<Integer> retentions = journal.retentionsInUse();
     List<JsonObject> entries = new ArrayList<>();
     long stop = Math.min(open, batch + BATCHES_EXAMINED);
-    for (int bytes = 0; batch < stop && entries.size() < limit && bytes < BYTES_EXAMINED; batch++) {
+    PageTimer timer = new PageTimer(context.loop);
+    int bytes = 0;
+    for (;
+        batch < stop && entries.size() < limit && bytes < BYTES_EXAMINED && !timer.ranOut();
+        batch++) {
       for (int seconds : retentions) {
         Block block = journal.load(seconds, batch);
         if (block == null) {

@@ -1,15 +1,19 @@
 package dev.skald.core.context;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.journal.ChangeFeed;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.leader.Stoppages;
 import dev.skald.core.port.Observer;
+import dev.skald.core.request.Cursors;
+import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.Task;
@@ -24,9 +28,12 @@ import dev.skald.model.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** No step of a leader reads more because more is stored. */
@@ -102,6 +109,97 @@ class BoundedWorkTest {
     }
 
     assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"doc", "none"})
+  void aListingOfSlowRowsTakesLittleTimeForEachPageAndMissesNone(String wanted) throws Failure {
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      Address object = new Address(i % 3 == 0 ? "doc" : "secret", "k" + i);
+      store.preload(Table.OBJECT.key(object), Bytes.EMPTY);
+      if (upper.holds(object.hash()) && object.type().equals(wanted)) {
+        expected.add(object.key());
+      }
+    }
+    Context context = shard.newContext();
+    Function<Key, JsonObject> slowly =
+        row -> {
+          shard.spend(10, 0);
+          return Address.read(row.from(Table.OWNER_AT)).type().equals(wanted)
+              ? describe(row)
+              : null;
+        };
+    List<String> listed = new ArrayList<>();
+
+    for (String cursor = ""; cursor != null; ) {
+      assertThat(new String(Cursors.decode(cursor), ISO_8859_1)).doesNotContain("secret");
+      long began = shard.millis();
+      JsonNode page =
+          Json.tree(Scan.ofShard(context, Table.OBJECT, cursor, 1000, "rows", slowly).body());
+      assertThat(shard.millis() - began).isLessThan(100);
+      listed.addAll(page.findValuesAsString("key"));
+      cursor = page.hasNonNull("next") ? page.get("next").asString() : null;
+    }
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void onePauseDoesNotCutAPageShort() throws Failure {
+    Address owner = new Address("doc", "d");
+    for (int i = 0; i < 10; i++) {
+      store.preload(Table.COLLECTION.key(owner).i32(i), Bytes.EMPTY);
+    }
+    LoneShard whole = new LoneShard(Topology.even(1, 1).shards().getFirst(), store);
+    long[] pause = {5000};
+    Function<Key, JsonObject> pausingOnce =
+        row -> {
+          whole.spend(0, pause[0]);
+          pause[0] = 0;
+          return describe(row);
+        };
+
+    Response page =
+        Scan.ofPrefix(
+            whole.newContext(), Table.COLLECTION.key(owner), "", 100, "rows", pausingOnce);
+
+    assertThat(Json.tree(page.body()).get("rows")).hasSize(10);
+  }
+
+  @Test
+  void aFeedOfSlowEntriesTakesLittleTimeForEachPageAndMissesNone() throws Failure {
+    LoneShard whole = new LoneShard(Topology.even(1, 1).shards().getFirst());
+    Context context = whole.newContext();
+    Journal journal = new Journal(context);
+    ChangeFeed feed = new ChangeFeed(context, journal, 0);
+    Duration retention = Duration.ofHours(1);
+    ChangeFeed.View slowly =
+        change -> {
+          whole.spend(10, 0);
+          return new JsonObject().text("key", change.owner().key());
+        };
+    JsonNode page =
+        Json.tree(
+            feed.page("doc", retention, FeedCursor.atNow(context.shard).encode(), 1000, slowly)
+                .body());
+    List<String> expected = IntStream.range(0, 200).mapToObj(i -> "d" + i).toList();
+    for (String key : expected) {
+      journal.appendToFeed(
+          new Address("doc", key), Head.NONE, retention, entryOf(Bytes.EMPTY), Bytes.EMPTY);
+      whole.commit(context);
+    }
+    List<String> listed = new ArrayList<>();
+
+    do {
+      long began = whole.millis();
+      String cursor = page.get("next").get(0).asString();
+      page = Json.tree(feed.page("doc", retention, cursor, 1000, slowly).body());
+      assertThat(whole.millis() - began).isLessThan(100);
+      listed.addAll(page.findValuesAsString("key"));
+    } while (!page.get("caughtUp").asBoolean());
+
+    assertThat(listed).isEqualTo(expected);
   }
 
   @Test
