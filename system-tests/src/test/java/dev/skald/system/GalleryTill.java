@@ -9,12 +9,12 @@ import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
-/** The service of {@link Gallery}. A charge's receipt is the name of its picture. */
+/** The service of {@link Gallery} and {@link Depot}. A charge's receipt is its name. */
 final class GalleryTill implements AutoCloseable {
-  /** A line for each effect: its path, its picture and its idempotency key. */
+  /** A line for each request: its path, its name and its idempotency key. */
   final Set<String> ledger = new ConcurrentSkipListSet<>();
 
-  /** Whether it answers 500 for a show that is "paying", though it takes the money. */
+  /** Whether it answers 500 for what is "paying" or "refunding", though it moves the money. */
   private final boolean failing;
 
   private final HttpServer server;
@@ -33,12 +33,20 @@ final class GalleryTill implements AutoCloseable {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       byte[] body = exchange.getRequestBody().readAllBytes();
-      String picture = Json.tree(body).asString();
+      String name = Json.tree(body).asString();
       String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
-      ledger.add(String.join(" ", exchange.getRequestURI().getPath(), picture, key));
-      exchange.sendResponseHeaders(failing && picture.contains("paying") ? 500 : 200, body.length);
+      String path = exchange.getRequestURI().getPath();
+      ledger.add(String.join(" ", path, name, key));
+      exchange.sendResponseHeaders(status(path, name), body.length);
       exchange.getResponseBody().write(body);
     }
+  }
+
+  private int status(String path, String name) {
+    if (failing && name.contains(path.equals("/charge") ? "paying" : "refunding")) {
+      return 500;
+    }
+    return name.contains("declined") ? 402 : 200;
   }
 
   @Override

@@ -2,9 +2,7 @@ package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.model.json.Json;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,70 +29,33 @@ class ReleasedGalleryTest {
 
   ReleasedGalleryTest() throws IOException {}
 
-  static List<Path> releases() throws IOException {
-    try (Stream<Path> folders = Files.list(FOLDERS)) {
-      return folders.sorted().toList();
-    }
+  static List<ReleasedData> releases() throws IOException {
+    return ReleasedData.in(FOLDERS);
   }
 
   @ParameterizedTest
   @MethodSource("releases")
-  void theDisksOfKilledNodesOpenWhole(Path release) throws Exception {
-    Cli.succeed(
-        "init",
-        "--dir=" + dir,
-        "--port=" + RealCluster.freePorts(),
-        "--shards=3",
-        "--loops=1",
-        "--memory=768MiB",
-        "--retention=87600h",
-        "--main=" + Gallery.class.getName(),
-        "--classpath=" + Path.of("target/test-classes").toAbsolutePath(),
-        till.option());
-    for (JsonNode node : Json.tree(Files.readAllBytes(dir.resolve("cluster.json"))).path("nodes")) {
-      Archives.replaceData(node, release.resolve("disks.zip"));
-    }
+  void theDisksOfKilledNodesOpenWhole(ReleasedData release) throws Exception {
+    release.openDisks(dir, Gallery.class, till);
     finishAndAudit(release, "restored", "recovering", "logged");
   }
 
   @ParameterizedTest
   @MethodSource("releases")
-  void aBackupInAFolderOpensWhole(Path release, @TempDir Path temp) throws Exception {
-    Cli.succeed(restoreFrom(Fixtures.copy(release.resolve("folder"), temp)));
+  void aBackupInAFolderOpensWhole(ReleasedData release, @TempDir Path temp) throws Exception {
+    release.restoreFolder(dir, temp, till);
     finishAndAudit(release, "restored", "recovering");
   }
 
   @ParameterizedTest
   @MethodSource("releases")
-  void aBackupInABucketOpensWhole(Path release, @TempDir Path store) throws Exception {
-    Path bucket = release.resolve("bucket");
-    try (SeaweedFs server = new SeaweedFs(store);
-        Stream<Path> objects = Files.walk(bucket)) {
-      for (Path object : objects.filter(Files::isRegularFile).toList()) {
-        server.store("old/" + bucket.relativize(object), Files.readAllBytes(object));
-      }
-      Cli.succeed(server.withOptions(restoreFrom(SeaweedFs.url("old"))));
-    }
+  void aBackupInABucketOpensWhole(ReleasedData release, @TempDir Path store) throws Exception {
+    release.restoreBucket(dir, store, till);
     finishAndAudit(release, "restored", "recovering");
   }
 
-  private Object[] restoreFrom(Object backup) {
-    return new Object[] {
-      "restore",
-      "--from=" + backup,
-      "--dir=" + dir,
-      "--nodes=1",
-      "--port=" + RealCluster.freePorts(),
-      till.option()
-    };
-  }
-
-  private void finishAndAudit(Path release, String... layers) throws Exception {
-    for (String effect : Files.readAllLines(release.resolve("ledger"))) {
-      if (Stream.of(layers).anyMatch(effect::contains)) {
-        till.ledger.add(effect);
-      }
-    }
+  private void finishAndAudit(ReleasedData release, String... layers) throws Exception {
+    till.ledger.addAll(release.ledger(layers));
     List<String> effects = new ArrayList<>();
     try (RealCluster cluster = new RealCluster(dir)) {
       Cli.succeed("up", "--dir", dir);
