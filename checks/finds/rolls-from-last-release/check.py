@@ -1,4 +1,4 @@
-"""A loaded cluster of 0.4.0 has two of its nodes rolled to this build and back, and is then upgraded whole, while its
+"""A loaded cluster of 0.5.0 has two of its nodes rolled to this build and back, and is then upgraded whole, while its
 shards split. It fails if the format changes before the last node does, or if any acknowledged work is lost, repeated, out
 of order or half done. TREES=1 runs indexed trees of sagas in place of the mixed work."""
 import os
@@ -6,13 +6,13 @@ import signal
 import time
 import trees
 import works
-from harness import BASE, CHECKOUT, Cluster, until, verdict
+from harness import BASE, CHECKOUT, Cluster, need, until, verdict
 from operating import QUICK_JVM, describe, release, run
 from restoring import compiled_for
 
-OLD_FORMAT = 4
+OLD_FORMAT = 5
 main, build, clients = ("Trees", 2, trees.Trees) if os.environ.get("TREES") else ("Works", 1, works.Works)
-old = os.environ.get("OLD") or release("0.4.0")
+old = os.environ.get("OLD") or release("0.5.0")
 old_classes, new_classes = (compiled_for(each, f"../{main}.java", build) for each in (old, CHECKOUT))
 c = Cluster(main, old_classes, options=["--provider", f"http://127.0.0.1:{BASE}"], jvm=QUICK_JVM, checkout=old)
 
@@ -31,6 +31,7 @@ def replace(node, classes=None):
     time.sleep(3)
 
 
+need(until(lambda: agreed_format() == OLD_FORMAT, 30), "the old release never moved to its own format")
 load = clients(c)
 load.start(clients=6)
 time.sleep(3)

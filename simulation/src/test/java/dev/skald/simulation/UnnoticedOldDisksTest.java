@@ -1,20 +1,15 @@
 package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
-import dev.skald.simulation.load.Client;
-import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
 import dev.skald.testsupport.OpenBug;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,45 +84,6 @@ class UnnoticedOldDisksTest {
                   assertThat(stage.cluster.leaders().isEmpty() || stage.marks("t").contains(21))
                       .isTrue(),
               () -> assertThat(stage.marks("t")).isEqualTo(Stage.upTo(20)));
-        });
-  }
-
-  @Test
-  void disksOfTwoStopsAreRefusedThoughNoMessageWasSentBetweenThem() {
-    Stage.play(
-        new Layout(6, 1, 2, SETTINGS),
-        1,
-        stage -> {
-          assertThat(new Reshaper(stage.cluster).settle(120_000)).isTrue();
-          List<String> tapes = List.of(stage.keyOn(1, "tape"), stage.keyOn(0, "tape"));
-          tapes.forEach(tape -> stage.append(tape, 1, 1));
-          List<Node> older =
-              stage.cluster.topology().shardOf(stage.id(1)).nodes().stream()
-                  .map(stage.cluster::node)
-                  .toList();
-          List<SimStorage.Image> earlier = older.stream().map(node -> node.disk().copy()).toList();
-          tapes.forEach(tape -> stage.append(tape, 2, 2));
-          stage.cluster.nodes().forEach(Node::crash);
-
-          older.forEach(node -> node.disk().restore(earlier.get(older.indexOf(node))));
-
-          OpenBug.expect(
-              "a copy of two stops restores a later write without an earlier one",
-              () ->
-                  assertThatThrownBy(() -> StoppedCopyTest.copyOf(stage))
-                      .hasMessageContaining("not from one stop"),
-              () -> {
-                Cluster restored =
-                    new Cluster(
-                        stage.cluster.app(),
-                        new Layout(1, 1, 2, SETTINGS),
-                        1,
-                        null,
-                        StoppedCopyTest.copyOf(stage));
-                assertThat(new Client(restored).states("tape", tapes, Tape.class))
-                    .extracting(Tape::marks)
-                    .containsExactly(List.of(1), List.of(1, 2));
-              });
         });
   }
 }

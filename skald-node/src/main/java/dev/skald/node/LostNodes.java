@@ -48,12 +48,6 @@ final class LostNodes {
   /** A question is dropped while a connection is being made, so one silence shows little. */
   private static final int TRIES = 2;
 
-  /**
-   * From this format on, the witnesses pool what they know of the shards, and files may have
-   * knownHistory.
-   */
-  private static final int POOLING_FORMAT = 5;
-
   record Outcome(String lost, List<String> told, List<String> unreachable, int knownHistory) {}
 
   /** Whether a node hears the one in question, its own history, and its map's shards. */
@@ -95,8 +89,7 @@ final class LostNodes {
     String subject = question.substring(question.indexOf(' ') + 1);
     if (question.startsWith(HEARS)) {
       ClusterMap map = node.host.clusterMap();
-      List<ShardSpec> shards =
-          map.agreement().format() >= POOLING_FORMAT ? map.topology().shards() : List.of();
+      List<ShardSpec> shards = map.topology().shards();
       return hears(Integer.parseInt(subject), TRIES)
           .thenApply(heard -> new Testimony(heard, map.history(), shards).toBytes());
     }
@@ -155,9 +148,7 @@ final class LostNodes {
             names.apply(lost),
             told.stream().map(names::apply).toList(),
             others.stream().filter(id -> !told.contains(id)).map(names::apply).toList(),
-            node.host.clusterMap().agreement().format() >= POOLING_FORMAT
-                ? next.witnessedBy(saved).depth()
-                : 0));
+            next.witnessedBy(saved).depth()));
   }
 
   /** The latest account of each shard on which the witnesses differ. */

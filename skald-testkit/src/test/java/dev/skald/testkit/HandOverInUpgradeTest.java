@@ -18,7 +18,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testsupport.OpenBug;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletionStage;
@@ -26,7 +25,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** A call that has had no effect hands over, and is declined, while the format is still 4. */
+/**
+ * A call that has had no effect hands over, and is declined, before the cluster has moved to the
+ * newest format.
+ */
 class HandOverInUpgradeTest {
   private static final URI BANK = URI.create("http://bank.test/");
   private static final Address SALE = new Address("sale", "s");
@@ -103,12 +105,7 @@ class HandOverInUpgradeTest {
     answer = 402;
     cluster.time().runFor(120_000);
 
-    OpenBug.expect(
-        "Format 4 has no room to say that nothing came before a hand-over",
-        () -> assertThat(status()).isEqualTo("compensated"),
-        () ->
-            assertThat(ask(new Request.StalledCalls(SALE, "", 0)).toString())
-                .contains("undo that part by hand"));
+    assertThat(status()).isEqualTo("compensated");
   }
 
   private void sell() {

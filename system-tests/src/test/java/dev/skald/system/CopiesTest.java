@@ -3,8 +3,10 @@ package dev.skald.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.dist.Launcher;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.StartsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +52,7 @@ class CopiesTest {
       old.call("stock/pen/restock", "{'quantity':100}");
     }
     assertRefusedWithALaterFolder(copy, live);
+    assertAnUnknownStartNeedsTheOperatorsWord(copy);
     Folders.delete(copy.resolve("n2"));
     Map<Path, FileTime> before = filesIn(copy);
 
@@ -92,6 +95,22 @@ class CopiesTest {
 
     assertThat(Cli.run("restore", "--from-copy", mixed, "--dir", temp.resolve("partial")).err())
         .contains("not from one stop", "n2: ", "n3: ");
+  }
+
+  /** Its node ran again where no other heard of it, or its release kept no record of starts. */
+  private void assertAnUnknownStartNeedsTheOperatorsWord(Path copy) throws Exception {
+    Path unsure = temp.resolve("unsure");
+    assertThat(new ProcessBuilder("cp", "-a", "" + copy, "" + unsure).start().waitFor()).isZero();
+    Path data = unsure.resolve("n3/data");
+    StartsFile starts = StartsFile.in(data);
+    Object[] restore = {"restore", "--from-copy", unsure, "--dir", temp.resolve("partial")};
+
+    Files.write(data.resolve("starts"), Json.write(starts.with(2, starts.nextOf(2))));
+    assertThat(Cli.run(restore).err()).contains("the last start of n3.", "add --one-stop");
+    Files.delete(data.resolve("starts"));
+    assertThat(Cli.run(restore).err()).contains("the last start of n3.", "add --one-stop");
+
+    Cli.succeed("restore", "--from-copy", unsure, "--one-stop", "--dir", temp.resolve("vouched"));
   }
 
   @Test

@@ -114,6 +114,7 @@ class ReleasedClusterTest {
         "restore",
         "--from-copy",
         copy,
+        "--one-stop",
         "--dir",
         dir,
         "--nodes=1",

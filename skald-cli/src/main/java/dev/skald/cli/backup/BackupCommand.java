@@ -94,6 +94,7 @@ public final class BackupCommand extends FolderCommand {
     String id = UUID.randomUUID().toString();
     Set<String> said = new HashSet<>();
     try (DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
+      directory.requireSupportedFormat();
       Optional<String> report = Optional.empty();
       while (report.isEmpty()) {
         Progress progress = directory.backUp(id, order);
@@ -110,6 +111,7 @@ public final class BackupCommand extends FolderCommand {
     try (BackupFolder folder = BackupFolder.forWriting(path);
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       requireSameCluster(folder, cluster);
+      directory.requireSupportedFormat();
       sweep(folder);
       try {
         take(cluster, directory, folder);
@@ -210,11 +212,6 @@ public final class BackupCommand extends FolderCommand {
     BackupStore.Origin origin =
         settingsKey.seal(Origins.save(cluster, code, folder), this::say, this::warn);
     lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
-    if (format < BackupStore.Sealed.FORMAT && origin.sealed() != null) {
-      say(
-          "Earlier releases can't decrypt the settings %s. Their restore needs each as --app."
-              .formatted(origin.sealed().names()));
-    }
     return new Copied(
         cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));
   }

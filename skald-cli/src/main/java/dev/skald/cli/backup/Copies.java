@@ -16,8 +16,12 @@ import java.util.List;
 final class Copies {
   private Copies() {}
 
-  /** Puts its files in {@code into}, and works in {@code scratch} meanwhile. */
-  static BackupStore.Contents backUp(Path copy, BackupFolder into, Path scratch)
+  /**
+   * Puts its files in {@code into}, and works in {@code scratch} meanwhile.
+   *
+   * @param oneStop whether the operator has said that all the folders were copied in one stop
+   */
+  static BackupStore.Contents backUp(Path copy, boolean oneStop, BackupFolder into, Path scratch)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(copy);
     Path root = Path.of(cluster.dir());
@@ -30,7 +34,11 @@ final class Copies {
       for (ClusterFile.Node node : cluster.nodes()) {
         folders.add(numberOf(node), data.of(node));
       }
-      for (StoppedCopy.Part shard : folders.read()) {
+      List<StoppedCopy.Part> parts = folders.read();
+      if (!oneStop) {
+        folders.requireOneStop();
+      }
+      for (StoppedCopy.Part shard : parts) {
         List<String> files = new ArrayList<>();
         for (int part = 0; part < shard.cut().parts().size(); part++) {
           Path draft = into.draft();

@@ -71,6 +71,11 @@ public final class RestoreCommand extends FolderCommand {
   @ArgGroup(multiplicity = "1")
   private Source source;
 
+  @Option(
+      names = "--one-stop",
+      description = "Say that the folders of --from-copy are from one stop, if they can't show it.")
+  private boolean oneStop;
+
   @Option(names = "--backup", paramLabel = "NAME", description = "Which one. Default: the latest.")
   private @Nullable String name;
 
@@ -119,6 +124,9 @@ public final class RestoreCommand extends FolderCommand {
   protected void run() throws IOException, InterruptedException {
     if (source.copy != null && name != null) {
       throw new ConfigException("--backup goes with --from, and not with --from-copy");
+    }
+    if (source.copy == null && oneStop) {
+      throw new ConfigException("--one-stop goes with --from-copy, and not with --from");
     }
     if (!(source.backups instanceof BackupPlace.Bucket)) {
       bucketOptions.requireNone();
@@ -208,7 +216,7 @@ public final class RestoreCommand extends FolderCommand {
     Path work = claimDir().resolve("backup-of-copy");
     ClusterFile cluster;
     try (BackupFolder folder = BackupFolder.forWriting(work)) {
-      cluster = restoreHere(Copies.backUp(copy, folder, work.resolve("nodes")), folder);
+      cluster = restoreHere(Copies.backUp(copy, oneStop, folder, work.resolve("nodes")), folder);
     }
     Folders.delete(work);
     return new Restored("the copy in " + copy, cluster);

@@ -66,6 +66,7 @@ public final class AddNodeCommand extends FolderCommand {
       if (cluster.separateHosts() != (host != null)) {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
       }
+      directory.requireSupportedFormat();
       NodeSetup setup = new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.model().config()));
       List<ClusterFile.Node> added = new ArrayList<>();
       for (int i = 0; i < count; i++) {

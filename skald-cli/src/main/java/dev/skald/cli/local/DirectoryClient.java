@@ -11,6 +11,7 @@ import dev.skald.core.request.Request;
 import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.node.backup.BackupOrder;
 import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
@@ -71,6 +72,29 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
 
   public BuildsView builds() throws IOException {
     return view(HttpCall.of("GET", "v1", "admin", "builds"));
+  }
+
+  /** Refuses a cluster whose nodes would turn those of this release away. */
+  public void requireSupportedFormat() throws IOException {
+    int format;
+    try {
+      format = builds().format();
+    } catch (IOException e) {
+      if (statusOf(e) != 404) {
+        throw e;
+      }
+      format = 1; // It has no such route.
+    }
+    if (format < Format.oldestWritten()) {
+      throw new IOException(
+          "These nodes write format %d, as an earlier release of Skald does, and this release runs only beside format %d. %s"
+              .formatted(format, Format.oldestWritten(), Format.routeFromOlder()));
+    }
+  }
+
+  /** The HTTP status with which one of these methods failed, or 0. */
+  static int statusOf(IOException e) {
+    return e.getCause() instanceof SkaldException failure ? failure.status() : 0;
   }
 
   BuildsView announce(Announcement next) throws IOException {

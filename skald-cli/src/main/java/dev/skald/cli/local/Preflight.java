@@ -1,20 +1,17 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.jvm.JavaCommand;
-import dev.skald.client.SkaldException;
 import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.UpgradeCheck;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import dev.skald.node.Skald;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
@@ -24,11 +21,6 @@ public final class Preflight implements UpgradeCheck.Cluster {
 
   /** An operator who will wait only briefly for stored work has not said that a JVM is as quick. */
   private static final long LEAST_START_MILLIS = 60_000;
-
-  private static final String NEEDS_A_STOP =
-      "These nodes run an earlier release of Skald, which can't run beside this one. Run skald down, then this command, then skald up";
-
-  private static final int BODIES_FORMAT = 5;
 
   private final DirectoryClient directory;
 
@@ -81,61 +73,12 @@ public final class Preflight implements UpgradeCheck.Cluster {
     }
   }
 
-  /** Refuses to roll a cluster whose nodes would turn the new ones away. */
-  public void requireRollable() throws IOException {
-    int format;
-    try {
-      format = directory.builds().format();
-    } catch (IOException e) {
-      throw statusOf(e) == 404
-          ? new IOException(NEEDS_A_STOP, e)
-          : e; // Format 1 has no such route.
-    }
-    if (format < Format.oldestWritten()) {
-      throw new IOException(NEEDS_A_STOP);
-    }
-  }
-
-  /**
-   * A directory of format 4 does not know which plans take no input, nor do its sagas name the
-   * steps that gave no result. So the running build is asked. Throws {@link UpgradeCheck.Refused}
-   * if its sagas would get null.
-   */
-  public void requireNoGainedValue(ClusterFile running, Manifest next, Duration timeout)
-      throws IOException, InterruptedException {
-    if (directory.builds().format() >= BODIES_FORMAT) {
-      return;
-    }
-    Manifest old;
-    try {
-      old = manifestOf(running.byBuild().getFirst(), Path.of(running.dir()), timeout);
-    } catch (IOException doesNotStart) {
-      return; // That must not bar the build which replaces it.
-    }
-    List<String> plans = old.gainingInputIn(next);
-    if (!plans.isEmpty()) {
-      throw new UpgradeCheck.Refused(
-          "It gives an input to %s, whose sagas have none. Give the new plan another version."
-              .formatted(String.join(" and ", plans)));
-    }
-    List<String> steps = old.gainingResultIn(next);
-    if (!steps.isEmpty()) {
-      throw new UpgradeCheck.Refused(
-          "Running sagas may have had no result from %s, which now has one. Give the new handler another name, or make this change in a later deploy."
-              .formatted(String.join(" or ", steps)));
-    }
-  }
-
-  private static int statusOf(IOException e) {
-    return e.getCause() instanceof SkaldException failure ? failure.status() : 0;
-  }
-
   @Override
   public BuildsView announce(Announcement next) {
     try {
       return directory.announce(next);
     } catch (IOException e) {
-      if (statusOf(e) == 409) {
+      if (DirectoryClient.statusOf(e) == 409) {
         throw new UpgradeCheck.Refused(String.valueOf(e.getMessage()));
       }
       throw new UncheckedIOException(e);

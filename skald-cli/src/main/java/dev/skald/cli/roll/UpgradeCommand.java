@@ -142,8 +142,8 @@ public final class UpgradeCommand extends RollingCommand {
     requireSameSchemes(local);
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
-      preflight.requireRollable();
-      check(preflight, local.file(), after);
+      directory.requireSupportedFormat();
+      check(preflight, after);
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after, progress);
@@ -180,7 +180,7 @@ public final class UpgradeCommand extends RollingCommand {
     }
   }
 
-  private void check(Preflight preflight, ClusterFile before, ClusterFile after)
+  private void check(Preflight preflight, ClusterFile after)
       throws IOException, InterruptedException {
     Manifest build;
     try {
@@ -198,7 +198,6 @@ public final class UpgradeCommand extends RollingCommand {
         check.force();
       } else {
         say("Checking that the new code can finish all stored work.");
-        preflight.requireNoGainedValue(before, build, timeout());
         long millis = timeout().toMillis();
         check.run(millis, Math.min(millis, FIRM_TIMEOUT_MILLIS));
       }

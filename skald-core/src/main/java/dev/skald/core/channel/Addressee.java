@@ -12,9 +12,6 @@ import dev.skald.model.wire.Output;
  *     receiver that it has lost a split, since each half's parcels are numbered apart.
  */
 public record Addressee(Lane lane, int end) {
-  /** The first format in which a parcel may state an end. */
-  public static final int END_FORMAT = 5;
-
   /** No range ends later. */
   static final int UNSTATED = Topology.HASHES;
 

@@ -143,8 +143,7 @@ public final class Outbox {
 
   /** Has parcels state their {@linkplain Addressee#end end} once a split may have been lost. */
   public void stateEndsIf(BooleanSupplier anyNodeWasLost) {
-    statesEnds =
-        () -> anyNodeWasLost.getAsBoolean() && context.rows.format() >= Addressee.END_FORMAT;
+    statesEnds = anyNodeWasLost;
   }
 
   public void post(Envelope message) {

@@ -24,6 +24,7 @@ public final class ClusterMap {
   private volatile History history = History.FIRST;
   private volatile Placements placements = Agreement.INITIAL.placements();
   private volatile Agreement agreement = Agreement.INITIAL;
+  private volatile boolean converting;
   private volatile boolean needsConfirming;
   private volatile @Nullable Moment confirmedAt;
 
@@ -123,8 +124,22 @@ public final class ClusterMap {
         return;
       }
       agreement = offered;
+      converting = false;
     }
     listeners.forEach(Runnable::run);
+  }
+
+  /** Says that the present agreement was saved in a format that this release no longer writes. */
+  public void beginConversion() {
+    converting = true;
+  }
+
+  /**
+   * Whether the directory has yet to replace such an agreement. Nodes of earlier releases may still
+   * be writing that format, so this node runs only beside its own release meanwhile.
+   */
+  public boolean isConverting() {
+    return converting;
   }
 
   /** From now on the agreement may change without this node, as it is not alone. */

@@ -34,9 +34,7 @@ public final class Sinks {
 
   /** A sink that has lost its note may stay stopped for any time, so the doubt must last. */
   public static void beforeRecoveryEnds(BatchContext context) {
-    if (context.shard.id() == Directory.SHARD
-        && context.rows.format() >= Request.SINKS_FORMAT
-        && context.restores.recovering()) {
+    if (context.shard.id() == Directory.SHARD && context.restores.recovering()) {
       context.rows.put(LOSS, new Row.Raw(UNKNOWN));
     }
   }
@@ -55,9 +53,6 @@ public final class Sinks {
    * which may name the next. After a loss, a sink with no note may have lost it with its records.
    */
   static Response run(BatchContext context, Request.Cluster request) throws Failure {
-    if (context.rows.format() < Request.SINKS_FORMAT) {
-      throw new Failure(ResultCode.BUSY, "that must wait until every node has been upgraded");
-    }
     Key key = Key.of(prefix().string(request.subject()));
     Row.Raw noted = context.rows.get(key, Row.Raw::read);
     boolean resets = request.verb().equals("forget-sink");

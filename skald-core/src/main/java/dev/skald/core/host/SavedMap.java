@@ -28,9 +28,6 @@ final class SavedMap {
   /** The same, after {@link #refutedNodes}. */
   private static final int WITH_REFUTED_NODES = 2;
 
-  /** The cluster's format from which that may be written. */
-  private static final int REFUTING_FORMAT = 5;
-
   private final ClusterMap clusterMap;
   private final Storage storage;
   private final Loop loop;
@@ -47,6 +44,9 @@ final class SavedMap {
    * A configured number of nodes that the directory has shown this data never to have had, or 0.
    */
   private int refutedNodes;
+
+  /** It is saved unchanged while the map {@link ClusterMap#isConverting}, for the next start. */
+  private byte[] loadedAgreement = Bytes.EMPTY;
 
   /** Adds what the disk knows to {@code clusterMap}. {@code onSaved} runs on {@code loop}. */
   SavedMap(ClusterMap clusterMap, Storage storage, Loop loop, Runnable onSaved) {
@@ -148,27 +148,41 @@ final class SavedMap {
       Input in = new Input(map, 1, length);
       refutedNodes = map[0] == WITH_REFUTED_NODES ? in.varint() : 0;
       clusterMap.learn(MapUpdate.read(in));
-      Agreement agreement = in.remaining() > 0 ? Agreement.read(in) : Agreement.INITIAL;
-      clusterMap.requireSupported(agreement);
-      // A node on its own has no peer's build to allow for, least of all its own last one.
-      if (clusterMap.nodes().size() > 1) {
-        clusterMap.learn(agreement);
+      loadedAgreement = in.raw(in.remaining());
+      if (loadedAgreement.length > 0) { // Format 1 has none.
+        loadAgreement();
+      }
+    }
+  }
+
+  private void loadAgreement() {
+    Agreement agreement = Agreement.read(new Input(loadedAgreement));
+    clusterMap.requireSupported(agreement);
+    // A node on its own has no peer's build to allow for, least of all its own last one.
+    if (clusterMap.nodes().size() > 1) {
+      clusterMap.learn(agreement);
+      if (Agreement.needsConversion(loadedAgreement)) {
+        clusterMap.beginConversion();
       }
     }
   }
 
   static byte[] encode(MapUpdate map, Agreement agreement) {
-    return encode(map, agreement, 0);
+    return encode(map, bytesOf(agreement), 0);
   }
 
-  private static byte[] encode(MapUpdate map, Agreement agreement, int refutedNodes) {
+  private static byte[] bytesOf(Agreement agreement) {
+    return agreement.writeTo(new Output(1024)).toBytes();
+  }
+
+  private static byte[] encode(MapUpdate map, byte[] agreement, int refutedNodes) {
     Output out = new Output(1024);
-    if (refutedNodes > 0 && agreement.format() >= REFUTING_FORMAT) {
+    if (refutedNodes > 0) {
       out.u8(WITH_REFUTED_NODES).varint(refutedNodes);
     } else {
       out.u8(FORMAT);
     }
-    agreement.writeTo(map.writeTo(out));
+    map.writeTo(out).raw(agreement);
     return out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes();
   }
 
@@ -184,7 +198,7 @@ final class SavedMap {
     storage.saveMap(
         encode(
             new MapUpdate(clusterMap.nodes(), topology.shards()),
-            clusterMap.agreement(),
+            clusterMap.isConverting() ? loadedAgreement : bytesOf(clusterMap.agreement()),
             refutedNodes),
         loop,
         () -> {

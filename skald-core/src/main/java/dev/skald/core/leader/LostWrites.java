@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * {@linkplain LossSurveys search} for the sagas that this has torn, and notes which have answered.
  */
 final class LostWrites {
-  /** Nodes of an earlier format can't read the search's messages. */
+  /** Leaders of earlier formats neither searched nor listed a loss. */
   private static final int SEARCH_FORMAT = 5;
 
   private static final String SEARCHING =
@@ -50,7 +50,7 @@ final class LostWrites {
     } else if (context.rows.committedFormat() < SEARCH_FORMAT
         && context.lineage.hasGoneBack()
         && context.restores.recovering()) {
-      list(latestLoss(), NO_SEARCH); // A leader of 0.4.0 would not have.
+      list(latestLoss(), NO_SEARCH);
     }
     if (context.lineage.era() > 0) {
       noteWhetherStepsAreAwaited();
@@ -63,10 +63,6 @@ final class LostWrites {
   }
 
   private void record(Loss loss) {
-    if (context.rows.format() < SEARCH_FORMAT) {
-      list(loss, NO_SEARCH);
-      return;
-    }
     list(loss, SEARCHING);
     for (Part part : Part.values()) {
       context.rows.put(keyOf(part, loss), HashRanges.NONE);

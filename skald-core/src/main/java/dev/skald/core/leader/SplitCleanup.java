@@ -15,35 +15,19 @@ final class SplitCleanup {
   private final SagaEngine sagas;
   private final long hurriesAt;
   private boolean mayGoOn = true;
-  private boolean rangeNoted;
 
   SplitCleanup(Context context, SagaEngine sagas) {
     this.context = context;
     this.sagas = sagas;
     hurriesAt = context.loop.millis() + context.settings.eraseWithin().toMillis() / LEISURE_DIVISOR;
-    if (mustNoteRange()) {
-      noteRange();
-    }
+    FormerRanges.note(context.rows, context.shard);
   }
 
   boolean hasWork() {
-    return mustNoteRange() || (mayGoOn && context.sweep.underWay());
-  }
-
-  private boolean mustNoteRange() {
-    return !rangeNoted && context.rows.format() >= FormerRanges.FORMAT;
-  }
-
-  private void noteRange() {
-    FormerRanges.note(context.rows, context.shard);
-    rangeNoted = true;
+    return mayGoOn && context.sweep.underWay();
   }
 
   void run() {
-    if (mustNoteRange()) {
-      noteRange();
-      return;
-    }
     int limit = Math.min(ROWS_PER_PAGE, 4 * context.settings.queueWindow());
     boolean more = context.sweep.advance(limit, sagas::eraseCopy);
     mayGoOn = more && context.loop.millis() >= hurriesAt;

@@ -24,9 +24,6 @@ public sealed interface Request {
   /** How long a {@link Retry} or a {@link Resolve} may take. It outlasts an attempt, by default. */
   int OPERATOR_WAIT_MILLIS = 11_000;
 
-  /** The first format with keyed starts, and with sinks' histories. */
-  int SINKS_FORMAT = 5;
-
   /** The format that the cluster must have agreed on before it is sent. */
   default int format() {
     return Format.oldestWritten();
@@ -287,11 +284,6 @@ public sealed interface Request {
       implements Addressed {
     public Start(Address address, byte[] body, int waitMillis, String trace, String caller) {
       this(address, body, waitMillis, trace, caller, "", false);
-    }
-
-    @Override
-    public int format() {
-      return key.isEmpty() ? Format.oldestWritten() : SINKS_FORMAT;
     }
 
     @Override
@@ -657,11 +649,6 @@ public sealed interface Request {
    *     START-END
    */
   record Cluster(String verb, String subject, byte[] body) implements Request {
-    @Override
-    public int format() {
-      return verb.endsWith("-sink") ? SINKS_FORMAT : Format.oldestWritten();
-    }
-
     @Override
     public int hash() {
       return 0;

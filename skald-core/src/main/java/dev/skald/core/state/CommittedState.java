@@ -166,7 +166,7 @@ public final class CommittedState {
     Generation saving = active;
     Position position = applied;
     byte[] meta = last.writeTo(Table.META.key()).raw(membership).toBytes();
-    Store.Changes resident = streams.takeChanges(last.format());
+    Store.Changes resident = streams.takeChanges();
     Store.Changes rows = saving.changes();
     checkpointing.addFirst(saving);
     active = saving.next(mostSpareBytes());

@@ -24,8 +24,6 @@ final class RecordStreams {
    */
   private static final int ROW_BYTES = 64 << 10;
 
-  private static final int FIRST_FORMAT_IN_PARTS = 5;
-
   /** In place of a kind, it names the row that has {@link #recordedFrom}, if any has a date. */
   private static final int DATES = 127;
 
@@ -144,9 +142,8 @@ final class RecordStreams {
     return new Input(row.array(), KEY_BYTES, row.size());
   }
 
-  /** Copies the streams that have changed since the last call, as rows of that format. */
-  Store.Changes takeChanges(int format) {
-    int most = format < FIRST_FORMAT_IN_PARTS ? Integer.MAX_VALUE : ROW_BYTES;
+  /** Copies the streams that have changed since the last call, as rows. */
+  Store.Changes takeChanges() {
     List<Change> changed = new ArrayList<>();
     for (int kind = 0; kind < rows.length; kind++) {
       if (!unsaved[kind]) {
@@ -157,7 +154,7 @@ final class RecordStreams {
       for (Input rest = value(KINDS[kind]); rest.remaining() > 0; ) {
         Output row = keyOf(kind, parts++);
         int keyLength = row.size();
-        int length = Math.min(most, rest.remaining());
+        int length = Math.min(ROW_BYTES, rest.remaining());
         changed.add(
             new Change(
                 row.raw(rest.array(), rest.skip(length), length).array(), keyLength, length));
@@ -168,7 +165,7 @@ final class RecordStreams {
       }
       savedParts[kind] = parts;
     }
-    if (!changed.isEmpty() && format >= Rows.DATED_REMOVALS_FORMAT) {
+    if (!changed.isEmpty()) {
       changed.add(dates());
     }
     return visitor ->

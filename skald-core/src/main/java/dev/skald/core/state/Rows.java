@@ -263,9 +263,7 @@ public final class Rows {
    * message of an earlier format has none, and gives 0.
    */
   public void removesLate(long deletedAt) {
-    if (format() >= DATED_REMOVALS_FORMAT) {
-      earliestDeletion = Math.min(earliestDeletion, deletedAt);
-    }
+    earliestDeletion = Math.min(earliestDeletion, deletedAt);
   }
 
   private void change(Key key, @Nullable Row row, boolean inserted) {

@@ -46,6 +46,14 @@ public record Agreement(
           Placements.of(Set.of()),
           PlanRoutes.NONE);
 
+  /** Whether {@link #read} would raise the format that a directory had decided on. */
+  public static boolean needsConversion(byte[] encoded) {
+    Input in = new Input(encoded);
+    long revision = in.varlong();
+    return revision > 0 && in.varint() < Format.oldestWritten();
+  }
+
+  /** One of a format that is no longer written gets the oldest that is. */
   public static Agreement read(Input in) {
     long revision = in.varlong();
     int format = in.varint();
@@ -88,8 +96,7 @@ public record Agreement(
     out.varint(retentionMillis).varint(keys.retentionMillis()).varint(keys.from());
     out.varint(outdated.size());
     outdated.stream().sorted().forEach(out::varint);
-    routes.writeTo(placements.writeTo(out));
-    return format < KeptKeys.LEDGER_FORMAT ? out : out.varint(keys.until());
+    return routes.writeTo(placements.writeTo(out)).varint(keys.until());
   }
 
   public Agreement revised(long revision, Placements placements, PlanRoutes routes) {

@@ -44,8 +44,9 @@ public final class Format {
     return version >= oldestRead() && version <= newest();
   }
 
-  /** Whether a peer that writes the versions in this range has one in common with this release. */
-  public static boolean overlaps(int oldest, int newest) {
-    return Math.max(oldest, oldestWritten()) <= Math.min(newest, newest());
+  /** How to upgrade a cluster that writes a version below {@link #oldestWritten}. */
+  public static String routeFromOlder() {
+    return "Back the cluster up and stop all its nodes with the release that they run."
+        + " Then run skald upgrade with this release, and start them";
   }
 }

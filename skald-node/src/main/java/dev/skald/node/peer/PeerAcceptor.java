@@ -30,10 +30,10 @@ final class PeerAcceptor {
     this.transport = transport;
   }
 
-  static ByteBuf preface(int loop) {
+  static ByteBuf preface(int oldestFormat, int loop) {
     return Unpooled.buffer(PREFACE_BYTES)
         .writeInt(MAGIC)
-        .writeByte(Format.oldestWritten())
+        .writeByte(oldestFormat)
         .writeByte(Format.newest())
         .writeShort(loop);
   }
@@ -60,11 +60,12 @@ final class PeerAcceptor {
   }
 
   private static String otherRelease(int oldest, int newest) {
-    return newest < Format.oldestWritten()
-        ? "it runs an older release of Skald (format %d), which can't run beside this one (format %d). Stop it, and start it on this release"
-            .formatted(newest, Format.oldestWritten())
-        : "it runs a newer release of Skald (format %d), which can't run beside this one (format %d). Upgrade this node"
-            .formatted(oldest, Format.newest());
+    if (oldest > Format.newest()) {
+      return "it runs a newer release of Skald (format %d), which can't run beside this one (format %d). Upgrade this node"
+          .formatted(oldest, Format.newest());
+    }
+    return "it runs an older release of Skald (format %d), and its cluster had not moved to format %d, so it can't run beside this one. %s"
+        .formatted(newest, Format.oldestWritten(), Format.routeFromOlder());
   }
 
   private final class Handshake implements HandshakeLimit.Waiter {
@@ -117,7 +118,7 @@ final class PeerAcceptor {
       int magic = received.readInt();
       int oldest = received.readUnsignedByte();
       int newest = received.readUnsignedByte();
-      if (magic != MAGIC || !Format.overlaps(oldest, newest)) {
+      if (magic != MAGIC || newest < transport.oldestFormat() || oldest > Format.newest()) {
         transport.turnAway(
             channel.remoteAddress(),
             magic != MAGIC

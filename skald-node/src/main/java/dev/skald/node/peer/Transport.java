@@ -3,6 +3,7 @@ package dev.skald.node.peer;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
@@ -84,6 +85,11 @@ public final class Transport {
 
   int nodeCount() {
     return Math.max(1, clusterMap.nodes().size());
+  }
+
+  /** The oldest format that a peer must know. */
+  int oldestFormat() {
+    return clusterMap.isConverting() ? Format.newest() : Format.oldestWritten();
   }
 
   boolean removed(int node) {

@@ -1,5 +1,7 @@
 package dev.skald.node.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.host.StoppedCopy;
@@ -116,6 +118,26 @@ public final class CopiedFolders implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Refuses unless each folder's last start is known to another, which ties them to one stop. */
+  public void requireOneStop() throws IOException {
+    List<String> unknown =
+        starts.keySet().stream()
+            .filter(node -> !isKnownToAnother(node))
+            .map(node -> "n" + (node + 1))
+            .toList();
+    if (starts.size() > 1 && !unknown.isEmpty()) {
+      throw new IOException(
+          "Nothing shows that the copy's folders are from one stop, since no other has a record of the last start of %s. Folders of different stops lose writes. If all were copied while every node was stopped, add --one-stop"
+              .formatted(String.join(", ", unknown)));
+    }
+  }
+
+  private boolean isKnownToAnother(int node) {
+    StartsFile own = requireNonNull(starts.get(node));
+    return starts.entrySet().stream()
+        .anyMatch(other -> other.getKey() != node && other.getValue().knows(node, own));
   }
 
   /** The shards of the backup that the folders amount to. */

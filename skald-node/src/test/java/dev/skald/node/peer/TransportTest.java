@@ -11,6 +11,7 @@ import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.frame.Frames;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.Tls;
@@ -350,7 +351,9 @@ class TransportTest {
       tls.keyManager(folder.resolve("node.crt").toFile(), folder.resolve("node.key").toFile());
     }
     try (Socket plain = new Socket(LOOPBACK, base + 21)) {
-      plain.getOutputStream().write(ByteBufUtil.getBytes(PeerAcceptor.preface(0)));
+      plain
+          .getOutputStream()
+          .write(ByteBufUtil.getBytes(PeerAcceptor.preface(Format.oldestWritten(), 0)));
       var sockets = ((JdkSslContext) tls.build()).context().getSocketFactory();
       Socket secure = sockets.createSocket(plain, "127.0.0.1", base + 21, true);
       Throwable refusal =
@@ -372,9 +375,19 @@ class TransportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SKLD\176\177\0\0", "SKLD\0\1\0\0", "GET / HTTP/1.1\r\n\r\n"})
+  @ValueSource(strings = {"SKLD\176\177\0\0", "SKLD\4\4\0\0", "GET / HTTP/1.1\r\n\r\n"})
   void otherVersionsAndProtocolsAreTurnedAway(String opening) throws Exception {
+    assertTurnedAway(start(1), opening);
+  }
+
+  @Test
+  void aNodeThatConvertsOlderDataTurnsTheLastReleaseAway() throws Exception {
     Peer b = start(1);
+    b.clusterMap.beginConversion();
+    assertTurnedAway(b, "SKLD\4\5\0\0");
+  }
+
+  private void assertTurnedAway(Peer b, String opening) throws IOException {
     try (Socket socket = new Socket(LOOPBACK, base + 21)) {
       socket.getOutputStream().write(opening.getBytes(US_ASCII));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);

@@ -44,6 +44,12 @@ public record StartsFile(Map<Integer, Start> nodes) {
     return new StartsFile(all);
   }
 
+  /** Whether this has heard of the start that the node's {@code own} file ends with, or a later. */
+  public boolean knows(int node, StartsFile own) {
+    Start last = own.nodes.get(node);
+    return last != null && (last.equals(nodes.get(node)) || outdates(node, own));
+  }
+
   /** Whether this has heard of a start of that node which its {@code own} file lacks. */
   public boolean outdates(int node, StartsFile own) {
     Start heard = nodes.get(node);
