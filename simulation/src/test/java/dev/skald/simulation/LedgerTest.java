@@ -287,8 +287,7 @@ class LedgerTest {
   void aChildThatStartsAfterARestoreSharesItsRootsExtraTime() throws IOException {
     assertRestoredLoanCompletes(0, LedgerTest::start);
     assertRestoredLoanCompletes(6, LedgerTest::start);
-    // Only in format 4 does a child that has been held up judge its own deadline.
-    assertRestoredLoanCompletes(6, LedgerTest::startInFormat4);
+    assertRestoredLoanCompletes(6, LedgerTest::startInOlderFormat);
   }
 
   private static void assertRestoredLoanCompletes(
@@ -338,7 +337,7 @@ class LedgerTest {
     return cluster;
   }
 
-  private static Cluster startInFormat4(long seed, @Nullable Snapshot backup) {
+  private static Cluster startInOlderFormat(long seed, @Nullable Snapshot backup) {
     Cluster cluster = found(seed, backup);
     cluster.time().runUntil(() -> !cluster.leaders().isEmpty(), 60_000);
     cluster.node(2).crash(); // Before it has reported the formats that it knows.

@@ -43,7 +43,7 @@ class InheritedLossTest {
     assertThat(old.lineage.elected(History.FIRST.without(1))).isTrue();
     old.restores.beginAlone(1000, 1);
     later.accept(old);
-    shard.commit(old);
+    shard.commitInFormat(4, old);
 
     Context next = shard.newContext();
     var unused = new Leader(next, new Stoppages(0, shard, Observer.NONE));

@@ -99,9 +99,16 @@ public final class LoneShard implements Loop {
   }
 
   public void commit(BatchContext leader) {
+    commitInFormat(leader.rows.format(), leader);
+  }
+
+  /** Commits the batch as if a leader of that format had sealed it. */
+  public void commitInFormat(int format, BatchContext leader) {
     leader.endBatch();
     List<Runnable> outputs = leader.batch.takeOutputs();
-    state.apply(new Position(1, state.applied() + 1), leader.rows.seal(leader.passed()));
+    byte[] batch = leader.rows.seal(leader.passed());
+    batch[0] = (byte) format;
+    state.apply(new Position(1, state.applied() + 1), batch);
     leader.committed();
     outputs.forEach(Runnable::run);
   }
