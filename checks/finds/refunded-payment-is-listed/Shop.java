@@ -34,8 +34,9 @@ public class Shop {
           Boolean.class,
           plan -> {
             var paid = plan.awaitSignal("paid", String.class, Duration.ofHours(1));
-            plan.step("book", (free, done) -> new Wallet.Book(free).to("ann"))
+            var book = plan.step("book", (free, done) -> new Wallet.Book(free).to("ann"))
                 .orElse("spare", (free, done) -> new Wallet.Book(true).to("ann"));
+            paid.refundedBy(book); // build 1
             plan.require("fits", (free, done) -> false, "the seat does not suit");
             return paid;
           });

@@ -1,5 +1,6 @@
 package dev.skald.api;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -162,7 +163,25 @@ public record App(
       WebhookVerifier verifier,
       Class<E> bodyType,
       Function<? super E, Delivery> mapping) {
-    Webhook<E> added = new Webhook<>(route, verifier, bodyType, mapping);
+    return withWebhooks(with(webhooks, new Webhook<>(route, verifier, bodyType, mapping, null)));
+  }
+
+  /**
+   * Says that release 0.4.0 delivered no event of this webhook that is dated after {@code at}. On a
+   * cluster that ran it, only events after that time, or else after the upgrade, are delivered.
+   */
+  public App drainedWebhook(String route, Instant at) {
+    if (webhooks.stream().noneMatch(webhook -> webhook.name().equals(route))) {
+      throw new IllegalArgumentException("Add the webhook " + route + " before drainedWebhook");
+    }
+    return withWebhooks(
+        webhooks.stream()
+            .<Webhook<?>>map(
+                webhook -> webhook.name().equals(route) ? webhook.drained(at) : webhook)
+            .toList());
+  }
+
+  private App withWebhooks(List<Webhook<?>> changed) {
     return new App(
         name,
         objects,
@@ -170,7 +189,7 @@ public record App(
         services,
         migrations,
         conversions,
-        with(webhooks, added),
+        changed,
         placedByPrefix,
         indexes,
         inFeed,

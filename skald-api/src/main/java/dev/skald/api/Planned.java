@@ -3,6 +3,7 @@ package dev.skald.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -34,10 +35,7 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
   void limitTo(Duration limit) {
     Names.checkPositive("The time limit", limit);
     plan.requireUndoable(index, "time out");
-    plan.set(
-        index,
-        new StepOptions<>(
-            limit, options().laterTries(), options().matching(), options().exposed()));
+    plan.set(index, options().limitedTo(limit));
   }
 
   void addFallback(
@@ -205,7 +203,7 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
       BiPredicate<I, Object> all = options().matching().map(old -> old.and(added)).orElse(added);
       plan.set(
           index(),
-          new StepOptions<>(Duration.ZERO, List.of(), Optional.of(all), options().exposed()));
+          StepOptions.ofWait(Optional.of(all), options().exposed(), options().refundedBy()));
       return this;
     }
 
@@ -214,7 +212,25 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
      * needs this, since any other of its signals may stand for a signed event.
      */
     public Wait<I, S, R> exposed() {
-      plan.set(index(), new StepOptions<>(Duration.ZERO, List.of(), options().matching(), true));
+      plan.set(index(), StepOptions.ofWait(options().matching(), true, options().refundedBy()));
+      return this;
+    }
+
+    /**
+     * Says that once all of {@code step} is applied, its undo gives back the payment that this
+     * wait's signal reports. A webhook's signal is then not listed when the saga is undone. Adding
+     * this does not change the plan's version.
+     */
+    public Wait<I, S, R> refundedBy(Planned<I, ?> step) {
+      if (step.plan != plan || step instanceof Wait) {
+        throw new IllegalArgumentException(
+            "refundedBy needs a step of the same plan, with an undo");
+      }
+      plan.requireUndoable(step.index(), "be undone to refund a signal");
+      plan.set(
+          index(),
+          StepOptions.ofWait(
+              options().matching(), options().exposed(), OptionalInt.of(step.index())));
       return this;
     }
   }

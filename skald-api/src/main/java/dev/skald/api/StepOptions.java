@@ -3,6 +3,7 @@ package dev.skald.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -13,12 +14,14 @@ import java.util.stream.Stream;
  * @param laterTries what may follow a refusal, in order
  * @param matching which of a wait's signals count, given the saga's input
  * @param exposed whether a wait's signal is open to any client, though there is a webhook
+ * @param refundedBy the index of the step whose undo gives back what a wait's signal reports
  */
 public record StepOptions<I>(
     Duration limit,
     List<Try<I>> laterTries,
     Optional<BiPredicate<I, Object>> matching,
-    boolean exposed) {
+    boolean exposed,
+    OptionalInt refundedBy) {
   private static final int MOST_LATER_TRIES = 100;
 
   /**
@@ -51,12 +54,26 @@ public record StepOptions<I>(
   }
 
   static <I> StepOptions<I> none() {
-    return new StepOptions<>(Duration.ZERO, List.of(), Optional.empty(), false);
+    return new StepOptions<>(
+        Duration.ZERO, List.of(), Optional.empty(), false, OptionalInt.empty());
+  }
+
+  static <I> StepOptions<I> ofWait(
+      Optional<BiPredicate<I, Object>> matching, boolean exposed, OptionalInt refundedBy) {
+    return new StepOptions<>(Duration.ZERO, List.of(), matching, exposed, refundedBy);
+  }
+
+  StepOptions<I> limitedTo(Duration time) {
+    return new StepOptions<>(time, laterTries, matching, exposed, refundedBy);
   }
 
   StepOptions<I> then(Try<I> next) {
     return new StepOptions<>(
-        limit, Stream.concat(laterTries.stream(), Stream.of(next)).toList(), matching, exposed);
+        limit,
+        Stream.concat(laterTries.stream(), Stream.of(next)).toList(),
+        matching,
+        exposed,
+        refundedBy);
   }
 
   /** The longest that it may spend between rounds, in all. */

@@ -181,7 +181,9 @@ final class Node {
     starts = new Starts(this, storage);
     NodeViews views = new NodeViews(this);
     peerQueries = new PeerQueries(transport, views::answer);
-    Webhooks webhooks = new Webhooks(app, clusterMap::agreement, Webhooks.TIMEOUT);
+    Webhooks webhooks =
+        new Webhooks(
+            app, codeAndSettings(resultOf(catalog)), clusterMap::agreement, Webhooks.TIMEOUT);
     cleanUp.push(webhooks::close);
     backups =
         new Backups(config, host, new Peers(coreOffLoop(), peerQueries, views::name), metrics);
@@ -280,6 +282,10 @@ final class Node {
       shares.addAll(clientLoops);
     }
     return shares;
+  }
+
+  private long codeAndSettings(Catalog catalog) {
+    return catalog.code() ^ catalog.classPath().forNames() ^ config.app().hashCode();
   }
 
   private static boolean alone(NodeConfig config) {

@@ -277,15 +277,8 @@ public final class Builds {
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build(), nodes) : null;
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
-    KeptKeys keys = agreement.keys();
-    if (format >= KeptKeys.LEDGER_FORMAT) {
-      keys = keys.endedAt(context.now()).under(retentions.getMin(), context.now());
-    } else if (keys.retentionMillis() != 0
-        || builds.stream().anyMatch(b -> b.format() < KeptKeys.LEDGER_FORMAT)) {
-      keys =
-          keys.under(
-              retentions.getMin(), context.now()); // Not so for a new cluster's first moments.
-    }
+    KeptKeys keys =
+        agreement.keys().endedAt(context.time.latest()).under(retentions.getMin(), context.now());
     Set<Integer> outdated = outdated(nodes);
     Placements placed = agreement.placements();
     PlanRoutes routes = agreement.routes();

@@ -9,7 +9,6 @@ import dev.skald.core.context.Context;
 import dev.skald.core.context.Scan;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.index.IndexEngine;
-import dev.skald.core.object.KeyedEvents;
 import dev.skald.core.object.KeyedStarts;
 import dev.skald.core.object.ObjectEngine;
 import dev.skald.core.request.JsonObject;
@@ -141,10 +140,9 @@ final class Dispatcher {
       case Request.Signal signal -> answer.accept(signal(signal));
       case Request.OpenEvent open -> answer.accept(events.open(open));
       case Request.SettleOffer settle -> answer.accept(events.settle(settle));
-      case Request.RecallEvent recall -> {
-        events.requireFormat();
-        answer.accept(KeyedEvents.recall(context, recall));
-      }
+      case Request.RecallEvent unused ->
+          throw new Failure(
+              ResultCode.CONFLICT, "the event is dated before the upgrade from 0.4.0");
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Purge purge -> answer.accept(sagas.purge(purge));
       case Request.Cluster command -> {

@@ -31,8 +31,7 @@ final class WebhookPaths {
     fails(post, 400, "The body does not fit the webhook's type.");
     fails(post, 401, "The signature is missing, wrong or stale. Nothing was done.");
     fails(post, 404, "The event's saga has not started.");
-    fails(post, 409, "The signal came too late, or the event's id has come with another message.");
-    fails(post, 410, "The event or its saga is too old to tell whether this is a repeat.");
+    fails(post, 409, "The event came too late, or its id has come with another message.");
     fails(post, 413, "The body is over 1 MiB.");
     fails(post, 422, "The handler refused.");
     fails(post, 429, "Too busy. Nothing was done.");

@@ -8,6 +8,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.digest.RequestBody;
 import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.journal.Entry;
+import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -19,7 +20,6 @@ import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.MalformedException;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,15 +67,18 @@ final class Interventions {
 
   SagaRow signal(Request.Signal request) throws Failure {
     SagaRow saga = openToClients(request.address());
-    machine.unusedSignals.checkFormat(request);
-    wakeIfDue(saga);
     int version = request.planVersion();
+    if (version == 0 && request.isFromWebhook()) {
+      // A node of 0.5.0 sends this until it has heard from its cluster. It would leave no verdict.
+      throw new Failure(ResultCode.BUSY, "that node has not yet heard from its cluster");
+    }
+    wakeIfDue(saga);
     RequestBody sent =
         version > 0
             ? RequestBody.fromHandler(context, saga.address, request.body())
             : RequestBody.fromClient(context, saga.address, "", request.body());
     SagaRow.Signal earlier = saga.signal(request.name());
-    if (request.offer() != null && earlier != null && earlier.ofEvent()) {
+    if (request.isFromWebhook() && earlier != null && earlier.ofEvent()) {
       takeSecondEvent(saga, request, sent, earlier);
       return saga;
     }
@@ -121,8 +124,8 @@ final class Interventions {
   }
 
   /**
-   * The ledger answers the first event's repeats, so this is another. With an equal value it may be
-   * a second payment, or a second report of the first, and only an operator can tell.
+   * The ledger answers the repeats of an event with an id, so this is another event, or has no id.
+   * With an equal value it may be a second payment or the first again. Only an operator can tell.
    */
   private void takeSecondEvent(
       SagaRow saga, Request.Signal request, RequestBody body, SagaRow.Signal first) throws Failure {
@@ -135,13 +138,20 @@ final class Interventions {
         throw failure;
       }
     }
+    if (request.fallback() == null) {
+      return;
+    }
+    Offer offer = request.offer();
     refused.keep(
         saga.address,
         UnusedSignals.forOperator(saga, first, request.planVersion(), request.body()),
         "signal " + request.name(),
         request.body(),
-        "the event %s may repeat what an earlier one gave the saga, so it had no effect. Settle it if it is another payment"
-            .formatted(Objects.requireNonNull(request.offer()).eventId()));
+        "%s may repeat what an earlier one gave the saga, so it had no effect. Settle it if it is another payment"
+            .formatted(
+                offer == null
+                    ? "an event with no id (give Delivery.signal one)"
+                    : "the event " + offer.eventId()));
   }
 
   /** Format 4 put a wait that is beside a wide stage in that stage's last page. */
@@ -385,7 +395,7 @@ final class Interventions {
       machine.passOver(saga, name, stored, sender, PASSED_OVER);
       return false;
     }
-    var signal = new SagaRow.Signal(step, name, digest, machine.unusedSignals.ofNewSignal(), false);
+    var signal = new SagaRow.Signal(step, name, digest, UnusedSignals.Use.NONE, false);
     machine.signal(saga, signal, stored, sender);
     return true;
   }

@@ -74,7 +74,7 @@ final class SagaMachine {
     torn = new TornSagas(context, store);
     inDoubt = new SagasInDoubt(context, store, planner, torn);
     wide = new WideStages(context);
-    unusedSignals = new UnusedSignals(context, store, outbox);
+    unusedSignals = new UnusedSignals(context, store, planner, outbox);
     family = new Family(context, outbox, journal, new ChildWindow());
   }
 

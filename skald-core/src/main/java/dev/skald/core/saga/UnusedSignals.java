@@ -14,31 +14,30 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers for a webhook's signal from when it is acknowledged until the saga has used it: until all
- * the work of the stage after the wait is applied, or the saga completes having passed the wait.
+ * Answers for a webhook's signal from when it is acknowledged until its saga completes having
+ * passed the wait, or undoes the step that the wait declares as {@code refundedBy}.
  *
- * <p>Any undo may give a payment back, and nothing says which does. So a saga that is undone sooner
- * sends the fallback only if it had nothing to undo, and otherwise lists the signal. See
- * journal/bugs/kept-fallback-refunds-twice.md.
+ * <p>Any other undo may give a payment back too, and nothing says whether it does. So a saga that
+ * is undone otherwise sends the fallback only if it had nothing to undo, and else lists the signal.
  *
  * <p>Anyone's signal is listed if its saga ends without coming to its wait.
  */
-record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
+record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outbox outbox) {
   static final String REASON =
       "it was acknowledged, but the saga may have ended without using it; see what any undos or fallbacks gave back before you settle it";
 
   /** How long an undo waits for the reply of a step that follows a signal. */
   static final long REPLY_MILLIS = 30_000;
-
-  private static final int FORMAT = 5;
 
   /** Follows the kinds of row that {@link FinalPages} has in the same table. */
   private static final int KIND = 6;
@@ -63,21 +62,6 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     }
   }
 
-  Use ofNewSignal() {
-    return context.rows.format() < FORMAT ? Use.SETTLED : Use.NONE;
-  }
-
-  void checkFormat(Request.Signal request) throws Failure {
-    if (request.fallback() != null && context.rows.format() < FORMAT) {
-      throw Failure.duringDeploy("this shard has not yet heard that all nodes are upgraded");
-    } else if (request.planVersion() == 0
-        && request.isFromWebhook()
-        && context.rows.format() >= FORMAT) {
-      // It would come with no fallback, and leave no verdict.
-      throw new Failure(ResultCode.BUSY, "that node has not yet heard that all nodes are upgraded");
-    }
-  }
-
   /**
    * The saga has that signal, from this request or an earlier one. Keeps the request's fallback, or
    * fails so that its sender does.
@@ -95,7 +79,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
           ? notYetWaiting()
           : new Failure(ResultCode.CONFLICT, "the saga has left that signal unused");
     }
-    if (request.offer() != null) {
+    if (request.isFromWebhook()) {
       signal = new Signal(signal.step(), signal.name(), signal.digest(), signal.use(), true);
       set(saga, signal, signal.use());
       store.saveProgress(saga);
@@ -133,7 +117,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
       if (signal.use() == Use.SETTLED || waitOf(saga, signal) == null) {
         continue;
       }
-      if (isUsed(saga, signal)) {
+      if (isRefunded(saga, signal)) {
         set(saga, signal, Use.SETTLED);
       } else if (mayCompensate(saga, awaitedStage)) {
         set(saga, signal, Use.UNCLEAR);
@@ -142,13 +126,12 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     return awaitedStage;
   }
 
-  private static boolean isUsed(SagaRow saga, Signal signal) {
-    Branch first = firstWorkAfter(saga, signal);
-    return first != null
-        && (saga.branches.stream().anyMatch(branch -> branch.stage > first.stage)
-            || saga.branches.stream()
-                .filter(branch -> branch.stage == first.stage && !branch.isWait())
-                .allMatch(branch -> isApplied(saga, branch)));
+  /** A build that lacks the saga's plan can't know, so the signal is listed. */
+  private boolean isRefunded(SagaRow saga, Signal signal) {
+    SagaModel plan = planner.planOf(saga);
+    int step = plan == null ? -1 : plan.step(signal.step()).options().refundedBy().orElse(-1);
+    List<Branch> pieces = saga.branches.stream().filter(branch -> branch.step == step).toList();
+    return !pieces.isEmpty() && pieces.stream().allMatch(branch -> isApplied(saga, branch));
   }
 
   /** Whether its work is applied, by it or by a later try. */
@@ -219,15 +202,23 @@ record UnusedSignals(TurnContext context, SagaStore store, Outbox outbox) {
     return message.from().equals(message.saga());
   }
 
-  /** Names the handlers of a running saga's fallbacks. */
+  /** Names the handlers of a running saga's fallbacks. None is sent once work has been applied. */
   static void partsNeeded(Rows rows, SagaRow saga, Consumer<String> needed) {
     for (Signal signal : saga.signals) {
       Kept kept = rows.get(key(saga, signal), Kept::read);
       Address to = kept == null ? null : kept.fallback.object();
-      if (kept != null && to != null && signal.use() == Use.NONE && !isUsed(saga, signal)) {
+      if (kept != null
+          && to != null
+          && signal.use() == Use.NONE
+          && !hasAppliedWorkAfter(saga, signal)) {
         needed.accept(Parts.handler(to.type(), kept.fallback.handler()));
       }
     }
+  }
+
+  private static boolean hasAppliedWorkAfter(SagaRow saga, Signal signal) {
+    Branch first = firstWorkAfter(saga, signal);
+    return first != null && isApplied(saga, first);
   }
 
   private static @Nullable Branch waitOf(SagaRow saga, Signal signal) {

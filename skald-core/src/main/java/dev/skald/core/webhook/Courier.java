@@ -1,7 +1,9 @@
 package dev.skald.core.webhook;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.api.Delivery.Source;
 import dev.skald.core.request.Itinerary;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Offer;
@@ -12,19 +14,14 @@ import dev.skald.core.webhook.WebhookEvent.Ignore;
 import dev.skald.core.webhook.WebhookEvent.ToObject;
 import dev.skald.core.webhook.WebhookEvent.ToSaga;
 import dev.skald.core.webhook.WebhookEvent.Unsendable;
-import dev.skald.model.catalog.Address;
-import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Takes one copy of an event to its receivers.
@@ -35,79 +32,54 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>Each name that the webhook may have had can have a round too. Their offers are withdrawn
  * before any is made.
+ *
+ * <p>An event from before the ledger may have been delivered with no round, so it gets no offer.
  */
 public final class Courier {
   private static final Response DELIVERED = outcome("delivered");
   private static final Response IGNORED = outcome("ignored");
   private static final Response TOO_OLD =
-      Response.problem(ResultCode.GONE, "The event is too old to tell if it has come before");
+      Response.problem(
+          ResultCode.CONFLICT,
+          "The event is dated before the upgrade from Skald 0.4.0, which may have delivered it. Settle it by hand, or declare with drainedWebhook when that release took its last event");
 
   /** Couriers of two builds can withdraw each other's offers. */
   private static final int MOST_ROUNDS = 3;
 
   private final WebhookEvent event;
-  private final Agreement agreement;
-  private final Instant now;
   private final BiConsumer<Request, Consumer<Response>> core;
   private final Consumer<Response> done;
 
-  /** How many of the event's calls each object has refused under clients' keys. */
-  private final Map<Address, Integer> refusals = new HashMap<>();
-
   private int rounds;
-
-  /** Whether the keys of its calls may have expired. */
-  private boolean tooOld;
+  private boolean beforeLedger;
 
   public Courier(
-      WebhookEvent event,
-      Agreement agreement,
-      Instant now,
-      BiConsumer<Request, Consumer<Response>> core,
-      Consumer<Response> done) {
+      WebhookEvent event, BiConsumer<Request, Consumer<Response>> core, Consumer<Response> done) {
     this.event = event;
-    this.agreement = agreement;
-    this.now = now;
     this.core = core;
-    this.done = done;
+    this.done = response -> done.accept(forProvider(response));
   }
 
-  public void start() {
-    if (event.eventId() == null || agreement.format() < KeptKeys.LEDGER_FORMAT) {
+  /** A provider that follows Standard Webhooks disables an endpoint that answers 410. */
+  private static Response forProvider(Response response) {
+    return response.code() == ResultCode.GONE
+        ? Response.problem(
+            ResultCode.CONFLICT, Json.tree(response.body()).path("detail").asString(""))
+        : response;
+  }
+
+  /** Delivers the event. {@code drainedAt} stands in for the time at which the ledger began. */
+  public void start(KeptKeys keys, @Nullable Instant drainedAt) {
+    Source source = event.source();
+    if (source == null) {
       visit(null, 0);
+    } else if (keys.until() == KeptKeys.UNKNOWN) {
+      done.accept(Response.problem(ResultCode.UNKNOWN, "This node has not heard from its cluster"));
     } else {
-      recall(event.calls().stream().filter(c -> agreement.keys().mayCover(c.created())).toList());
+      Instant began = requireNonNullElse(drainedAt, Instant.ofEpochMilli(keys.until()));
+      beforeLedger = keys.until() != 0 && !source.created().isAfter(began);
+      open(0);
     }
-  }
-
-  /** Looks for what became of these calls while the cluster had no ledger. */
-  private void recall(List<ToObject> calls) {
-    if (calls.isEmpty()) {
-      // A saga that still waits, with no condition, can't have turned the event down before.
-      if (!tooOld || (event.stops().getFirst() instanceof ToSaga first && !first.conditional())) {
-        open(0);
-      } else {
-        done.accept(TOO_OLD);
-      }
-      return;
-    }
-    ToObject stop = calls.getFirst();
-    tooOld |= agreement.keys().mayHaveForgotten(stop.created(), now);
-    Address object = stop.call().address();
-    ask(
-        new Request.RecallEvent(object, stop.eventId(), event.names().others()),
-        response -> {
-          JsonNode found = Json.tree(response.body());
-          List<String> routes =
-              found.path("appliedBy").valueStream().map(JsonNode::asString).toList();
-          if (!routes.isEmpty()) {
-            boolean own = routes.stream().anyMatch(this::isOwn);
-            done.accept(own ? DELIVERED : takenByUnknown(routes.getFirst()));
-          } else {
-            refusals.put(object, found.path("refused").asInt());
-            recall(calls.subList(1, calls.size()));
-          }
-        });
   }
 
   private void open(int settledBelow) {
@@ -122,7 +94,9 @@ public final class Courier {
           List<Round> all = List.of(requireNonNull(Json.read(response.body(), Round[].class)));
           Round round = all.getFirst();
           Itinerary stored = round.itinerary();
-          if (stored.receivers().equals(own.receivers())
+          if (beforeLedger) {
+            withdraw(ownFirst(all), 0, () -> done.accept(TOO_OLD), done);
+          } else if (stored.receivers().equals(own.receivers())
               && stored.messages() == own.messages()
               && isOwn(round.route())) {
             withdraw(all.subList(1, all.size()), 0, () -> visit(round, 0), unused -> reopen(all));
@@ -134,17 +108,15 @@ public final class Courier {
 
   /** Begins a round in place of the first, unless an offer of any of these has been taken. */
   private void reopen(List<Round> all) {
-    List<Round> ownFirst =
-        all.stream().sorted(Comparator.comparing(round -> !isOwn(round.route()))).toList();
-    withdraw(ownFirst, 0, () -> open(all.getFirst().end()), done);
+    withdraw(ownFirst(all), 0, () -> open(all.getFirst().end()), done);
   }
 
-  /** With no round, a signal relies on its saga to tell a repeat, and a call on its key. */
+  private List<Round> ownFirst(List<Round> all) {
+    return all.stream().sorted(Comparator.comparing(round -> !isOwn(round.route()))).toList();
+  }
+
+  /** An event with no id has no round, and no call. */
   private void visit(@Nullable Round round, int position) {
-    if (tooOld && position > 0) {
-      done.accept(TOO_OLD);
-      return;
-    }
     Offer offer = round == null ? null : round.offer(event.id(), position);
     switch (event.stops().get(position)) {
       case Unsendable(var answer) -> done.accept(answer);
@@ -157,24 +129,13 @@ public final class Courier {
               next(round, position, IGNORED, ResultCode.REFUSED));
         }
       }
-      case ToSaga stop -> {
-        boolean stored = stop.signal().planVersion() > 0;
-        core.accept(
-            stop.signal().with(offer, stored ? event.fallbackAfter(position) : null),
-            next(round, position, DELIVERED, ResultCode.CONFLICT));
-      }
-      case ToObject stop -> {
-        Request.Call call = stop.call();
-        Consumer<Response> next = next(round, position, DELIVERED, ResultCode.REFUSED);
-        Response unsafe = offer == null ? whyKeyMayNotTell(stop.created()) : null;
-        if (unsafe != null) {
-          done.accept(unsafe);
-        } else if (refusals.merge(call.address(), -1, Integer::sum) >= 0) {
-          next.accept(Response.problem(ResultCode.REFUSED, "That event has been refused before"));
-        } else {
-          core.accept(call.with(offer), next);
-        }
-      }
+      case ToSaga stop ->
+          core.accept(
+              stop.signal().with(offer, event.fallbackAfter(position)),
+              next(round, position, DELIVERED, ResultCode.CONFLICT));
+      case ToObject stop ->
+          core.accept(
+              stop.call().with(offer), next(round, position, DELIVERED, ResultCode.REFUSED));
     }
   }
 
@@ -239,23 +200,6 @@ public final class Courier {
           "The webhook " + round.route() + " has delivered that id as another message");
     }
     return receiver == event.home() ? IGNORED : DELIVERED;
-  }
-
-  /** A twentieth of the retention is left over, for clocks' errors and the way to the shard. */
-  private @Nullable Response whyKeyMayNotTell(Instant created) {
-    if (event.names().own().size() > 1) { // A key of format 4 holds the route's name.
-      return Response.problem(
-          ResultCode.BUSY, "A renamed webhook waits until all nodes are upgraded");
-    }
-    KeptKeys keys = agreement.keys();
-    if (keys.retentionMillis() == 0) {
-      return Response.problem(ResultCode.UNKNOWN, "Not all of this new cluster's nodes are up yet");
-    }
-    if (created.isAfter(now.plusMillis(keys.retentionMillis() / 20))) {
-      return Response.problem(
-          ResultCode.INVALID, "The event is dated in the future, at " + created);
-    }
-    return keys.mayHaveForgotten(created, now) ? TOO_OLD : null;
   }
 
   private void ask(Request request, Consumer<Response> ifOk) {

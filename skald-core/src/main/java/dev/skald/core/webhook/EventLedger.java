@@ -8,7 +8,6 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.usercode.Failure;
-import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
@@ -67,7 +66,7 @@ public final class EventLedger {
     this.context = context;
   }
 
-  public Response open(Request.OpenEvent request) throws Failure {
+  public Response open(Request.OpenEvent request) {
     Key key = keyOf(request.hash(), new Output(64).bool(false).string(request.eventId()));
     Rounds stored = context.rows.get(key, Rounds::read);
     List<Round> rounds = new ArrayList<>(stored == null ? List.of() : stored.all());
@@ -117,7 +116,7 @@ public final class EventLedger {
         .toList();
   }
 
-  public Response settle(Request.SettleOffer request) throws Failure {
+  public Response settle(Request.SettleOffer request) {
     Key key = keyOf(request.hash(), request.offer());
     Verdict verdict = context.rows.get(key, Verdict::read);
     if (verdict == null) {
@@ -127,20 +126,11 @@ public final class EventLedger {
     return verdict.answer(ResultCode.REFUSED);
   }
 
-  private Key keyOf(int hash, Offer offer) throws Failure {
+  private Key keyOf(int hash, Offer offer) {
     return keyOf(hash, offer.writeTo(new Output(64).bool(true)));
   }
 
-  private Key keyOf(int hash, Output name) throws Failure {
-    requireFormat();
+  private Key keyOf(int hash, Output name) {
     return context.names.rowOfEvent(hash, name.toBytes());
-  }
-
-  /** From then on, no leader of this shard takes an event under a client's key. */
-  public void requireFormat() throws Failure {
-    if (context.rows.format() < KeptKeys.LEDGER_FORMAT) {
-      throw new Failure(
-          ResultCode.BUSY, "this shard has not yet heard that all nodes are upgraded");
-    }
   }
 }

@@ -1,12 +1,12 @@
 package dev.skald.core.webhook;
 
+import dev.skald.api.Delivery.Source;
 import dev.skald.core.request.Fallback;
 import dev.skald.core.request.Itinerary;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,32 +15,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A provider's event, as one build has translated it.
  *
- * @param eventId that of its first call, even if that can't be sent; or null if it has none
+ * @param source that of its first delivery that names it, even if that can't be sent; or null
+ * @param build tells this build's function from any other's
  * @param stops what to try, each only if the one before is turned down
  */
 public record WebhookEvent(
-    String route, RouteNames names, @Nullable String eventId, long build, List<Stop> stops) {
+    String route, RouteNames names, @Nullable Source source, long build, List<Stop> stops) {
   /** One delivery. */
   public sealed interface Stop {}
 
-  /** {@code conditional} says whether its wait passes some signals over. */
-  public record ToSaga(Request.Signal signal, long valueHash, boolean conditional)
-      implements Stop {}
+  public record ToSaga(Request.Signal signal, long valueHash) implements Stop {}
 
-  public record ToObject(Request.Call call, long valueHash, String eventId, Instant created)
-      implements Stop {}
+  public record ToObject(Request.Call call, long valueHash) implements Stop {}
 
   public record Ignore() implements Stop {}
 
   /** A delivery that can't be sent, which matters only if it is reached. */
   public record Unsendable(Response answer) implements Stop {}
 
-  List<ToObject> calls() {
-    return stops.stream().filter(ToObject.class::isInstance).map(ToObject.class::cast).toList();
-  }
-
   String id() {
-    return Objects.requireNonNull(eventId);
+    return Objects.requireNonNull(source).eventId();
   }
 
   /** The shard that has an event's round also takes the offer to ignore it. */
@@ -62,11 +56,11 @@ public record WebhookEvent(
     Output sent = new Output(256);
     for (Stop stop : stops) {
       switch (stop) {
-        case ToSaga(var signal, var value, var unusedFlag) -> {
+        case ToSaga(var signal, var value) -> {
           receivers.add(signal.hash());
           signal.address().writeTo(sent).string(signal.name()).i64(value);
         }
-        case ToObject(var call, var value, var unusedId, var unusedTime) -> {
+        case ToObject(var call, var value) -> {
           receivers.add(call.hash());
           call.address().writeTo(sent).string(call.handler()).i64(value);
         }

@@ -68,7 +68,7 @@ public record Agreement(
           null,
           null,
           retentionMillis,
-          new KeptKeys(retentionMillis, 0),
+          new KeptKeys(retentionMillis, 0, 0), // Those releases had no webhooks.
           Set.of(),
           Placements.of(everywhere == null ? Set.of() : everywhere),
           PlanRoutes.NONE);
@@ -78,7 +78,7 @@ public record Agreement(
     Set<Integer> outdated = Set.copyOf(in.list(Input::varint));
     Placements placements = Placements.read(in);
     PlanRoutes routes = PlanRoutes.read(in);
-    long until = format < KeptKeys.LEDGER_FORMAT ? Long.MAX_VALUE : in.varlong();
+    long until = format < KeptKeys.LEDGER_FORMAT ? KeptKeys.UNKNOWN : in.varlong();
     return new Agreement(
         revision,
         Math.max(format, Format.oldestWritten()),

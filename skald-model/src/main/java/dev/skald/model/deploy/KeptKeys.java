@@ -1,44 +1,35 @@
 package dev.skald.model.deploy;
 
-import java.time.Instant;
-
 /**
- * How far back clients' keys reach, which the Kafka sink and format 4's webhooks rely on. A longer
- * retention brings back no key that has already expired.
+ * How far back clients' keys reach, which the Kafka sink relies on. A longer retention brings back
+ * no key that has already expired.
  *
  * @param retentionMillis the shortest retention of any node. While it is 0, they send nothing.
  * @param from an event dated before this may have lost its key under an earlier retention
- * @param until no webhook's event dated after this has had such a key, nor any at all if it is 0
+ * @param until when the ledger of webhooks' events began, before which format 4 gave them such
+ *     keys. It is 0 if there has always been a ledger, and {@link #UNKNOWN} until it is decided.
  */
 public record KeptKeys(long retentionMillis, long from, long until) {
   /** The first format that keeps events in a ledger, for ever. */
   public static final int LEDGER_FORMAT = 5;
 
+  public static final long UNKNOWN = Long.MAX_VALUE;
+
   public KeptKeys(long retentionMillis, long from) {
-    this(retentionMillis, from, Long.MAX_VALUE);
+    this(retentionMillis, from, UNKNOWN);
   }
 
   /** A tenth of the old retention allows for clocks, and for events that came before their date. */
   public KeptKeys under(long retention, long now) {
+    long oldest = Math.max(from, now - retentionMillis / 10 * 9);
     boolean raised = retentionMillis != 0 && retention > retentionMillis;
-    return new KeptKeys(retention, raised ? oldest(now) : from, until);
+    return new KeptKeys(retention, raised ? oldest : from, until);
   }
 
-  /** Allows the same tenth. */
+  /** Begins the ledger, unless it has begun. A cluster with no retention yet is a new one. */
   public KeptKeys endedAt(long now) {
-    long last = retentionMillis == 0 ? 0 : now + retentionMillis / 10;
-    return new KeptKeys(retentionMillis, from, Math.min(until, last));
-  }
-
-  public boolean mayCover(Instant created) {
-    return until != 0 && !created.isAfter(Instant.ofEpochMilli(until));
-  }
-
-  public boolean mayHaveForgotten(Instant created, Instant now) {
-    return created.isBefore(Instant.ofEpochMilli(oldest(now.toEpochMilli())));
-  }
-
-  private long oldest(long now) {
-    return Math.max(from, now - retentionMillis / 10 * 9);
+    return until != UNKNOWN
+        ? this
+        : new KeptKeys(retentionMillis, from, retentionMillis == 0 ? 0 : now);
   }
 }

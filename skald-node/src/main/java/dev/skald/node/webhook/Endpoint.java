@@ -2,6 +2,7 @@ package dev.skald.node.webhook;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.Webhook;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.webhook.Courier;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,14 +41,20 @@ public final class Endpoint {
   private static final int MAX_WAITING = 1024;
 
   private final String name;
+  private final @Nullable Instant drainedAt;
   private final Translator<?> translator;
   private final Supplier<Agreement> agreement;
   private final Duration timeout;
   private final ThreadPoolExecutor threads;
 
-  Endpoint(String name, Translator<?> translator, Supplier<Agreement> agreement, Duration timeout) {
+  Endpoint(
+      Webhook<?> webhook,
+      Translator<?> translator,
+      Supplier<Agreement> agreement,
+      Duration timeout) {
     this.agreement = agreement;
-    this.name = name;
+    name = webhook.name();
+    drainedAt = webhook.drainedAt();
     this.translator = translator;
     this.timeout = timeout;
     threads =
@@ -88,10 +96,7 @@ public final class Endpoint {
   private Next translate(Headers headers, byte[] body) {
     try {
       return translator.translate(
-          header -> String.join(",", headers.all(AsciiString.of(header))),
-          body,
-          Instant.now(),
-          agreement.get());
+          header -> String.join(",", headers.all(AsciiString.of(header))), body, Instant.now());
     } catch (Throwable e) {
       LOG.error("The code of the webhook {} failed", name, e);
       return new Reply(Answer.problem(500, "The webhook's code failed; see the node's log"));
@@ -105,14 +110,12 @@ public final class Endpoint {
       Consumer<Answer> done) {
     switch (next) {
       case Reply(var answer) -> done.accept(answer);
-      case Deliver(var event, var agreed) ->
+      case Deliver(var event) ->
           new Courier(
                   event,
-                  agreed,
-                  Instant.now(),
                   (request, then) -> loop.execute(() -> core.accept(request, then)),
                   response -> done.accept(Answer.of(response)))
-              .start();
+              .start(agreement.get().keys(), drainedAt);
     }
   }
 

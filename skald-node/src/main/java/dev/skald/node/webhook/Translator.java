@@ -1,6 +1,7 @@
 package dev.skald.node.webhook;
 
 import dev.skald.api.Delivery;
+import dev.skald.api.Delivery.Source;
 import dev.skald.api.Webhook;
 import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
@@ -13,8 +14,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.SagaModel;
-import dev.skald.model.deploy.Agreement;
-import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
@@ -22,7 +21,6 @@ import dev.skald.model.json.OutsideJson;
 import dev.skald.node.http.Answer;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -39,7 +37,7 @@ final class Translator<E> {
 
   record Reply(Answer answer) implements Next {}
 
-  record Deliver(WebhookEvent event, Agreement agreement) implements Next {}
+  record Deliver(WebhookEvent event) implements Next {}
 
   private record Body(byte[] bytes, long hash) {}
 
@@ -47,8 +45,10 @@ final class Translator<E> {
   private final Catalog catalog;
   private final String sender;
   private final RouteNames names;
+  private final long build;
 
-  Translator(Webhook<E> webhook, RouteNames names, Catalog catalog) {
+  Translator(Webhook<E> webhook, RouteNames names, Catalog catalog, long build) {
+    this.build = build;
     this.webhook = webhook;
     this.catalog = catalog;
     sender = Offer.CALLER + webhook.name();
@@ -56,18 +56,17 @@ final class Translator<E> {
   }
 
   /** Throws what the mapping throws, or IllegalArgumentException if its result can't be sent. */
-  Next translate(UnaryOperator<String> header, byte[] body, Instant now, Agreement agreement) {
+  Next translate(UnaryOperator<String> header, byte[] body, Instant now) {
     if (!isSigned(header, body, now)) {
       return new Reply(Answer.problem(401, "The signature is missing, wrong or stale"));
     }
     Class<E> type = webhook.bodyType();
-    boolean stored = agreement.format() >= KeptKeys.LEDGER_FORMAT;
     E event;
     try {
       event = type == byte[].class ? type.cast(body) : OutsideJson.read(body, type);
     } catch (BadJsonException e) {
       return isIgnored(body)
-          ? new Deliver(eventOf(Delivery.ignore(), stored), agreement)
+          ? new Deliver(eventOf(Delivery.ignore()))
           : new Reply(Answer.problem(400, String.valueOf(e.getMessage())));
     }
     if (event == null) {
@@ -75,7 +74,7 @@ final class Translator<E> {
     }
     Delivery delivery = webhook.mapping().apply(event);
     try {
-      return new Deliver(eventOf(delivery, stored), agreement);
+      return new Deliver(eventOf(delivery));
     } catch (BadJsonException e) {
       return new Reply(Answer.problem(400, "Its delivery is unfit. " + e.getMessage()));
     }
@@ -101,13 +100,12 @@ final class Translator<E> {
     }
   }
 
-  /** Stored values carry their migrations' count, and every field. Format 4 can't send them. */
-  private WebhookEvent eventOf(Delivery whole, boolean stored) {
+  private WebhookEvent eventOf(Delivery whole) {
     List<Delivery> deliveries = flatten(whole).toList();
     List<Stop> stops = new ArrayList<>();
     for (Delivery delivery : deliveries) {
       try {
-        stops.add(stopOf(delivery, stops.size() == deliveries.size() - 1, stored));
+        stops.add(stopOf(delivery, stops.size() == deliveries.size() - 1));
       } catch (IllegalArgumentException | BadJsonException e) {
         if (stops.isEmpty()) {
           throw e;
@@ -117,21 +115,31 @@ final class Translator<E> {
         break;
       }
     }
-    return new WebhookEvent(webhook.name(), names, idOf(deliveries), catalog.digest(), stops);
+    return new WebhookEvent(webhook.name(), names, sourceOf(deliveries), build, stops);
   }
 
-  private static @Nullable String idOf(List<Delivery> deliveries) {
+  private static @Nullable Source sourceOf(List<Delivery> deliveries) {
     for (Delivery delivery : deliveries) {
-      if (delivery instanceof Delivery.Call call) {
+      Source source =
+          switch (delivery) {
+            case Delivery.Call call -> call.source();
+            case Delivery.Signal signal -> signal.source();
+            default -> null;
+          };
+      if (source != null) {
         try {
-          Address.checkKey("The event's id", call.eventId());
-          return call.eventId();
+          return checked(source);
         } catch (IllegalArgumentException unfit) {
-          return null; // That fails the event only if the call is needed.
+          return null; // That fails the event only if this delivery is needed.
         }
       }
     }
     return null;
+  }
+
+  private static Source checked(Source source) {
+    Address.checkKey("The event's id", source.eventId());
+    return source;
   }
 
   private static Stream<Delivery> flatten(Delivery delivery) {
@@ -140,23 +148,26 @@ final class Translator<E> {
         : Stream.of(delivery);
   }
 
-  private Stop stopOf(Delivery delivery, boolean last, boolean stored) {
+  private Stop stopOf(Delivery delivery, boolean last) {
     return switch (delivery) {
       case Delivery.Ignore() -> new WebhookEvent.Ignore();
-      case Delivery.Signal signal -> toSaga(signal, last, stored);
-      case Delivery.Call call -> toObject(call, stored);
+      case Delivery.Signal signal -> toSaga(signal, last);
+      case Delivery.Call call -> toObject(call);
       case Delivery.OrElse unused -> throw new IllegalStateException("it has been flattened");
     };
   }
 
   /** A signal that was kept for later would miss its fallback if the saga never came to use it. */
-  private Stop toSaga(Delivery.Signal signal, boolean mayBeEarly, boolean stored) {
+  private Stop toSaga(Delivery.Signal signal, boolean mayBeEarly) {
+    if (signal.source() != null) {
+      checked(signal.source());
+    }
     String type = signal.saga().name();
     SagaModel plan = catalog.saga(type, signal.saga().version());
     if (plan == null || !plan.saga().exposed()) {
       throw new IllegalArgumentException(type + " must be in the application, and not internal");
     }
-    Body body = bodyOf(plan.codecFor(signal.name(), signal.value()), signal.value(), stored);
+    Body body = bodyOf(plan.codecFor(signal.name(), signal.value()), signal.value());
     var request =
         new Request.Signal(
             address(type, signal.id()),
@@ -164,36 +175,26 @@ final class Translator<E> {
             body.bytes(),
             sender,
             mayBeEarly,
-            stored ? signal.saga().version() : 0,
+            signal.saga().version(),
             null,
             null);
-    return new WebhookEvent.ToSaga(
-        request,
-        body.hash(),
-        plan.step(plan.signalStep(signal.name())).options().matching().isPresent());
+    return new WebhookEvent.ToSaga(request, body.hash());
   }
 
-  private Stop toObject(Delivery.Call call, boolean stored) {
+  private Stop toObject(Delivery.Call call) {
     Handler handler = catalog.handlerOf(call.message());
-    Address.checkKey("The event's id", call.eventId());
+    String eventId = checked(call.source()).eventId();
     Address object = address(handler.owner(), call.key());
-    Body body = bodyOf(handler.codec(), call.message(), stored);
-    // Journals show this key. Only while the cluster has format 4 does it tell a repeat.
-    String idempotencyKey = sender + ":" + handler.name() + ":" + call.eventId();
+    Body body = bodyOf(handler.codec(), call.message());
+    // Journals show this key. The ledger, and not the key, tells a repeat.
+    String idempotencyKey = sender + ":" + handler.name() + ":" + eventId;
     var request =
         new Request.Call(object, handler.name(), body.bytes(), idempotencyKey, "", "", sender);
-    return new WebhookEvent.ToObject(request, body.hash(), call.eventId(), call.created());
+    return new WebhookEvent.ToObject(request, body.hash());
   }
 
-  private static Body bodyOf(Codec<Object> codec, @Nullable Object value, boolean stored) {
-    if (!stored) {
-      byte[] json = Json.writeEventOfFormat4(value);
-      if (!Arrays.equals(json, Json.writeRequest(value))) {
-        throw new IllegalArgumentException(
-            "A write-only field can't be sent until all nodes are upgraded");
-      }
-      return new Body(json, codec.hash(value));
-    }
+  /** A stored value carries its migrations' count, and every field. */
+  private static Body bodyOf(Codec<Object> codec, @Nullable Object value) {
     Object sent = asFromClient(codec, value);
     return new Body(codec.toStore(sent), codec.hash(sent));
   }

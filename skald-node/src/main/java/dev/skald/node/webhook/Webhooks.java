@@ -24,14 +24,17 @@ public final class Webhooks implements AutoCloseable {
   /** By saga and signal, whether every plan that waits for it has opened it to clients. */
   private final Map<List<String>, Boolean> exposed = new HashMap<>();
 
-  public Webhooks(App app, Supplier<Agreement> agreement, Duration timeout) {
+  /** {@code code} must change with anything but its manifest that may change an app's functions. */
+  public Webhooks(App app, long code, Supplier<Agreement> agreement, Duration timeout) {
     if (app.webhooks().isEmpty()) {
       return;
     }
     Catalog catalog = new Catalog(app);
     for (Webhook<?> webhook : app.webhooks()) {
-      var translator = new Translator<>(webhook, RouteNames.of(app, webhook.name()), catalog);
-      endpoints.put(webhook.name(), new Endpoint(webhook.name(), translator, agreement, timeout));
+      var translator =
+          new Translator<>(
+              webhook, RouteNames.of(app, webhook.name()), catalog, catalog.digest() ^ code);
+      endpoints.put(webhook.name(), new Endpoint(webhook, translator, agreement, timeout));
     }
     for (SagaModel plan : catalog.sagas()) {
       for (Plan.Entry<?> step : plan.saga().steps()) {

@@ -63,17 +63,25 @@ abstract class ApiFixture {
   volatile boolean removed;
 
   volatile Supplier<Agreement> agreement = () -> Agreement.INITIAL;
-  Webhooks webhooks = new Webhooks(App.named("none"), agreement, Webhooks.TIMEOUT);
+  Webhooks webhooks = new Webhooks(App.named("none"), 0, agreement, Webhooks.TIMEOUT);
   Guard guard;
   HttpServer server;
   int port;
 
-  void agree(int format, KeptKeys keys) {
+  void agree(KeptKeys keys) {
     Agreement none = Agreement.INITIAL;
     agreement =
         () ->
             new Agreement(
-                1, format, null, null, 0, keys, none.outdated(), none.placements(), none.routes());
+                1,
+                none.format(),
+                null,
+                null,
+                0,
+                keys,
+                none.outdated(),
+                none.placements(),
+                none.routes());
   }
 
   void start(HttpServer.Limits limits, SslContext tls) throws IOException {

@@ -2,6 +2,7 @@ package dev.skald.node.api;
 
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
 import dev.skald.api.Command;
@@ -11,7 +12,6 @@ import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
-import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -21,7 +21,7 @@ import dev.skald.node.http.HttpServer.Limits;
 import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testsupport.OpenBug;
+import dev.skald.testkit.cluster.Node;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -65,8 +65,10 @@ class UnusedSignalsTest extends ApiFixture {
           String.class,
           plan -> {
             plan.awaitSignal("approved", Long.class, ofHours(1));
-            plan.awaitSignal("paid", Long.class, ofHours(1));
-            plan.step("keep", (no, done) -> new Wallet.Keep(100, no.contains("keep")).to("ann"));
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            paid.refundedBy(
+                plan.step(
+                    "keep", (no, done) -> new Wallet.Keep(100, no.contains("keep")).to("ann")));
             plan.alongside()
                 .step("pack", (no, done) -> new Wallet.Keep(0, no.contains("pack")).to("shop"));
             return plan.awaitSignal("fetched", Long.class, ofHours(1));
@@ -101,10 +103,11 @@ class UnusedSignalsTest extends ApiFixture {
           String.class,
           plan -> {
             var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
-            plan.each(
-                "keep",
-                in -> List.of("ann", "shop"),
-                key -> new Wallet.Keep(50, key.equals("shop")).to(key));
+            paid.refundedBy(
+                plan.each(
+                    "keep",
+                    in -> List.of("ann", "shop"),
+                    key -> new Wallet.Keep(50, key.equals("shop")).to(key)));
             return paid;
           });
 
@@ -114,8 +117,9 @@ class UnusedSignalsTest extends ApiFixture {
           String.class,
           plan -> {
             var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
-            plan.step("keep", (in, done) -> new Wallet.Keep(100, true).to("ann"))
-                .orElse("again", (in, done) -> new Wallet.Keep(100, false).to("ann"));
+            paid.refundedBy(
+                plan.step("keep", (in, done) -> new Wallet.Keep(100, true).to("ann"))
+                    .orElse("again", (in, done) -> new Wallet.Keep(100, false).to("ann")));
             plan.require("never", (in, done) -> false, "it must be undone");
             return paid;
           });
@@ -131,6 +135,26 @@ class UnusedSignalsTest extends ApiFixture {
             return paid;
           });
 
+  /** Its refunding step comes second, and runs only for the input "keep". */
+  private static Saga<String, Long> later(boolean declared) {
+    return Saga.of(
+        "later",
+        String.class,
+        plan -> {
+          var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+          plan.step("pack", (in, done) -> new Wallet.Keep(0, false).to("shop"));
+          var keep =
+              plan.stepIf(
+                  "keep",
+                  (in, done) -> in.equals("keep"),
+                  (in, done) -> new Wallet.Keep(100, false).to("ann"));
+          if (declared) {
+            paid.refundedBy(keep);
+          }
+          return plan.awaitSignal("fetched", Long.class, ofHours(1));
+        });
+  }
+
   private static final App SHOP =
       App.named("shop")
           .object("wallet", new Wallet(0))
@@ -142,9 +166,12 @@ class UnusedSignalsTest extends ApiFixture {
           .saga(SECOND_TRY)
           .saga(NO_REFUND);
   private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
+  private static final Delivery NAMED =
+      Delivery.signal(SALE, "s", "paid", 100L, "e1", Instant.now());
   private static final Request CANCEL = Request.cancel("sale", "s");
 
-  private final Cluster cluster = new Cluster(SHOP, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+  private final Cluster cluster =
+      new Cluster(SHOP.saga(later(false)), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
   private final Delivery refund =
       Delivery.call(new Wallet.Deposit(100), "ann", "e1", Instant.now());
   private volatile Delivery delivery = PAID.orElse(refund);
@@ -241,7 +268,7 @@ class UnusedSignalsTest extends ApiFixture {
 
   @Test
   void anEarlyOneWithNoFallbackIsListedIfItsWaitNeverBegins() throws IOException {
-    delivery = PAID;
+    delivery = NAMED;
     begin("");
     assertThat(pay()).isEqualTo(200);
 
@@ -252,7 +279,7 @@ class UnusedSignalsTest extends ApiFixture {
 
   @Test
   void oneWithNoFallbackIsListedIfTheStepsAfterItsWaitRefuse() throws IOException {
-    delivery = PAID;
+    delivery = NAMED;
     beginApproved("keep pack");
 
     assertThat(pay()).isEqualTo(200);
@@ -285,30 +312,126 @@ class UnusedSignalsTest extends ApiFixture {
   }
 
   @Test
-  void aClusterOfFormat4RefundsAndPutsOffAnEarlyRepeat() {
-    cluster.network().trap(frame -> frame.kind() == Frames.Kind.HEARTBEAT); // No node reports.
-    cluster.time().runFor(5000);
-    send(Request.start("sale", "s", Json.write(""), 0));
-    send(signal("paid"));
-    var repeat = new Request.Signal(new Address("sale", "s"), "paid", Json.write(100), "", false);
-    assertThat(send(repeat).status()).isEqualTo(429);
+  void aCancelDoesNotOvertakeTheStepAfterAClientsSignal() throws IOException {
+    beginApproved("");
 
-    sendWithCancel(signal("approved"));
+    sendWithCancel(signal("paid"));
 
     assertThat(cents()).isEqualTo(100);
   }
 
   @Test
-  void aPaymentThatNoUndoRefundsIsGivenBackOrListed() throws IOException {
-    startAndPay("no-refund", NO_REFUND, "s");
-    long refunded = cents();
-    assertThat(Json.tree(send(Request.inspect("no-refund", "s")).body()).path("status").asString())
-        .isEqualTo("compensated");
+  void aRepeatWithNoIdIsListedSinceItMayBeASecondPayment() throws IOException {
+    delivery = PAID;
+    beginApproved("");
+    assertThat(pay()).isEqualTo(200);
+    assertThat(stalled()).isEmpty();
 
-    OpenBug.expect(
-        "Nothing checks that the undo of the step after a wait gives its payment back",
-        () -> assertThat(refunded == 100 || !stalled().isEmpty()).isTrue(),
-        () -> assertThat(refunded).isZero());
+    assertThat(pay()).isEqualTo(200);
+
+    assertThat(stalled()).singleElement().asString().contains("signal paid", "no id");
+  }
+
+  @Test
+  void aSignalThatMayBeIgnoredIsNeverListed() throws IOException {
+    delivery = PAID.orElse(Delivery.ignore());
+    beginApproved("keep");
+
+    assertThat(pay()).isEqualTo(200);
+    assertThat(pay()).isEqualTo(200);
+
+    assertThat(cents()).isZero();
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void itIsListedThoughAnUndoRefundsItIfNoStepIsDeclaredToDoSo() throws IOException {
+    payLater("keep");
+
+    send(Request.cancel("later", "s"));
+
+    assertListedOnce("later", "s", 100);
+  }
+
+  @Test
+  void aRunningSagaTakesUpTheDeclarationOfALaterBuild() throws IOException {
+    payLater("keep");
+    deploy(SHOP.saga(later(true)));
+
+    send(Request.cancel("later", "s"));
+
+    assertRefundedOnce();
+  }
+
+  @Test
+  void itIsListedIfTheDeclaredStepWasSkipped() throws IOException {
+    payLater("skip");
+    deploy(SHOP.saga(later(true)));
+
+    send(Request.cancel("later", "s"));
+
+    assertListedOnce("later", "s", 0);
+  }
+
+  @Test
+  void aBuildThatLacksThePlanListsIt() throws IOException {
+    payLater("keep");
+    deploy(SHOP);
+
+    send(new Request.Cancel(new Address("later", "s"), "", true));
+
+    assertThat(cents()).isEqualTo(100);
+    assertThat(stalled()).singleElement().asString().contains("signal paid");
+  }
+
+  @Test
+  void onlyAStepThatCanBeUndoneRefunds() {
+    assertThatThrownBy(
+            () ->
+                Saga.of(
+                    "bad",
+                    String.class,
+                    plan -> {
+                      var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+                      return paid.refundedBy(paid);
+                    }))
+        .hasMessageContaining("with an undo");
+    assertThatThrownBy(
+            () ->
+                Saga.of(
+                    "bad",
+                    String.class,
+                    plan -> {
+                      var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+                      plan.pointOfNoReturn();
+                      return paid.refundedBy(
+                          plan.step("keep", (in, done) -> new Wallet.Keep(1, false).to("ann")));
+                    }))
+        .hasMessageContaining("before pointOfNoReturn");
+  }
+
+  @Test
+  void aPaymentThatNoUndoRefundsIsListed() throws IOException {
+    startAndPay("no-refund", NO_REFUND, "s");
+
+    assertListedOnce("no-refund", "s", 0);
+  }
+
+  private void payLater(String input) throws IOException {
+    delivery = Delivery.signal(later(false), "s", "paid", 100L).orElse(refund);
+    begin("");
+    send(Request.start("later", "s", Json.write(input), 0));
+    assertThat(pay()).isEqualTo(200);
+    assertThat(cents()).isZero();
+  }
+
+  private void deploy(App build) {
+    for (Node node : cluster.nodes()) {
+      node.crash();
+      node.install(build);
+      node.start();
+      cluster.time().runUntil(cluster::healthy, 60_000);
+    }
   }
 
   private void assertRefundedOnce() throws IOException {
@@ -343,9 +466,13 @@ class UnusedSignalsTest extends ApiFixture {
     agreement = () -> cluster.node(0).host().clusterMap().agreement();
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);
-    App app = SHOP.webhook("psp", (header, body, now) -> true, byte[].class, body -> delivery);
+    App app =
+        cluster
+            .node(0)
+            .app()
+            .webhook("psp", (header, body, now) -> true, byte[].class, body -> delivery);
     webhooks.close();
-    webhooks = new Webhooks(app, () -> agreement.get(), Duration.ofMinutes(1));
+    webhooks = new Webhooks(app, 0, () -> agreement.get(), Duration.ofMinutes(1));
     start(Limits.of(100, 2 << 20), null);
     send(Request.start("sale", "s", Json.write(refusing), 0));
   }

@@ -14,7 +14,6 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
-import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -27,7 +26,6 @@ import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -36,7 +34,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,7 +92,8 @@ class WebhookRepeatsTest extends ApiFixture {
 
   private UnaryOperator<App> formerRoutes = app -> app;
   private volatile Delivery delivery;
-  private Instant created = Instant.now();
+  private long code;
+  private Instant created = Instant.ofEpochMilli(System.currentTimeMillis());
 
   private static Saga<Long, Long> sale(long leeway) {
     return Saga.of(
@@ -240,19 +238,82 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void anEventThatIsTooOldForItsFallbackStillReachesItsWait() throws IOException {
+  void anEventFromBeforeTheLedgerIsNeitherAppliedNorAcknowledged() throws IOException {
     begin("psp");
-    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
-    created = created.minusMillis(DAY);
+    beginLedgerAt(created);
     send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
-    assertThat(post("psp", paid(100).orElse(add("t1", 1)))).as("with a condition").isEqualTo(410);
-    assertThat(post("psp", paid(100))).isEqualTo(200);
 
-    assertThat(post("psp", Delivery.signal(sale(0), "s1", "fetched", 1L).orElse(add("t1", 1))))
+    assertThat(post("psp", add("t1", 1).orElse(Delivery.ignore()))).isEqualTo(409);
+    assertThat(post("psp", paid(100).orElse(add("t1", 1)))).isEqualTo(409);
+    assertThat(post("psp", Delivery.signal(sale(0), "s1", "paid", 100L, "e2", created)))
+        .isEqualTo(409);
+
+    assertThat(step()).isEqualTo("paid");
+    assertThat(cents("t1")).isZero();
+    assertThat(post("psp", Delivery.call(new Till.Add(1), "t1", "e3", created.plusMillis(1))))
         .isEqualTo(200);
-    Delivery late = Delivery.call(new Till.Add(1), "t1", "e2", created);
-    assertThat(post("psp", Delivery.signal(sale(0), "s1", "fetched", 2L).orElse(late)))
-        .isEqualTo(410);
+  }
+
+  @Test
+  void itIsDeliveredOnceItsRouteIsDeclaredToHaveBeenDrainedEarlier() throws IOException {
+    begin("psp");
+    beginLedgerAt(created.plusSeconds(60));
+    assertThat(post("psp", add("t1", 5))).isEqualTo(409);
+
+    formerRoutes = app -> app.drainedWebhook("psp", created.minusMillis(1));
+    serve(shop(0), "psp", "bank");
+
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(post("bank", add("t1", 5))).isEqualTo(409);
+    assertThat(post("psp", Delivery.call(new Till.Add(1), "t1", "e0", created.minusMillis(1))))
+        .isEqualTo(409);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void theLedgerAnswersForAnOldEventThatItHasDelivered() throws IOException {
+    begin("psp");
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    beginLedgerAt(created.plusSeconds(60));
+
+    assertThat(post("psp", add("t1", 5))).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void aSignalWithAnIdGoesToOneSagaWhateverIsDeployed() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s0", "100".getBytes(UTF_8), 0));
+    send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
+    assertThat(post("psp", Delivery.signal(sale(0), "s0", "paid", 100L, "e1", created)))
+        .isEqualTo(200);
+
+    code++;
+    serve(shop(0), "psp");
+
+    assertThat(post("psp", Delivery.signal(sale(0), "s1", "paid", 101L, "e1", created)))
+        .isEqualTo(200);
+    assertThat(step()).isEqualTo("paid");
+  }
+
+  @Test
+  void aRepeatThatComesAfterItsSagaHasExpiredNeverGets410() throws IOException {
+    begin("psp");
+    Receipt receipt = new Receipt(Instant.EPOCH, null);
+    Delivery named = Delivery.signal(BILL, "b", "paid", receipt, "e1", created);
+    send(Request.start("bill", "b", Json.write(1), 0));
+    assertThat(post("psp", named)).isEqualTo(200);
+
+    cluster.time().skip(3 * DAY);
+    cluster.time().runFor(60_000);
+
+    assertThat(send(Request.inspect("bill", "b")).status()).isEqualTo(410);
+    assertThat(post("psp", named)).isEqualTo(200);
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt))).isEqualTo(409);
+    Delivery credit = Delivery.call(new Till.Add(5), "t1", "e2", created);
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt).orElse(credit)))
+        .isEqualTo(409);
     assertThat(cents("t1")).isZero();
   }
 
@@ -271,7 +332,8 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(post("psp", add("t1", 5))).isEqualTo(200);
     assertThat(post("psp", add("t1", 6))).as("one build, and another message").isEqualTo(409);
 
-    deploy(shop(0).object("purse", new Purse(0)), "psp");
+    code++; // The manifest stays the same.
+    serve(shop(0), "psp");
 
     assertThat(post("psp", add("t2", 5))).isEqualTo(200);
     assertThat(cents("t1")).isEqualTo(5);
@@ -363,16 +425,6 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(cents("s1")).isOne();
   }
 
-  @Test
-  void aRenamedWebhookMakesNoCallUnderAKeyOfFormat4() throws IOException {
-    formerRoutes = app -> app.renamedWebhook("psp", "provider");
-    begin("provider");
-    agree(KeptKeys.LEDGER_FORMAT - 1, new KeptKeys(DAY, 0));
-
-    assertThat(post("provider", add("t1", 5))).isEqualTo(429);
-    assertThat(seen).noneMatch(Request.Call.class::isInstance);
-  }
-
   record AddEuros(long cents) {}
 
   @Test
@@ -450,38 +502,9 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void theKeysOfFormat4TellTheirRepeatsUnderOtherNames() throws IOException {
-    AtomicBoolean rolling = new AtomicBoolean(true); // The format stays until all have reported.
-    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
-    cluster.time().runFor(5000);
-    Request applied = keyed("t1", "add", 5, "e1");
-    assertThat(send(keyed("t1", "add", 1, "e0")).status()).isEqualTo(200);
-    assertThat(send(applied).status()).isEqualTo(200);
-    assertThat(send(keyed("t2", "credit", -1, "e1")).status()).isEqualTo(422);
-    rolling.set(false);
-    begin("provider");
-    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
-
-    assertThat(post("provider", add("t1", 5))).as("undeclared").isEqualTo(409);
-    formerRoutes = app -> app.renamedWebhook("psp", "provider");
-    serve(shop(0), "provider");
-    assertThat(post("provider", add("t2", 1))).as("refused then").isEqualTo(422);
-    assertThat(post("provider", add("t3", 1).orElse(credit("t1", 5)))).isEqualTo(200);
-    assertThat(send(keyed("t1", "add", 1, "late")).code()).isEqualTo(ResultCode.BUSY);
-    assertThat(post("provider", Delivery.call(new Till.Add(10), "t1", "e2", created)))
-        .isEqualTo(200);
-    created = created.minusMillis(DAY);
-    assertThat(post("provider", add("t3", 1))).as("its key may have expired").isEqualTo(410);
-    assertThat(post("provider", add("t1", 5))).as("its key is still there").isEqualTo(200);
-
-    assertThat(cents("t1")).isEqualTo(16);
-    assertThat(cents("t2") + cents("t3")).isZero();
-  }
-
-  @Test
   void aClientsKeyThatLooksLikeOneOfFormat4HidesNoEvent() throws IOException {
     begin("psp");
-    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
+    beginLedgerAt(created.minusMillis(1));
     byte[] body = "{\"cents\":1}".getBytes(UTF_8);
     Request own = Request.call("till", "t1", "tip", body, "webhook:psp:tip:e1");
     assertThat(send(own).status()).isEqualTo(200);
@@ -494,14 +517,10 @@ class WebhookRepeatsTest extends ApiFixture {
 
   @Test
   void aSignalThatFormat4RoundedIsStillRecognised() throws IOException {
-    AtomicBoolean rolling = new AtomicBoolean(true);
-    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
-    cluster.time().runFor(5000);
+    begin("psp");
     Receipt receipt = new Receipt(Instant.parse("2030-01-01T10:00:30Z"), "4242");
     send(Request.start("bill", "b", Json.write(1), 0));
     assertThat(send(roundedReceipt()).code().succeeded()).isTrue();
-    rolling.set(false);
-    begin("psp");
 
     Delivery other = Delivery.call(new Till.Add(7), "t1", "e2", created);
     Receipt later = new Receipt(receipt.at.plusSeconds(60), "4242");
@@ -513,15 +532,19 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void aNodeThatHasNotHeardOfTheLedgerGetsNoSignalTaken() throws IOException {
+  void aNodeOfTheLastReleaseGetsNothingTakenOutsideTheLedger() throws IOException {
     begin("psp");
     send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
-    agree(KeptKeys.LEDGER_FORMAT - 1, new KeptKeys(DAY, 0));
+    Address sale = new Address("sale", "s1");
 
-    assertThat(post("psp", paid(100).orElse(add("t1", 100)))).isEqualTo(429);
+    assertThat(send(new Request.Signal(sale, "paid", Json.write(100), "webhook:psp")).status())
+        .isEqualTo(429);
+    assertThat(send(keyed("t1", "add", 5, "e1")).status()).isEqualTo(429);
+    assertThat(send(new Request.RecallEvent(new Address("till", "t1"), "e1", List.of())).status())
+        .isEqualTo(409);
+
     assertThat(step()).isEqualTo("paid");
-    Delivery hidden = Delivery.signal(BILL, "b", "paid", new Receipt(created, "4242"));
-    assertThat(post("psp", hidden)).as("format 4 would drop its card").isEqualTo(500);
+    assertThat(cents("t1")).isZero();
   }
 
   @Test
@@ -542,26 +565,7 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(ask(signal + "fetched", CLIENT, "1").status()).isEqualTo(200);
   }
 
-  @Test
-  void anEventOfFormat4HasNoSecondEffectElsewhere() throws IOException {
-    AtomicBoolean rolling = new AtomicBoolean(true);
-    cluster.network().trap(frame -> rolling.get() && frame.kind() == Frames.Kind.HEARTBEAT);
-    cluster.time().runFor(5000);
-    assertThat(send(keyed("t1", "add", 5, "e1")).status()).isEqualTo(200);
-    rolling.set(false);
-    begin("psp");
-    agree(KeptKeys.LEDGER_FORMAT, new KeptKeys(DAY, 0).endedAt(created.toEpochMilli()));
-
-    assertThat(post("psp", add("t2", 5))).isEqualTo(200);
-
-    assertThat(cents("t1")).isEqualTo(5);
-    OpenBug.expect(
-        "Only its first receiver knows an event from before the ledger",
-        () -> assertThat(cents("t2")).isZero(),
-        () -> assertThat(cents("t2")).isEqualTo(5));
-  }
-
-  /** As a node of 0.4.0 sends it. */
+  /** As format 4 sent it. */
   private static Request keyed(String till, String handler, long cents, String event) {
     byte[] body = ("{\"cents\":" + cents + "}").getBytes(UTF_8);
     String key = "webhook:psp:" + handler + ":" + event;
@@ -570,13 +574,17 @@ class WebhookRepeatsTest extends ApiFixture {
 
   private static Request roundedReceipt() {
     byte[] body = "{\"at\":\"2030-01-01 10:00\"}".getBytes(UTF_8);
-    return new Request.Signal(new Address("bill", "b"), "paid", body, "webhook:psp", false);
+    return new Request.Signal(new Address("bill", "b"), "paid", body, "", false);
   }
 
   private void begin(String... routes) throws IOException {
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);
     serve(shop(0), routes);
+  }
+
+  private void beginLedgerAt(Instant time) {
+    agree(new KeptKeys(DAY, 0).endedAt(time.toEpochMilli()));
   }
 
   private void deploy(App build, String... routes) throws IOException {
@@ -596,7 +604,7 @@ class WebhookRepeatsTest extends ApiFixture {
     }
     webhooks.close();
     webhooks =
-        new Webhooks(formerRoutes.apply(build), () -> agreement.get(), Duration.ofMinutes(1));
+        new Webhooks(formerRoutes.apply(build), code, () -> agreement.get(), Duration.ofMinutes(1));
     start(Limits.of(100, 2 << 20), null);
   }
 

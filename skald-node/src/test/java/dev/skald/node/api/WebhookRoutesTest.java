@@ -14,20 +14,23 @@ import dev.skald.api.WebhookVerifier;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.webhook.Round;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.KeptKeys;
+import dev.skald.model.json.Json;
 import dev.skald.node.http.HttpServer.Limits;
 import dev.skald.node.webhook.Webhooks;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * What a webhook asks of a core that has no ledger of events yet, and what it tells the provider.
- */
+/** What a webhook asks of the core, and what it tells the provider. */
 class WebhookRoutesTest extends ApiFixture {
   record Till(long cents) {
     @Exposed
@@ -56,7 +59,7 @@ class WebhookRoutesTest extends ApiFixture {
   private static final WebhookVerifier SEVEN =
       (header, body, now) -> Integer.parseInt(header.apply("Signature")) == 7;
 
-  private KeptKeys keptKeys = new KeptKeys(Duration.ofDays(1).toMillis(), 0);
+  private KeptKeys keptKeys = new KeptKeys(1, 0, System.currentTimeMillis() - 3_600_000);
   private final CountDownLatch blocked = new CountDownLatch(1);
   private final CountDownLatch released = new CountDownLatch(1);
   private final CountDownLatch interrupted = new CountDownLatch(1);
@@ -72,9 +75,11 @@ class WebhookRoutesTest extends ApiFixture {
     Instant now = Instant.now();
     return switch (kind) {
       case "signal" -> Delivery.signal(SALE, "s1", "paid", 5L);
-      case "call" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(21)));
-      case "old" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(22)));
+      case "call" -> Delivery.call(new Till.Add(5), "t1", "e1", now);
+      case "old" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(2)));
       case "ahead" -> Delivery.call(new Till.Add(5), "t1", "e1", now.plus(Duration.ofHours(2)));
+      case "named" -> Delivery.signal(SALE, "s1", "paid", 5L, "e1", now);
+      case "no-name" -> Delivery.signal(SALE, "s1", "paid", 5L, "", now);
       case "ignore" -> Delivery.ignore();
       case "signal-call" -> map("signal").orElse(map("call"));
       case "signal-old" -> map("signal").orElse(map("old"));
@@ -101,9 +106,24 @@ class WebhookRoutesTest extends ApiFixture {
   }
 
   private void serve(Duration timeout) throws IOException {
-    agree(KeptKeys.LEDGER_FORMAT - 1, keptKeys);
-    webhooks = new Webhooks(app, agreement, timeout);
+    agree(keptKeys);
+    answer(request -> ok("1"));
+    webhooks = new Webhooks(app, 0, agreement, timeout);
     start(Limits.of(100, 2 << 20), null);
+  }
+
+  /** Has the ledger know no event, and leaves signals and calls to {@code receivers}. */
+  private void answer(Function<Request, Response> receivers) {
+    core =
+        request ->
+            switch (request) {
+              case Request.OpenEvent open ->
+                  Response.ok(
+                      Json.writeRequest(List.of(new Round(open.route(), 0, open.itinerary()))));
+              case Request.SettleOffer settle ->
+                  settle.taken() ? ok("") : Response.problem(ResultCode.OUT_OF_ORDER, "withdrawn");
+              default -> receivers.apply(request);
+            };
   }
 
   private Wire.Reply post(String webhook, String body) throws IOException {
@@ -111,11 +131,12 @@ class WebhookRoutesTest extends ApiFixture {
   }
 
   @Test
-  void aRaisedRetentionAdmitsNoEventWhoseKeyHadExpired() throws IOException {
-    long now = System.currentTimeMillis();
-    keptKeys = keptKeys.under(60_000, now).under(keptKeys.retentionMillis(), now);
+  void aNodeThatDoesNotKnowWhenTheLedgerBeganDeliversNothing() throws IOException {
+    keptKeys = Agreement.INITIAL.keys();
     serve(Duration.ofMinutes(1));
-    assertThat(post("raw", "call").status()).isEqualTo(410);
+
+    assertThat(post("raw", "call").status()).isEqualTo(503);
+    assertThat(seen).isEmpty();
   }
 
   @ParameterizedTest
@@ -125,16 +146,20 @@ class WebhookRoutesTest extends ApiFixture {
     "signal, CONFLICT, 409, 1",
     "call, REFUSED, 422, 1",
     "ignore, OK, 200, 0",
-    "ahead, OK, 400, 0",
-    "old, OK, 410, 0",
-    "old-ignore, OK, 410, 0",
-    "signal-old, OK, 200, 1",
-    "signal-old, CONFLICT, 410, 1",
+    "ahead, OK, 200, 1",
+    "old, OK, 409, 0",
+    "old-ignore, OK, 409, 0",
+    "signal-old, OK, 409, 0",
+    "signal, GONE, 409, 1",
+    "signal-ignore, GONE, 409, 1",
+    "call, GONE, 409, 1",
+    "named, OK, 200, 1",
+    "no-name, OK, 500, 0",
     "signal-ignore, CONFLICT, 200, 1",
     "signal-call, OK, 200, 1",
     "signal-call, UNKNOWN, 503, 1",
     "signal-call, BUSY, 429, 1",
-    "signal-call, GONE, 410, 1",
+    "signal-call, GONE, 409, 1",
     "signal-call, NOT_FOUND, 404, 1",
     "call-ignore, REFUSED, 200, 1",
     "call-ignore, CONFLICT, 409, 1",
@@ -147,20 +172,20 @@ class WebhookRoutesTest extends ApiFixture {
   void anEventIsAcknowledgedOnlyIfItWasTakenOrIgnored(
       String kind, ResultCode result, int status, int requests) throws IOException {
     serve(Duration.ofMinutes(2));
-    core = request -> result.succeeded() ? ok("\"a secret\"") : Response.problem(result, "no");
+    answer(request -> result.succeeded() ? ok("\"a secret\"") : Response.problem(result, "no"));
 
     Wire.Reply reply = post("psp", "{\"kind\": \"" + kind + "\", \"added\": [{}]}");
 
     assertThat(reply.status()).isEqualTo(status);
     assertThat(reply.body()).doesNotContain("secret");
-    assertThat(seen).hasSize(requests);
+    assertThat(seen).filteredOn(Request.Addressed.class::isInstance).hasSize(requests);
   }
 
   @Test
   void aFallbackGoesUnderTheEventsKeyAndTheWebhooksName() throws IOException {
     serve(Duration.ofMinutes(2));
-    core =
-        r -> r instanceof Request.Call ? ok("null") : Response.problem(ResultCode.CONFLICT, "no");
+    answer(
+        r -> r instanceof Request.Call ? ok("null") : Response.problem(ResultCode.CONFLICT, "no"));
 
     assertThat(post("raw", "signal-call").body()).isEqualTo("{\"outcome\":\"delivered\"}");
 
@@ -225,7 +250,6 @@ class WebhookRoutesTest extends ApiFixture {
   @Test
   void anEventThatLacksANumberIsRefusedUnlessItIsIgnored() throws IOException {
     serve(Duration.ofMinutes(1));
-    core = request -> ok("1");
 
     assertThat(post("bank", "{\"kind\": \"signal\", \"amount\": 5}").status()).isEqualTo(200);
     assertThat(post("bank", "{\"kind\": \"signal\"}").status()).isEqualTo(400);
