@@ -26,6 +26,7 @@ public class Bank {
   }
 
   public static void main(String[] args) {
-    Skald.run(args, config -> App.named("bank").object("holder", new Holder()).saga(ISSUE));
+    Skald.run(args, config -> App.named("bank").object("holder", new Holder()).saga(ISSUE)); // build 1
+    Skald.run(args, config -> App.named("bank").object("holder", new Holder()).saga(ISSUE.returning(Card.class))); // build 2
   }
 }

@@ -17,11 +17,8 @@ import dev.skald.api.Outcome;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
-import dev.skald.model.catalog.Catalog;
-import dev.skald.model.catalog.LargeResults;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
-import dev.skald.model.value.Stored;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,22 +72,6 @@ class HiddenFieldsTest {
     assertThat(fieldsShown(10)).containsExactly("picture");
     assertThat(fieldsShown(600_000)).containsExactly("picture");
     assertThat(fieldsShown(Json.MAX_BYTES - 100)).containsExactly("picture");
-  }
-
-  @Test
-  void andInOneThatWasKeptWithoutItsClientsForm() {
-    Catalog catalog = new Catalog(App.named("bank").object("holder", new Holder(0)));
-    Card card = new Card("x".repeat(600_000), 1234);
-    byte[] stored = catalog.storeUndeclared(card);
-    long hash = catalog.answerTypes().hashOfValue(card);
-    assertThat(LargeResults.mayLackClientsForm(stored, List.of(), hash)).isTrue();
-    assertThat(LargeResults.mayLackClientsForm(stored, List.of(), 0)).isFalse();
-
-    byte[] both = new LargeResults(catalog).withClientsForm(stored, hash);
-
-    assertThat(Json.tree(Stored.json(both)).propertyNames()).containsExactly("picture");
-    assertThat(LargeResults.mayLackClientsForm(both, List.of(), hash)).isFalse();
-    assertThat(new LargeResults(catalog).withClientsForm(stored, hash + 1)).isEqualTo(stored);
   }
 
   @Test
@@ -240,22 +221,6 @@ class HiddenFieldsTest {
         "The Java client gives null for a reference that answers hide",
         () -> assertThatThrownBy(() -> answered(login)).hasMessageContaining("word"),
         () -> assertThat(answered(login)).isEqualTo(new Login("ada", null)));
-  }
-
-  @Test
-  void oneStaysHiddenInALargeResultOfFormat4ThatNoCallbackTakesNow() {
-    Catalog old = new Catalog(App.named("bank").object("holder", new Holder(0)).saga(ISSUE));
-    Card card = new Card("x".repeat(600_000), 1234);
-    LargeResults now = new LargeResults(new Catalog(App.named("bank").saga(ISSUE)));
-
-    byte[] kept =
-        now.withClientsForm(old.storeUndeclared(card), old.answerTypes().hashOfValue(card));
-
-    var shown = Json.tree(Stored.json(kept)).propertyNames();
-    OpenBug.expect(
-        "A large result is shown as it was stored, if its class can't be found",
-        () -> assertThat(shown).containsExactly("picture"),
-        () -> assertThat(shown).containsExactly("picture", "pin"));
   }
 
   private static Object answered(Object value) {

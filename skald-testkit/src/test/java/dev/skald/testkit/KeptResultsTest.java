@@ -2,6 +2,8 @@ package dev.skald.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
 import dev.skald.api.Command;
@@ -18,10 +20,10 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
-import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A result that is kept for clients meets a later migration. */
@@ -50,14 +52,6 @@ class KeptResultsTest {
     }
 
     @Exposed
-    record Any() implements Command<Till, Map<String, Object>> {
-      @Override
-      public Reply<Till, Map<String, Object>> apply(Till till, Turn<Till> turn) {
-        return turn.reply(till, Map.of("a", new Receipt(5)));
-      }
-    }
-
-    @Exposed
     record Wrap() implements Command<Till, Wrapped> {
       @Override
       public Reply<Till, Wrapped> apply(Till till, Turn<Till> turn) {
@@ -69,20 +63,7 @@ class KeptResultsTest {
   private static final App FIRST =
       App.named("shop")
           .object("till", new Till())
-          .saga(
-              Saga.of(
-                  "one",
-                  String.class,
-                  plan ->
-                      plan.pointOfNoReturn().finish("pay", (key, done) -> new Till.Pay().to(key))))
-          .saga(
-              Saga.of(
-                  "list",
-                  String.class,
-                  plan ->
-                      plan.pointOfNoReturn()
-                          .finish("pay", (key, done) -> new Till.Pay().to(key))
-                          .map(List::of)));
+          .saga(mapped("declared", paid -> paid).returning(Receipt.class));
   private static final App MIGRATED =
       FIRST.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount));
 
@@ -112,39 +93,38 @@ class KeptResultsTest {
   }
 
   @Test
-  void aRepeatedCallsResultIsMigratedOnce() {
-    Response repeat = repeated(call("pay", "old"));
-    Response fresh = askOn(MIGRATED, call("pay", "new"));
+  void aRepeatAfterAMigrationOfItsResultGets410WithTheFirstAnswer() {
+    for (String handler : List.of("pay", "many", "wrap")) {
+      Response repeat = repeated(call(handler, handler));
 
-    assertThat(repeat.body()).asString(UTF_8).isEqualTo("{\"amount\":500}");
-    assertThat(repeat.typeHash()).isEqualTo(fresh.typeHash());
-    assertThat(askOn(MIGRATED, call("pay", "new")).body()).isEqualTo(fresh.body());
-    assertThat(repeated(call("many", "k")).body())
-        .asString(UTF_8)
-        .isEqualTo("{\"a\":[{\"amount\":500}]}");
+      assertThat(repeat.status()).isEqualTo(410);
+      assertThat(Json.tree(repeat.body()).path("detail").asString())
+          .contains("was applied", "{\"amount\":5}");
+    }
   }
 
   @Test
-  void anOptionalResultGoesOnlyThroughTheMigrationsThatItHasMissed() {
+  void aRepeatGetsTheFirstAnswerWhileItsTypeGainsNoMigration() {
     record Cents(long amount) {}
-    App once =
-        MIGRATED.saga(
-            Saga.of(
-                "maybe",
-                String.class,
-                plan ->
-                    plan.pointOfNoReturn()
-                        .finish("pay", (key, done) -> new Till.Pay().to(key))
-                        .map(Optional::of)));
-    App twice = once.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount + 1));
-    askOn(once, start("maybe", "s"));
+    Response first = askOn(MIGRATED, call("pay", "k"));
 
-    assertThat(askOn(twice, start("maybe", "s")).body()).asString(UTF_8).contains("{\"amount\":6}");
+    Response repeat = askOn(withFourMore(MIGRATED), call("pay", "k"));
 
-    byte[] unnumbered = new Catalog(FIRST).storeUndeclared(new Receipt(5)); // As 0.4.0 stored it.
-    long hash = new Catalog(once).answerTypes().hashOf(Receipt.class);
-    assertThat(new Catalog(twice).keptResults().ofSaga(List.of(Receipt.class), unnumbered, hash))
-        .isEqualTo(Json.write(new Receipt(6)));
+    assertThat(repeat.body()).isEqualTo(first.body());
+    assertThat(repeat.typeHash()).isEqualTo(first.typeHash());
+    App next = MIGRATED.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount + 1));
+    assertThat(askOn(next, call("pay", "k")).status()).isEqualTo(410);
+  }
+
+  private static App withFourMore(App app) {
+    record Note(String text) {}
+    record Memo(String text) {}
+    record Tag(String text) {}
+    record Label(String text) {}
+    return app.migration(Note.class, String.class, Note::new)
+        .migration(Memo.class, String.class, Memo::new)
+        .migration(Tag.class, String.class, Tag::new)
+        .migration(Label.class, String.class, Label::new);
   }
 
   /** Its results are of other types than the till's. */
@@ -159,167 +139,129 @@ class KeptResultsTest {
         return turn.reply(kiosk, new Sum(5));
       }
     }
-
-    @Exposed
-    @Named("wrap")
-    record Count() implements Command<Kiosk, Long> {
-      @Override
-      public Reply<Kiosk, Long> apply(Kiosk kiosk, Turn<Kiosk> turn) {
-        return turn.reply(kiosk, 5L);
-      }
-    }
   }
 
   private static final App KIOSK = App.named("shop").object("till", new Kiosk());
 
   @Test
-  void aResultWithNoRecordInItHasMissedNoMigration() {
-    askOn(KIOSK, call("wrap", "k"));
-
-    assertThat(askOn(MIGRATED, call("wrap", "k")).body()).asString(UTF_8).isEqualTo("5");
-  }
-
-  @Test
-  void norHasAnyAfterADeployThatAddsNone() {
+  void aHandlerThatGainsAMigratedResultNeverConvertsItsFormerOne() {
     askOn(
         KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
         call("pay", "k"));
 
-    assertThat(askOn(MIGRATED, call("pay", "k")).body())
-        .asString(UTF_8)
-        .isEqualTo("{\"amount\":5}");
+    assertThat(askOn(MIGRATED, call("pay", "k")).body()).isEqualTo(Json.write(new Receipt(5)));
+    assertThat(askOn(withFourMore(MIGRATED), call("pay", "k")).status()).isEqualTo(410);
+  }
+
+  record Loose() {
+    @Exposed
+    record Any() implements Command<Loose, Map<String, Object>> {
+      @Override
+      public Reply<Loose, Map<String, Object>> apply(Loose loose, Turn<Loose> turn) {
+        return turn.reply(loose, Map.of("a", new Receipt(5)));
+      }
+    }
   }
 
   @Test
-  void norAfterOneThatAddsOnlyAnotherRecords() {
-    record Note(String text) {}
-    askOn(
-        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
-        call("pay", "k"));
+  void anApplicationWithAMigrationMayDeclareNoOpenResult() {
+    record Bag(Object item) {}
+    Saga<String, Bag> bag = mapped("bag", Bag::new).returning(Bag.class);
 
-    byte[] repeat =
-        askOn(MIGRATED.migration(Note.class, String.class, Note::new), call("pay", "k")).body();
+    assertThatCode(() -> new Catalog(FIRST.object("loose", new Loose()).saga(bag)))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> Sim.of(MIGRATED.object("loose", new Loose())))
+        .hasMessageContainingAll("Loose$Any", "JsonNode");
+    assertThatThrownBy(() -> Sim.of(MIGRATED.saga(bag))).hasMessageContaining("saga bag");
+  }
 
-    assertThat(repeat).isEqualTo(Json.write(new Receipt(5)));
+  private static <R> Saga<String, R> mapped(String name, Function<Receipt, R> result) {
+    return Saga.of(
+        name,
+        String.class,
+        plan ->
+            plan.pointOfNoReturn()
+                .finish("pay", (key, done) -> new Till.Pay().to(key))
+                .map(result));
   }
 
   @Test
-  void norIfTheDeployAddsFourMigrations() {
-    record Note(String text) {}
-    record Memo(String text) {}
-    record Tag(String text) {}
-    record Label(String text) {}
-    askOn(
-        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
-        call("pay", "k"));
-    App next =
-        MIGRATED
-            .migration(Note.class, String.class, Note::new)
-            .migration(Memo.class, String.class, Memo::new)
-            .migration(Tag.class, String.class, Tag::new)
-            .migration(Label.class, String.class, Label::new);
-
-    byte[] repeat = askOn(next, call("pay", "k")).body();
-
-    OpenBug.expect(
-        "The migrations of the first answer's build are not found",
-        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(5))),
-        () -> assertThat(repeat).isEqualTo(Json.write(new Receipt(500))));
-  }
-
-  @Test
-  void aFormerResultIsRefusedRatherThanGoThroughAMigrationThatItsBuildHad() {
-    record Cents(long amount) {}
-    askOn(
-        KIOSK.migration(Receipt.class, Euros.class, old -> new Receipt(100 * old.amount)),
-        call("pay", "k"));
-    App next = MIGRATED.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount));
-
-    assertThat(askOn(next, call("pay", "k")).status()).isEqualTo(410);
-  }
-
-  @Test
-  void onlyMigrationsThatHaveComeSinceCountAgainstAnOpenResult() {
-    record Note(String text) {}
-    record Memo(String text) {}
-    record Cents(long amount) {}
-    App unrelated =
-        MIGRATED
-            .migration(Note.class, String.class, Memo::new)
-            .migration(Note.class, Memo.class, old -> new Note(old.text));
-    App related = unrelated.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount));
-    byte[] first = askOn(MIGRATED, call("any", "k")).body();
-
-    assertThat(askOn(unrelated, call("any", "k")).body()).isEqualTo(first);
-    assertThat(askOn(related, call("any", "k")).status()).isEqualTo(410);
-  }
-
-  @Test
-  void aRepeatGoesThroughJustTheMigrationThatItHasMissed() {
-    record Cents(long amount) {}
-    askOn(MIGRATED, call("pay", "k"));
-    App next = MIGRATED.migration(Receipt.class, Cents.class, old -> new Receipt(old.amount + 1));
-
-    assertThat(askOn(next, call("pay", "k")).body()).isEqualTo(Json.write(new Receipt(6)));
-  }
-
-  @Test
-  void oneThatCannotBeSaysThatTheCallWasApplied() {
-    Response repeat = repeated(call("wrap", "k"));
-
-    assertThat(repeat.status()).isEqualTo(410);
-    assertThat(repeat.body()).asString(UTF_8).contains("was applied", "amount");
-  }
-
-  @Test
-  void soDoesOneWhoseTypeLeavesTheRecordOpen() {
+  void aSagasResultThatHoldsAMigratedRecordGets410() {
     record Labelled<T>(String label, T value) {}
-    Saga<String, Labelled<Receipt>> saga =
-        Saga.of(
-            "generic",
-            String.class,
-            plan ->
-                plan.pointOfNoReturn()
-                    .finish("pay", (key, done) -> new Till.Pay().to(key))
-                    .map(paid -> new Labelled<>("a", paid)));
-    askOn(FIRST.saga(saga), start("generic", "old"));
+    List<Saga<String, ?>> sagas =
+        List.of(
+            mapped("list", List::of),
+            mapped("map", paid -> Map.of("amount", paid)),
+            mapped("nested", Wrapped::new),
+            mapped("generic", paid -> new Labelled<>("a", paid)),
+            mapped("entry", paid -> Map.entry("a", paid)));
+    for (Saga<String, ?> saga : sagas) {
+      assertThat(askOn(FIRST.saga(saga), start(saga.name(), "old")).status()).isEqualTo(200);
 
-    assertThat(askOn(MIGRATED.saga(saga), start("generic", "old")).status()).isEqualTo(410);
-    assertThat(askOn(MIGRATED.saga(saga), start("generic", "new")).status()).isEqualTo(200);
-    assertThat(repeated(call("any", "old")).status()).isEqualTo(410);
-    askOn(MIGRATED, call("any", "new"));
-    assertThat(askOn(MIGRATED, call("any", "new")).status()).isEqualTo(200);
+      Response late = askOn(MIGRATED.saga(saga), start(saga.name(), "old"));
+
+      assertThat(late.status()).as(saga.name()).isEqualTo(410);
+      assertThat(late.body()).asString(UTF_8).contains("the saga completed", "amount");
+      assertThat(askOn(MIGRATED.saga(saga), start(saga.name(), "new")).status()).isEqualTo(200);
+    }
   }
 
   @Test
-  void soDoesAnEntryOfAMap() {
-    Saga<String, Map.Entry<String, Receipt>> saga =
-        Saga.of(
-            "entry",
-            String.class,
-            plan ->
-                plan.pointOfNoReturn()
-                    .finish("pay", (key, done) -> new Till.Pay().to(key))
-                    .map(paid -> Map.entry("a", paid)));
-    assertThat(askOn(FIRST.saga(saga), start("entry", "old")).status()).isEqualTo(200);
+  void itIsGivenAsItWasAfterOtherRecordsMigrations() {
+    for (Saga<String, ?> saga :
+        List.of(mapped("list", List::of), mapped("text", paid -> "{" + paid.amount))) {
+      byte[] first = askOn(MIGRATED.saga(saga), start(saga.name(), "s")).body();
 
-    assertThat(askOn(MIGRATED.saga(saga), start("entry", "old")).status()).isEqualTo(410);
-    assertThat(askOn(MIGRATED.saga(saga), start("entry", "new")).status()).isEqualTo(200);
-    assertThat(askOn(MIGRATED.saga(saga), start("entry", "new")).status()).isEqualTo(200);
+      assertThat(askOn(withFourMore(MIGRATED).saga(saga), start(saga.name(), "s")).body())
+          .isEqualTo(first);
+    }
   }
 
   @Test
-  void soIsAnEndedSagasInAStatusAndInAScan() {
-    assertThat(repeated(start("list", "old")).body())
+  void aSagasResultThatIsOneRecordIsMigratedInAStatusAndInAScan() {
+    for (Saga<String, ?> saga :
+        List.of(mapped("one", paid -> paid), mapped("maybe", Optional::of))) {
+      askOn(FIRST.saga(saga), start(saga.name(), "old"));
+      assertThat(askOn(MIGRATED.saga(saga), start(saga.name(), "old")).body())
+          .asString(UTF_8)
+          .contains("{\"amount\":500}");
+    }
+    assertThat(repeated(start("declared", "old")).body())
         .asString(UTF_8)
-        .contains("[{\"amount\":500}]");
-    assertThat(repeated(start("one", "old")).body()).asString(UTF_8).contains("{\"amount\":500}");
-    Search all = new Search.Sagas("one", "", "", Long.MIN_VALUE, Long.MAX_VALUE);
+        .contains("{\"amount\":500}");
+    Search all = new Search.Sagas("declared", "", "", Long.MIN_VALUE, Long.MAX_VALUE);
     assertThat(askOn(MIGRATED, new Request.Find(0, all, "", 10)).body())
         .asString(UTF_8)
         .contains("{\"amount\":500}");
-    assertThat(askOn(MIGRATED, start("one", "new")).body())
+    assertThat(askOn(MIGRATED, start("declared", "new")).body())
         .asString(UTF_8)
         .contains("{\"amount\":5}");
+  }
+
+  @Test
+  void itIsMigratedFromWhatWasStoredAndNotFromAMask() {
+    record Masked(long amount) {
+      @Override
+      @SuppressWarnings("unused") // Jackson calls it.
+      public long amount() {
+        return 0;
+      }
+    }
+    record Cents(long amount) {}
+    askOn(FIRST.saga(mapped("sale", paid -> new Masked(paid.amount))), start("sale", "s"));
+    App next =
+        FIRST
+            .saga(mapped("sale", paid -> new Cents(0)).returning(Cents.class))
+            .migration(Cents.class, Masked.class, old -> new Cents(100 * old.amount));
+
+    assertThat(askOn(next, start("sale", "s")).body()).asString(UTF_8).contains("\"amount\":500");
+  }
+
+  @Test
+  void aResultOfAnotherClassThanIsNowDeclaredIsNotMigrated() {
+    askOn(FIRST.saga(mapped("sale", paid -> new Kiosk.Sum(5))), start("sale", "s"));
+    App next = MIGRATED.saga(mapped("sale", paid -> paid).returning(Receipt.class));
+
+    assertThat(askOn(next, start("sale", "s")).status()).isEqualTo(410);
   }
 }

@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers clients' calls and reads, and remembers each answer under its idempotency key. */
 final class ClientCalls {
-  private static final int MIGRATIONS_FORMAT = 5;
   private static final Response NO_RESULT = Response.ok(new JsonObject().toBytes());
 
   /**
@@ -141,15 +140,14 @@ final class ClientCalls {
             ResultCode.CONFLICT, "that idempotency key was used for another call to this object");
       }
       Handler handler = handlerOf(request);
-      return handler == null || earlier.migrations() == migrationsHash()
+      return handler == null
           ? earlier.response()
-          : new FirstAnswers(context)
-              .ofCall(address, handler, earlier.digest(), earlier.response(), earlier.migrations());
+          : new FirstAnswers(context).ofCall(handler, earlier.response(), earlier.migrations());
     }
     ObjectRow object = ObjectRow.load(context.rows, address);
     Response response = runOrRefuse(object, request, body);
     Head entry = object.journal;
-    long migrations = context.rows.format() < MIGRATIONS_FORMAT ? 0 : migrationsHash();
+    long migrations = context.catalog.keptResults().migrationsHash();
     boolean lookalike =
         request.idempotencyKey().startsWith(Offer.CALLER)
             && context.rows.format() >= KeptKeys.LEDGER_FORMAT;
@@ -168,10 +166,6 @@ final class ClientCalls {
     return handler.equals(repeat.handler()) || first.key().refuse()
         ? first.answer()
         : Response.problem(ResultCode.REFUSED, "the handler \"" + handler + "\" has refused it");
-  }
-
-  private long migrationsHash() {
-    return context.catalog.keptResults().migrationsHash();
   }
 
   private boolean isHandled(Address object, String key) {

@@ -243,12 +243,7 @@ public final class SagaEngine {
         ? NO_RESULT
         : new FirstAnswers(context)
             .ofSaga(
-                saga.address,
-                saga.digest,
-                saga.endedVersion,
-                saga.result,
-                saga.resultClasses,
-                saga.resultHash);
+                saga.address, saga.endedVersion, saga.result, saga.resultClasses, saga.resultHash);
   }
 
   private JsonObject describe(SagaRow saga, Response result, JsonObject json) {

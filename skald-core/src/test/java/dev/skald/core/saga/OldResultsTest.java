@@ -14,7 +14,6 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.digest.FirstAnswers;
-import dev.skald.core.digest.RequestDigest;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.port.Observer;
 import dev.skald.core.request.Response;
@@ -26,10 +25,12 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Results from before format 4 have no type hash, whatever migrations they have had. */
+/** Results from before format 5 have no classes, and those from before format 4 no type hash. */
 class OldResultsTest {
   record Receipt(long amount, List<String> notes) {
     @JsonProperty
@@ -88,15 +89,24 @@ class OldResultsTest {
   @Test
   void oneThatHoldsNoMigratedRecordIsGivenAsItIs() {
     assertThat(repeat(SHOP, FIVE)).isEqualTo(FIVE);
-    assertThat(repeat(RENAMED, "null")).isEqualTo("null");
+  }
+
+  /** Only what clients saw was kept, and that may be masked. */
+  @Test
+  void aSagasResultIsNeverMigrated() {
+    String counted = "{\"@version\":1," + FIELDS + "}";
+
+    assertThat(outcome(RESCALED, counted)).isEqualTo("410");
+    assertThat(outcome(rescaled(RENAMED), counted)).isEqualTo("410");
+    assertThat(outcome(SHOP, FIVE)).isEqualTo(FIVE);
   }
 
   @Test
-  void aSagasResultGoesByTheCountThatFormat3Stored() {
-    String counted = "{\"@version\":1," + FIELDS + "}";
+  void oneThatIsDeclaredMeetsOnlyTheMigrationsOfItsOwnType() {
+    App unrelated = SHOP.migration(Price.class, Euros.class, old -> new Price(old.amount));
 
-    assertThat(outcome(RESCALED, counted)).isEqualTo(FIVE);
-    assertThat(outcome(rescaled(RENAMED), counted)).contains("\"amount\":500,");
+    assertThat(outcome(unrelated, FIVE)).isEqualTo(FIVE);
+    assertThat(repeat(unrelated, FIVE)).isEqualTo(FIVE);
   }
 
   /** As in a row that 0.4.0 has rewritten. */
@@ -119,17 +129,74 @@ class OldResultsTest {
     assertThat(outcome(SHOP, FIVE, 7)).isEqualTo(FIVE);
   }
 
+  record Card(String picture, String number) {
+    @Override
+    @SuppressWarnings("unused") // Jackson calls it.
+    public String number() {
+      return "****";
+    }
+  }
+
+  /** Format 4 kept only the stored form of a large result that a callback also got. */
+  @Test
+  void aLargeResultOfFormat4IsShownOnlyThroughItsDeclaredClass() {
+    Card card = new Card("x".repeat(600_000), "4111");
+    Saga<String, Card> issue = sagaOf(card);
+
+    assertThat(ofFormat4(App.named("bank").saga(issue), card, 0))
+        .startsWith("410")
+        .contains("returning")
+        .doesNotContain("4111");
+    assertThat(ofFormat4(App.named("bank").saga(issue.returning(Card.class)), card, 0))
+        .endsWith("\"number\":\"****\"}");
+    assertThat(ofFormat4(App.named("bank"), card.picture, 0)).hasSize(600_002);
+  }
+
+  @Test
+  void anUndeclaredResultOfFormat4MeetsEveryMigration() {
+    App app = App.named("shop").saga(sagaOf("")).migration(Price.class, Euros.class, old -> null);
+
+    assertThat(ofFormat4(app, new Card("a", "1"), 0)).startsWith("410").contains("picture");
+    assertThat(ofFormat4(app, List.of(new Card("a", "1")), 0)).startsWith("410");
+    assertThat(ofFormat4(app, "{a}", 0)).isEqualTo("\"{a}\"");
+  }
+
+  @Test
+  void aResultThatWasAnOptionalIsNotMigratedTwice() {
+    record Cents(long amount) {}
+    record Sum(long amount) {}
+    App once =
+        App.named("shop")
+            .saga(sagaOf(new Cents(0)).returning(Cents.class))
+            .migration(Cents.class, Sum.class, old -> new Sum(100 * old.amount));
+    App twice = once.migration(Cents.class, Sum.class, old -> new Cents(old.amount + 1));
+    long hash = new Catalog(once).answerTypes().hashOf(Cents.class);
+
+    assertThat(ofFormat4(twice, Optional.of(new Cents(500)), hash)).startsWith("410");
+    assertThat(ofFormat4(twice, new Sum(5), 0)).isEqualTo("{\"amount\":501}");
+  }
+
+  private static <R> Saga<String, R> sagaOf(R result) {
+    return Saga.of(
+        "sale",
+        String.class,
+        plan -> plan.awaitSignal("go", Boolean.class, Duration.ofMinutes(1)).map(go -> result));
+  }
+
+  private static String ofFormat4(App app, Object result, long hash) {
+    byte[] stored = new Catalog(App.named("old")).storeUndeclared(result);
+    try {
+      return text(answersOf(app).ofSaga(SALE, 1, stored, List.of(), hash));
+    } catch (Failure failure) {
+      return failure.toResponse().status() + " " + failure.reason();
+    }
+  }
+
   private static String repeat(App app, String json) {
     FirstAnswers answers = answersOf(app);
     Handler pay = requireNonNull(answers.context().catalog.object("till")).handler("pay");
     try {
-      return text(
-          answers.ofCall(
-              new Address("till", "t"),
-              requireNonNull(pay),
-              RequestDigest.ofEarlierRelease(11, 0),
-              Response.ok(json.getBytes(UTF_8)),
-              0));
+      return text(answers.ofCall(requireNonNull(pay), Response.ok(json.getBytes(UTF_8)), 0));
     } catch (Failure failure) {
       return text(failure.toResponse());
     }
@@ -150,13 +217,7 @@ class OldResultsTest {
     try {
       return text(
           answersOf(app)
-              .ofSaga(
-                  SALE,
-                  saga.digest,
-                  saga.endedVersion,
-                  saga.result,
-                  saga.resultClasses,
-                  saga.resultHash));
+              .ofSaga(SALE, saga.endedVersion, saga.result, saga.resultClasses, saga.resultHash));
     } catch (Failure failure) {
       return text(failure.toResponse());
     }

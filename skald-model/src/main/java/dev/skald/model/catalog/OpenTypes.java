@@ -1,12 +1,12 @@
 package dev.skald.model.catalog;
 
-import dev.skald.model.json.Json;
+import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.RecordField;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 
 /**
@@ -33,9 +33,10 @@ final class OpenTypes {
       return isOpen(type.getContentType(), seen);
     } else if (raw.isRecord()) {
       return RecordField.of(type).stream().anyMatch(field -> isOpen(field.type(), seen));
-    } else if (raw.isInterface() && raw.isSealed()) {
-      return Stream.of(raw.getPermittedSubclasses()).anyMatch(one -> isOpen(Json.type(one), seen));
+    } else if (raw.isInterface()) {
+      List<JavaType> members = AnswerTypes.subtypes(raw);
+      return members.isEmpty() || members.stream().anyMatch(member -> isOpen(member, seen));
     }
-    return raw.isInterface() || raw.isAssignableFrom(Record.class);
+    return raw.isAssignableFrom(Record.class);
   }
 }

@@ -94,16 +94,6 @@ public final class AnswerJson {
     return (T) (plain != null ? plain : bind(json, full, covered));
   }
 
-  /** As {@link #value(JsonNode, Type)}, but a primitive that answers hide is read as zero. */
-  public static Object valueWithZeroes(JsonNode json, JavaType type) {
-    return bind(json, type, AnswerTypes.UNMIGRATED.covered(type), Hidden.NULL_OR_ZERO);
-  }
-
-  /** As {@link #value(JsonNode, Type)}, but it fails if answers hide any of the value's fields. */
-  public static Object wholeValue(JsonNode json, JavaType type) {
-    return bind(json, type, AnswerTypes.UNMIGRATED.covered(type), Hidden.REFUSED);
-  }
-
   static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered) {
     return bind(json, type, covered, Hidden.NULL);
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -53,14 +54,9 @@ public final class AnswerTypes {
     return classes.stream().mapToLong(this::hashOf).distinct().sum();
   }
 
-  /** The hash that a type has in a build that knows of that many of its migrations. */
-  public long hashAt(JavaType type, int version) {
-    return hashAt(type, type.getRawClass(), version);
-  }
-
-  /** The same, for that many migrations of a record inside it. */
-  public long hashAt(JavaType type, Class<?> part, int version) {
-    return TypeHash.of(type, each -> each == part ? version : migrations.applyAsInt(each)).value();
+  /** The members of a sealed or listed interface, all of which its hash covers. */
+  public static List<JavaType> subtypes(Class<?> type) {
+    return TypeHash.subtypes(type).toList();
   }
 
   /** A hash as answers have it. They leave out 0, which gives no text. */

@@ -132,7 +132,7 @@ record TypeHash(long value, Set<Class<?>> covered) {
             .toList();
   }
 
-  private static Stream<JavaType> subtypes(Class<?> type) {
+  static Stream<JavaType> subtypes(Class<?> type) {
     JsonSubTypes listed = type.getAnnotation(JsonSubTypes.class);
     return Stream.<Class<?>>concat(
             type.isSealed() && !type.isEnum()

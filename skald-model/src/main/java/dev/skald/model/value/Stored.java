@@ -3,6 +3,7 @@ package dev.skald.model.value;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.skald.model.legacyjson.OldHeader;
+import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
 
@@ -52,9 +53,22 @@ public final class Stored {
         && stored[HEADER] != Marker.SHOWN;
   }
 
+  /** Whether it has a version, and is a string, a number or a boolean. */
+  public static boolean isSingleValue(byte[] stored) {
+    if (!isVersioned(stored)) {
+      return false;
+    }
+    int first = HEADER;
+    while (first < stored.length - 1 && Marker.is(stored[first])) {
+      first++;
+    }
+    return stored[first] != '{' && stored[first] != '[';
+  }
+
   /** Whether clients are shown other JSON than is stored. */
   public static boolean hasShownForm(byte[] stored) {
-    return storedEnd(stored) < stored.length;
+    char shown = Marker.SHOWN;
+    return Bytes.indexOfEither(stored, HEADER, stored.length, shown, shown) < stored.length;
   }
 
   /** Any stored value as plain JSON. JSON that was never stored is left as it is. */
@@ -72,19 +86,6 @@ public final class Stored {
       }
     }
     return size == json.length ? json : Arrays.copyOf(json, size);
-  }
-
-  /** As {@link #json}, but what is stored, even if clients are shown something else. */
-  public static byte[] storedJson(byte[] stored) {
-    return json(Arrays.copyOf(stored, storedEnd(stored)));
-  }
-
-  private static int storedEnd(byte[] stored) {
-    int end = HEADER;
-    while (end < stored.length && stored[end] != Marker.SHOWN) {
-      end++;
-    }
-    return end;
   }
 
   /** As {@link #json}, and a record that has had migrations begins with {@code "@version"}. */

@@ -8,8 +8,10 @@ public class Wallets {
 
   public record Wallet(long balance, String currency) {
     @Exposed
-    public record Credit(long amount) implements Command<Wallet, Map<String, Object>> {
-      public Reply<Wallet, Map<String, Object>> apply(Wallet wallet, Turn<Wallet> turn) {
+    public record Credit(long amount) implements Command<Wallet, Map<String, Object>> { // build 1
+      public Reply<Wallet, Map<String, Object>> apply(Wallet wallet, Turn<Wallet> turn) { // build 1
+    public record Credit(long amount) implements Command<Wallet, Map<String, Long>> { // build 2
+      public Reply<Wallet, Map<String, Long>> apply(Wallet wallet, Turn<Wallet> turn) { // build 2
         return turn.reply(new Wallet(wallet.balance + amount, wallet.currency), Map.of("balance", wallet.balance + amount));
       }
     }
