@@ -3,6 +3,7 @@ package dev.skald.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
@@ -34,14 +35,18 @@ import tools.jackson.databind.JsonNode;
 class ResolvingTest {
   private static final Address SALE = new Address("sale", "s");
   private static final Duration LIFETIME = Duration.ofMinutes(10);
+  private static final String HANDS_OVER = "the next charge hands over";
 
   record Receipt(String id, long cents) {}
 
-  /** It notes each attempt's key, and fails it. */
+  /** It notes each attempt's key, and fails it, unless the keys hold {@link #HANDS_OVER}. */
   record Bank(List<String> keys) {
     record Charge() implements ExternalStep<Bank, Receipt> {
       @Override
       public CompletionStage<Receipt> run(Bank bank, Attempt attempt) {
+        if (bank.keys.remove(HANDS_OVER)) {
+          return attempt.then(new Capture());
+        }
         bank.keys.add(attempt.idempotencyKey());
         return CompletableFuture.failedStage(new IOException("no answer"));
       }
@@ -49,6 +54,13 @@ class ResolvingTest {
       @Override
       public CompletionStage<?> undo(Bank bank, Receipt receipt, Attempt attempt) {
         return run(bank, attempt);
+      }
+    }
+
+    record Capture() implements Action<Bank, Receipt> {
+      @Override
+      public CompletionStage<Receipt> run(Bank bank, Attempt attempt) {
+        return CompletableFuture.failedStage(new IOException("no answer"));
       }
     }
   }
@@ -97,9 +109,31 @@ class ResolvingTest {
     assertThat(ask(SecondLook.confirming(notApplied, stopped)).status()).isEqualTo(200);
   }
 
+  @Test
+  void aFindingAboutOneActionIsNotRecordedForTheNext() {
+    stall(KeyPolicy.DEFAULT);
+    Map<String, ?> applied =
+        Map.of(
+            "applied",
+            true,
+            "result",
+            new Receipt("r", 5),
+            "handOvers",
+            described().path("handOvers"));
+    keys.add(HANDS_OVER);
+    ask(new Request.Retry(SALE));
+    pass(Duration.ofMinutes(1));
+
+    assertThat(resolve(applied).body()).asString(UTF_8).contains("gone on to another action");
+    assertThat(described().path("handOvers").asInt()).isEqualTo(1);
+    assertThat(resolve(Map.of("applied", true, "result", new Receipt("r", 5), "handOvers", 1)))
+        .extracting(Response::status)
+        .isEqualTo(200);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsOneForACallThatHasStoppedByItself(boolean repeat) {
+  void aCallThatHasStoppedByItselfNeedsASecondLookToo(boolean repeat) {
     stall(KeyPolicy.DEFAULT);
     Request notApplied = finding(Map.of("applied", false, "repeat", repeat));
     pass(LIFETIME);

@@ -10,10 +10,12 @@ import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Mouse;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import com.microsoft.playwright.options.BoundingBox;
 import dev.skald.api.Refusal;
 import dev.skald.model.json.Json;
 import dev.skald.tidewell.Checkout;
@@ -29,8 +31,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -45,6 +49,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -61,6 +67,10 @@ class ConsoleTest {
   private static Browser browser;
 
   private final List<String> problems = new ArrayList<>();
+
+  /** The numbers of the pretended sagas that have left their list. */
+  private final Set<Integer> ended = new HashSet<>();
+
   private Page page;
 
   @BeforeAll
@@ -265,11 +275,7 @@ class ConsoleTest {
     page.getByLabel("Its result").fill("ch_found");
     page.locator("dialog button.primary").click();
     assertThat(page.locator("dialog .problem")).containsText("must be JSON");
-    page.getByLabel("It did not, and never will. Treat").check();
-    do { // It is refused while an attempt is under way.
-      page.locator("dialog button.primary").click();
-      assertThat(page.locator("dialog button.primary")).isEnabled();
-    } while (page.locator("dialog").isVisible());
+    recordAtSecondLook("Treat the call as refused");
     assertThat(page.locator("#toast")).containsText("Recorded the outcome for " + first);
     page.locator("header").hover();
     assertThat(rows.first().locator("a")).not().hasText(first);
@@ -339,6 +345,7 @@ class ConsoleTest {
         route -> {
           var rows =
               IntStream.range(0, route.request().url().contains("cursor") ? 0 : 5)
+                  .filter(i -> !ended.contains(i))
                   .mapToObj(
                       i ->
                           Map.of(
@@ -509,8 +516,100 @@ class ConsoleTest {
     pretendStalled(() -> "500");
     Locator row = part("tr", "checkout/s1");
     String shift = "row => document.body.style.paddingTop = `${row.offsetHeight}px`";
-    assertThat(retriedAfter(() -> row.evaluate(shift))).isEmpty();
+    Runnable slideAndTremble =
+        () -> {
+          BoundingBox retry = row.getByText("Retry").boundingBox();
+          row.evaluate(shift);
+          page.mouse().move(retry.x + retry.width / 2 + 1, retry.y + retry.height / 2);
+        };
+    assertThat(retriedAfter(slideAndTremble)).isEmpty();
     assertThat(page.locator("#toast")).containsText("moved");
+  }
+
+  private void pretendRunning() {
+    page.route(
+        "**/v1/admin/running*",
+        route -> {
+          var sagas =
+              IntStream.range(0, 5)
+                  .filter(i -> !ended.contains(i))
+                  .mapToObj(
+                      i ->
+                          Map.of(
+                              "type", "checkout", "id", "s" + i, "status", "running", "startedAt",
+                              0));
+          route.fulfill(
+              new Route.FulfillOptions().setBodyBytes(Json.write(Map.of("sagas", sagas.toList()))));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Stalled, Retry", "Running sagas, Cancel", "Overview, Retry"})
+  void aRowThatEndsUnderThePointerStaysThereAndTakesNoClick(String tab, String action) {
+    pretendRunning();
+    pretendStalled(() -> "500");
+    List<String> acts = new ArrayList<>();
+    page.onRequest(sent -> acts.add(sent.method()));
+    page.onDialog(Dialog::accept);
+    part("nav a", tab).click();
+    Locator row = part("tr", "checkout/s1");
+    row.getByText(action).hover();
+    BoundingBox place = row.getByText(action).boundingBox();
+
+    ended.addAll(List.of(0, 1));
+    assertThat(row).hasAttribute("inert", "");
+    awaitRefreshes();
+    page.mouse().click(place.x + 5, place.y + 5);
+    awaitRefreshes();
+
+    assertThat(row.getByText(action).boundingBox().y).isEqualTo(place.y);
+    assertThat(acts).containsOnly("GET");
+    page.locator("header").hover();
+    assertThat(row).hasCount(0);
+  }
+
+  @Test
+  void aNoticeThatWouldMoveTheListUnderThePointerWaits() {
+    pretendStalled(() -> "500");
+    Locator row = part("tr", "checkout/s1");
+    row.hover();
+    double top = row.boundingBox().y;
+    Cli.succeed("pause", "customer", "track", "--dir", dir);
+    try {
+      assertThat(page.locator("main")).hasClass("waits");
+      assertThat(row.boundingBox().y).isEqualTo(top);
+      page.locator("header").hover();
+      assertThat(page.locator("main")).containsText("skald resume customer track");
+    } finally {
+      Cli.succeed("resume", "customer", "track", "--dir", dir);
+    }
+  }
+
+  @Test
+  void aDoubleClickOrAHeldKeyRetriesOnce() {
+    pretendStalled(() -> "500");
+    List<String> retried = new ArrayList<>();
+    page.route(
+        "**/v1/admin/retry/**",
+        route -> {
+          retried.add(route.request().url().replaceAll(".*/", ""));
+          route.fulfill(new Route.FulfillOptions().setBody("{\"retried\": 1}"));
+        });
+    part("tr", "checkout/s1").getByText("Retry").click();
+    assertThat(page.locator("#toast")).containsText("checkout/s1");
+    page.mouse().down(new Mouse.DownOptions().setClickCount(2));
+    page.mouse().up(new Mouse.UpOptions().setClickCount(2));
+
+    Locator other = part("tr", "checkout/s2").getByText("Retry");
+    other.focus();
+    page.keyboard().down("Enter");
+    assertThat(page.locator("#toast")).containsText("checkout/s2");
+    other.focus();
+    page.keyboard().down("Enter");
+    page.keyboard().up("Enter");
+    awaitRefreshes();
+
+    assertThat(retried).containsExactly("s1", "s2");
   }
 
   @Test
@@ -614,6 +713,7 @@ class ConsoleTest {
     page.getByLabel(choice).check();
     page.locator("dialog button.primary").click();
     assertThat(page.locator("dialog")).containsText("look the key up again");
+    page.getByLabel("type that number").fill(page.locator("#resolve-attempt").textContent());
     record(choice);
   }
 
@@ -621,6 +721,52 @@ class ConsoleTest {
     page.getByLabel(choice).check();
     page.locator("dialog button.primary").click();
     assertThat(page.locator("dialog")).isHidden();
+  }
+
+  @Test
+  void noSecondPressPassesForASecondLook() throws Exception {
+    List<String> sent = new ArrayList<>();
+    page.onRequest(request -> sent.add(String.valueOf(request.postData())));
+    try {
+      openResolveOnThePageOf("hasty");
+      Locator notApplied = page.getByLabel("Treat the call as refused");
+      notApplied.check();
+      page.keyboard().press("Enter");
+      assertThat(page.locator("dialog")).containsText("The call is stopped");
+      assertThat(notApplied).not().isChecked();
+      page.keyboard().press("Enter");
+      notApplied.check();
+      page.keyboard().press("Enter");
+      page.locator("dialog button.primary").dblclick();
+      awaitRefreshes();
+      assertThat(sent).noneMatch(body -> body.contains("afterAttempt"));
+
+      page.getByLabel("The service carried it out").check();
+      page.getByLabel("Its result").fill("\"ch_found\"");
+      record("The service carried it out");
+    } finally {
+      shop.setProviderFailing(false);
+    }
+    assertThat(page.locator(".timeline li").last()).containsText("Completed");
+  }
+
+  @Test
+  void aChoiceIsForgottenWhenItsCallGoesOnToAnotherAction() {
+    pretendStalled(() -> "500");
+    pretend("admin/calls/**", Map.of("choices", List.of("applied"), "handOvers", 0));
+    part("tr", "checkout/s0").getByText("Resolve").click();
+    Locator applied = page.getByLabel("The service carried it out");
+    applied.check();
+
+    pretend(
+        "admin/calls/**",
+        Map.of("choices", List.of("applied"), "handOvers", 1));
+    assertThat(page.locator("dialog .problem")).containsText("gone on to another action");
+    assertThat(applied).not().isChecked();
+    pretend("admin/resolve/**", Map.of());
+    var sent =
+        page.waitForRequest("**/v1/admin/resolve/**", () -> record("The service carried it out"));
+    assertThat(sent.postData()).isEqualTo("{\"applied\":true,\"handOvers\":1}");
   }
 
   @Test
@@ -852,6 +998,7 @@ class ConsoleTest {
       assertThat(n2).containsText("drained");
 
       Cli.succeed("remove-node", "n2", "--dir", other);
+      page.locator("header").hover();
       assertThat(n2).hasCount(0);
       assertThat(page.getByText(Pattern.compile("^n[134] (leader|follower)$"))).hasCount(6);
 

@@ -88,7 +88,10 @@ enum Choice {
 
   /** The choices that can work for a call, why the others can't, and what result it needs. */
   static JsonObject describe(Context context, String service, Call call, Calls.Listener listener) {
-    JsonObject json = new JsonObject().text("action", service + "/" + call.action());
+    JsonObject json =
+        new JsonObject()
+            .text("action", service + "/" + call.action())
+            .number("handOvers", call.history().trail().handOvers());
     String noResult = null;
     if (needsResult(call)) {
       try {

@@ -41,6 +41,7 @@ final class Resolutions {
    * @param newKey whether it is to be made again under a new one
    * @param undone whether what its earlier actions applied has been undone
    * @param afterAttempt the attempt after which the call had been stopped when they looked
+   * @param handOvers how often the call had handed over when they looked
    */
   private record Finding(
       boolean applied,
@@ -48,7 +49,8 @@ final class Resolutions {
       @Nullable Boolean repeat,
       @Nullable Boolean newKey,
       @Nullable Boolean undone,
-      @Nullable Integer afterAttempt) {
+      @Nullable Integer afterAttempt,
+      @Nullable Integer handOvers) {
     Choice choice() throws Failure {
       Choice unapplied =
           Boolean.TRUE.equals(newKey)
@@ -390,6 +392,11 @@ final class Resolutions {
     // The code that reads a result is the service's, so the owner's quarantine does not bar it.
     Address reader = new Address("service", calls.name);
     Finding finding = context.user.parse(reader, FINDING, body, Request.MAX_BODY).value();
+    if (finding.handOvers() != null && finding.handOvers() != call.history().trail().handOvers()) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "nothing was recorded, since the call has gone on to another action after you looked");
+    }
     Choice choice = finding.choice();
     String obstacle = choice.whyNot(context, calls.name, call, listener);
     if (obstacle != null) {

@@ -1,5 +1,7 @@
 // Builds the page from nodes. A string always becomes a text node, so no data is read as markup.
 
+import { toast } from "./toast.js";
+
 /** An element. `name` is a tag with classes, such as "div.card"; `properties` may be left out. */
 export function el(name, ...rest) {
   const [tag, ...classes] = name.split(".");
@@ -15,38 +17,61 @@ const present = (children) => children.flat(Infinity).filter((child) => child ||
 /**
  * Makes `parent` show `children`, keeping the nodes that have not changed, so that a refresh
  * disturbs neither a click, the focus nor selected text. A button that stays gets the new action.
+ *
+ * The list under the pointer is held still. If the rest of the refresh would move it, that waits.
  */
 export function show(parent, ...children) {
-  const wanted = el("div", children).childNodes;
-  merge(parent, [...wanted]);
+  const fresh = parent.cloneNode();
+  fresh.append(...present(children));
+  const held = parent.querySelector("[data-list]:hover:has(tr)");
+  const twin = held && fresh.querySelector(`[data-list="${CSS.escape(held.dataset.list)}"]`);
+  const waits = Boolean(held) && (!twin || wouldMove(held, parent, twin, fresh));
+  parent.classList.toggle("waits", waits);
+  if (held) mergeInPlace(held.querySelector("tbody"), [...(twin?.querySelectorAll("tbody tr") ?? [])]);
+  if (!waits) merge(parent, [...fresh.childNodes], held);
 }
 
-function merge(parent, wanted) {
-  if (parent.tagName === "TBODY" && parent.firstChild?.dataset.key && parent.matches(":hover")) {
-    return mergeInPlace(parent, wanted);
-  }
+/** Lays out the `fresh` page for a moment, to see where its `twin` of the held list would be. */
+function wouldMove(held, page, twin, fresh) {
+  const placeOf = (list, root) => {
+    const place = [Math.round(list.getBoundingClientRect().top - root.getBoundingClientRect().top)];
+    for (let node = list; node !== root; node = node.parentNode) {
+      place.push(node.className, [...node.parentNode.childNodes].indexOf(node));
+    }
+    return place.join();
+  };
+  page.after(fresh);
+  const moves = placeOf(twin, fresh) !== placeOf(held, page);
+  fresh.remove();
+  return moves;
+}
+
+function merge(parent, wanted, held = null) {
   wanted.forEach((fresh, i) => {
     const old = parent.childNodes[i];
     if (!old) parent.append(fresh);
     else if (!old.cloneNode().isEqualNode(fresh.cloneNode())) old.replaceWith(fresh);
-    else {
+    else if (old !== held) {
       if (fresh.onclick) old.onclick = fresh.onclick;
-      merge(old, [...fresh.childNodes]);
+      merge(old, [...fresh.childNodes], held);
     }
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
 
-/** Under the pointer no row moves: one that has gone is greyed out, and new ones go at the end. */
+/** No row moves: one that has gone is greyed out, and new ones go at the end. */
 function mergeInPlace(body, wanted) {
   const fresh = new Map(wanted.map((row) => [row.dataset.key, row]));
-  for (const old of body.children) {
+  const heights = [...body.children].map((old) => old.getBoundingClientRect().height);
+  [...body.children].forEach((old, i) => {
     const row = fresh.get(old.dataset.key);
     fresh.delete(old.dataset.key);
+    old.style.height ||= `${heights[i]}px`;
     old.inert = !row;
     if (row) mergeCells(old, row);
-  }
-  body.append(...[...fresh.values()].slice(0, Math.max(0, 2 * wanted.length - body.children.length)));
+  });
+  const room = Math.max(0, 2 * wanted.length - body.children.length);
+  body.append(...[...fresh.values()].slice(0, room));
 }
 
 /** Text that wraps sets a row's height, so it keeps both its words and its width. */
@@ -66,18 +91,19 @@ export const card = (title, aside, ...body) =>
   el("section.card", el("div.row.wrap", el("h2", title), el("div.row.end", aside)), body);
 
 /**
- * `columns` are [heading, function from a row to its cell, optional class]. Rows that come and go
- * need `keyOf`, which names a row, so that they stay still under the pointer.
+ * `columns` are [heading, function from a row to its cell, optional class]. `keyOf` names a row,
+ * so that it stays still under the pointer.
  */
-export function table(columns, rows, whenEmpty, keyOf) {
-  if (rows.length === 0) return empty(whenEmpty);
+export function table(columns, rows, keyOf, whenEmpty = "") {
   const head = columns.map(([heading, , kind = ""]) => el(`th.${kind}`, heading));
   const body = rows.map((row) => {
     const line = el("tr", columns.map(([, cell, kind = ""]) => el(`td.${kind}`, [cell(row)])));
-    if (keyOf) line.dataset.key = keyOf(row);
+    line.dataset.key = keyOf(row);
     return line;
   });
-  return el("div.scroll", el("table", el("thead", el("tr", head)), el("tbody", body)));
+  const list = el("div.scroll", rows.length ? el("table", el("thead", el("tr", head)), el("tbody", body)) : empty(whenEmpty));
+  list.dataset.list = columns.map(([heading]) => heading).join();
+  return list;
 }
 
 /** A bar that covers the fractions `from` to `to` of its track. */
@@ -88,14 +114,6 @@ export function meter(to, from = 0, tone = "") {
   return el(`div.meter.${tone}`, bar);
 }
 
-const aimOf = (node) => (node ? `${node.textContent} ${node.dataset.subject}` : null);
-
-/** The button that the operator last moved the pointer to, null for none, or undefined if not known. */
-let aimedAt;
-addEventListener("pointermove", ({ target }) => (aimedAt = aimOf(/** @type {Element} */ (target).closest?.("button"))));
-addEventListener("pointerdown", ({ pointerType }) => pointerType === "mouse" || (aimedAt = undefined));
-addEventListener("wheel", () => (aimedAt = undefined), { passive: true });
-
 /**
  * A button that runs `action` and reports its outcome. `subject` names what the action
  * is aimed at, so that `show` never keeps one row's button for another row.
@@ -105,10 +123,6 @@ export function button(label, subject, action, kind = "") {
   fresh.dataset.subject = subject;
   fresh.onclick = async (click) => {
     const node = click.currentTarget;
-    if (click.detail > 0 && aimedAt !== undefined && aimedAt !== aimOf(node)) {
-      aimedAt = undefined;
-      return toast("The page moved under the pointer, so nothing was done. Check the row, and click again.");
-    }
     node.disabled = true;
     try {
       const outcome = await action();
@@ -120,16 +134,6 @@ export function button(label, subject, action, kind = "") {
     }
   };
   return fresh;
-}
-
-let toastTimer;
-
-export function toast(text) {
-  const node = document.getElementById("toast");
-  node.textContent = text;
-  node.hidden = false;
-  clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (node.hidden = true), Math.max(6000, 80 * text.length));
 }
 
 /** A key with spaces or other characters that a reader would not see is quoted, with escapes. */

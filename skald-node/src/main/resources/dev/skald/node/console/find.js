@@ -14,6 +14,7 @@ const STATUSES = ["running", "compensating", "completed", "compensated"];
 let last = {};
 window.addEventListener("hashchange", () => (last = {}));
 
+const keyOf = (row) => row.id ?? row.key;
 const addressOf = (...parts) => `#/find/${parts.map(encodeURIComponent).join("/")}`;
 
 export async function findPage({ cluster }, type = "", prefix = "", status = "", from = "", to = "", cursor = "") {
@@ -32,7 +33,7 @@ export async function findPage({ cluster }, type = "", prefix = "", status = "",
   if (found.problem) return card("Find", "", form, el("p.banner.bad", found.problem.message));
   const nothing = found.next ? "Nothing matches so far." : found.unavailable.size ? "" : `Nothing ${cursor ? "more " : ""}matches.`;
   return card("Find", muted("In no useful order. Search again to refresh."), form, incomplete(found),
-    table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, nothing),
+    table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, keyOf, nothing),
     pager(addressOf(type, prefix, status, from, to), cursor, found.next, "First page", "Keep looking"));
 }
 
@@ -52,7 +53,7 @@ export async function lookUpPage({ cluster }, type, name, ...rest) {
   const form = lookUpForm(index, values);
   if (found.problem) return card(titleOf(index), "", form, el("p.banner.bad", found.problem.message));
   return card(titleOf(index), muted("Look up again to refresh."), form,
-    table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, found.next ? "Nothing matches so far." : "Nothing matches."),
+    table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, keyOf, found.next ? "Nothing matches so far." : "Nothing matches."),
     pager(lookUpAddress(index, values), cursor, found.next, "First page", "Next page"));
 }
 

@@ -1,6 +1,7 @@
 // Signing in, choosing the page, and refreshing it every second.
 
 import { loadScopes, request, session } from "./api.js";
+import "./clicks.js";
 import { el, empty, pageOf, show } from "./dom.js";
 import { findPage, lookUpPage } from "./find.js";
 import { objectPage } from "./object.js";
@@ -133,7 +134,7 @@ byId("find").onsubmit = (event) => {
   location.hash = pageOf(input("find-type").value, input("find-key").value);
 };
 window.onhashchange = () => {
-  show(byId("page"), empty("Loading…"));
+  byId("page").replaceChildren(empty("Loading…"));
   draw();
 };
 

@@ -36,7 +36,7 @@ export async function objectPage(type, key, cursor) {
       ["Message", (schedule) => schedule.message],
       ["Body", (schedule) => inline(schedule.body), "text"],
       ["Failures", (schedule) => schedule.failures, "number"],
-    ], schedules.rows.toSorted((a, b) => a.dueAt - b.dueAt))),
+    ], schedules.rows.toSorted((a, b) => a.dueAt - b.dueAt), (schedule) => schedule.name)),
     card("Journal", muted("Newest first"), table([
       ["#", (entry) => count(entry.number), "number"],
       ["Time (UTC)", (entry) => instant(entry.time)],
@@ -45,7 +45,7 @@ export async function objectPage(type, key, cursor) {
       ["Body", (entry) => inline(entry.body), "text"],
       ["Outcome", (entry) => outcomeBadge(entry.outcome)],
       ["Result", (entry) => entry.reason || inline(entry.result), "text"],
-    ], journal.rows, "This object has no journal entries."),
+    ], journal.rows, (entry) => `${entry.number} ${entry.time}`, "This object has no journal entries."),
     pager(pageOf(type, key), cursor, journal.next, "Newest", "Older")),
   ];
 }

@@ -64,5 +64,5 @@ function hotCard(led) {
     ["Object", ([name]) => linkTo(name), "text"],
     ["", ([, turns]) => meter(turns / hot[0][1])],
     ["Turns", ([, turns]) => count(turns), "number"],
-  ], hot, "No object is busy.", ([name]) => name));
+  ], hot, ([name]) => name, "No object is busy."));
 }

@@ -1,14 +1,16 @@
 // The dialog in which an operator records the true outcome of an outside call.
 
 import { newIdempotencyKey, request } from "./api.js";
-import { button, el, nameOf, show, toast } from "./dom.js";
+import { button, el, nameOf, show } from "./dom.js";
+import { toast } from "./toast.js";
 
 const dialog = /** @type {HTMLDialogElement} */ (document.getElementById("resolve"));
 const form = dialog.querySelector("form");
-/** @typedef {{ outcome: RadioNodeList, result: HTMLInputElement, record: HTMLButtonElement, close: HTMLButtonElement }} Fields */
+/** @typedef {{ outcome: RadioNodeList, result: HTMLInputElement, attempt: HTMLInputElement, record: HTMLButtonElement, close: HTMLButtonElement }} Fields */
 const fields = /** @type {HTMLFormControlsCollection & Fields} */ (form.elements);
 const problem = dialog.querySelector(".problem");
 const needs = document.getElementById("resolve-result");
+const secondLook = document.getElementById("resolve-second-look");
 fields.close.onclick = () => dialog.close();
 
 const subjectOf = ({ type, key, call }) => `${type}/${key}/${call}`;
@@ -31,15 +33,37 @@ const LOOK_AGAIN = "Nothing was recorded, since an attempt may have been applied
   + "The call is stopped: look the key up again, and then record what you find.";
 
 /** The result is passed on as it was typed, so that a long number keeps its digits. */
-function bodyOf(outcome, result, afterAttempt) {
-  if (outcome !== "applied") return JSON.stringify({ ...NOT_APPLIED[outcome], afterAttempt });
-  if (needs.hidden) return '{"applied":true}';
+function bodyOf(handOvers) {
+  const outcome = fields.outcome.value;
+  if (outcome !== "applied") {
+    return JSON.stringify({ ...NOT_APPLIED[outcome], afterAttempt: typedAttempt(), handOvers });
+  }
+  const body = JSON.stringify({ applied: true, handOvers });
+  if (needs.hidden) return body;
   try {
-    JSON.parse(result);
+    JSON.parse(fields.result.value);
   } catch {
     throw new Error('The result must be JSON. A string needs its quotes, as in "ch_17".');
   }
-  return `{"applied":true,"result":${result}}`;
+  return `${body.slice(0, -1)},"result":${fields.result.value}}`;
+}
+
+/**
+ * This number tells the node that the operator has looked since the call was stopped. So only the
+ * operator may supply it: if the page did, any second press of Record would pass for a second look.
+ */
+function typedAttempt() {
+  if (secondLook.hidden) return undefined;
+  if (!/^\d{1,9}$/.test(fields.attempt.value)) throw new Error(LOOK_AGAIN);
+  return Number(fields.attempt.value);
+}
+
+/** Empties the form, since what it holds was found before the call changed. `attempt` is a stopped call's last. */
+function startOver(why, attempt = "") {
+  form.reset();
+  secondLook.hidden = !attempt;
+  show(document.getElementById("resolve-attempt"), attempt);
+  show(problem, why);
 }
 
 /** Shows only what the call's leader would accept, and its reasons for the rest. */
@@ -58,7 +82,7 @@ function offer({ choices = [], barred = [], result = null, action = "" }, note) 
 }
 
 /** The choices change while the dialog is open, as when a saga reaches its deadline. */
-async function followChoices({ type, key, call }, showing) {
+async function followChoices({ type, key, call }, use, showing) {
   let known = {};
   offer(known, "Asking what can be recorded…");
   while (showing()) {
@@ -69,7 +93,10 @@ async function followChoices({ type, key, call }, showing) {
       note = failure.status === 404 ? "This call is no longer stalled." : failure.message;
       if (failure.status === 404) known = {};
     }
-    if (showing()) offer(known, note);
+    if (!showing()) return;
+    if (known.handOvers > use.handOvers) startOver("The call has gone on to another action. Look it up again before you record anything.");
+    use.handOvers = known.handOvers ?? use.handOvers;
+    offer(known, note);
     await new Promise((wake) => setTimeout(wake, 1000));
   }
 }
@@ -79,24 +106,22 @@ let current;
 
 function ask(row) {
   const { type, key, call } = row;
-  const use = (current = { subject: subjectOf(row), inDoubt: false, afterAttempt: undefined });
+  const use = (current = { subject: subjectOf(row), inDoubt: false, handOvers: undefined });
   const showing = () => current === use && dialog.open;
   const owner = nameOf(type, key);
-  form.reset();
+  startOver("");
   fields.record.disabled = false;
-  show(problem);
   show(document.getElementById("resolve-owner"), owner);
   show(document.getElementById("resolve-call"), call);
   showReason(row);
   dialog.showModal();
-  followChoices(row, showing);
+  followChoices(row, use, showing);
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (!fields.outcome.value) return show(problem, "Choose what you found.");
     fields.record.disabled = true;
     try {
-      const body = bodyOf(fields.outcome.value, fields.result.value, use.afterAttempt);
-      await request("POST", ["admin", "resolve", type, key, call], {}, body, newIdempotencyKey());
+      await request("POST", ["admin", "resolve", type, key, call], {}, bodyOf(use.handOvers), newIdempotencyKey());
       toast(`Recorded the outcome for ${owner}.`);
       if (showing()) dialog.close();
     } catch (failure) {
@@ -105,9 +130,9 @@ function ask(row) {
         : use.inDoubt && !failure.unknown ? " Your earlier answer may have been recorded." : "";
       use.inDoubt ||= failure.unknown;
       const stopped = failure.status === 409 && / --after-attempt (\d+)$/.exec(failure.message);
-      if (stopped) use.afterAttempt = Number(stopped[1]);
-      if (showing()) show(problem, (stopped ? LOOK_AGAIN : failure.message) + earlier);
-      else toast(`${owner}: ${failure.message}${earlier}`);
+      if (!showing()) toast(`${owner}: ${failure.message}${earlier}`);
+      else if (stopped) startOver(LOOK_AGAIN + earlier, stopped[1]);
+      else show(problem, failure.message + earlier);
     } finally {
       if (current === use) fields.record.disabled = false;
     }

@@ -123,7 +123,7 @@ export function nodesCard(state, withActions = false) {
     ["Heap", (node) => node.stats && meter(node.stats.heapBytes / node.stats.maxHeapBytes)],
     ["Up", (node) => duration(node.stats?.uptimeMillis), "number"],
     ...(withActions ? [["", (node) => el("div.row", el("span.end"), drainButton(listed(node)))]] : []),
-  ], cluster.nodes), otherNodes(state));
+  ], cluster.nodes, (node) => node.name), otherNodes(state));
 }
 
 export function shardsPage(state) {
@@ -155,6 +155,6 @@ export function shardsPage(state) {
       ["Queued requests", fromLeader((shard) => shard.gauges.queuedRequests), "number"],
       ["Inbox bytes", fromLeader((shard) => shard.gauges.inboxBytes), "number"],
       ["Outbox bytes", fromLeader((shard) => shard.gauges.outboxBytes), "number"],
-    ], shardsOf(cluster), "")),
+    ], shardsOf(cluster), (row) => row.id)),
   ];
 }

@@ -14,11 +14,13 @@ export const statusBadge = (status) => badge(TONES[status], status);
 
 export const loadStalled = (cursor, limit = PAGE) => list(["admin", "stalled"], "stalled", limit, cursor);
 
+const causeOf = ({ type, kind, service, reason }) => JSON.stringify([type, kind, service, reason]);
+
 /** The leaders' counts of stalled work, added up by cause, with the commonest first. */
 export function stalledCauses(cluster) {
   const { led, leaderless } = totalsOf(cluster);
   const counted = led.flatMap((shard) => shard.work.stalled);
-  const causes = [...Map.groupBy(counted, ({ type, kind, service, reason }) => JSON.stringify([type, kind, service, reason]))]
+  const causes = [...Map.groupBy(counted, causeOf)]
     .map(([, same]) => ({
       ...same[0],
       count: sum(same, (each) => each.count),
@@ -69,7 +71,7 @@ export async function stalledCalls(type, key) {
     ["Why", (row) => row.reason, "text"],
     ["For", (row) => age(row.since), "number"],
     ["", (row) => el("div.row", el("span.end"), may("admin") && resolveButton(row))],
-  ], rows, "", (row) => row.call));
+  ], rows, (row) => row.call));
 }
 
 export const incomplete = ({ unavailable }) =>
@@ -111,8 +113,8 @@ export function stalledTable(cluster, stalled, cursor, limit = PAGE) {
       ["For", (row) => age(row.since), "number"],
       ["Failures", (row) => count(row.failures), "number"],
       ["", actions],
-    ], stalled.rows.slice(0, limit), unavailable.size ? "" : `Nothing ${cursor ? "more " : ""}is stalled.`,
-    (row) => JSON.stringify([row.type, row.key, row.what])),
+    ], stalled.rows.slice(0, limit), (row) => JSON.stringify([row.type, row.key, row.what]),
+    unavailable.size ? "" : `Nothing ${cursor ? "more " : ""}is stalled.`),
     incomplete({ unavailable }),
   ];
 }
@@ -129,7 +131,7 @@ export async function stalledPage({ cluster }, cursor) {
       ["Cause", describe, "text"],
       ["Oldest", (cause) => age(cause.since), "number"],
       ["Count", (cause) => count(cause.count), "number"],
-    ], causes, "None has been counted.")))];
+    ], causes, causeOf, "None has been counted.")))];
 }
 
 export async function runningPage(state, cursor) {
@@ -141,6 +143,6 @@ export async function runningPage(state, cursor) {
     ["Stalled by", (saga) => saga.stalled, "text"],
     ["Age", (saga) => age(saga.startedAt), "number"],
     ["", (saga) => el("div.row", el("span.end"), cancelButton(saga.type, saga.id, saga))],
-  ], running.rows, running.unavailable.size ? "" : `No ${cursor ? "other " : ""}saga is running.`, (saga) => `${saga.type}/${saga.id}`),
+  ], running.rows, (saga) => `${saga.type}/${saga.id}`, running.unavailable.size ? "" : `No ${cursor ? "other " : ""}saga is running.`),
   incomplete(running), pager("#/running", cursor, running.next, "First page", "More"));
 }
