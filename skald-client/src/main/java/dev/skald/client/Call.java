@@ -14,9 +14,6 @@ final class Call {
   /** The errors that are due to the call itself. */
   private static final Set<Integer> VERDICTS = Set.of(400, 409, 410, 413, 422);
 
-  /** This ends a call too, unless the caller has given it a key by which to repeat it. */
-  private static final int HANDLER_THREW = 500;
-
   final Address address;
 
   /** Empty for a query. */
@@ -127,9 +124,7 @@ final class Call {
 
   /** Whether it has succeeded, or failed for a fault of its own. */
   boolean hasVerdict() {
-    return last.succeeded()
-        || VERDICTS.contains(last.status())
-        || (provesOrder && last.status() == HANDLER_THREW);
+    return last.succeeded() || VERDICTS.contains(last.status());
   }
 
   /** Whether the caller can see its outcome. */

@@ -9,7 +9,6 @@ import dev.skald.client.MockCluster.Reply;
 import dev.skald.client.MockCluster.Seen;
 import dev.skald.client.Notebook.Append;
 import dev.skald.model.catalog.Address;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -123,8 +122,6 @@ class CallsTest {
   @ParameterizedTest
   @CsvSource({"1,true", "2,true", "3,true", "4,true", "1,false", "2,false", "3,false", "4,false"})
   void everyCallTakesEffectOnceAndInOrderThroughFaults(int seed, boolean lossy) {
-    // A handler throws only where no answer is lost: both at once stop the line, as tested below.
-    int failing = lossy ? MockCluster.REFUSED : MockCluster.BROKEN;
     Random faults = new Random(seed);
     List<Seen> delayed = new CopyOnWriteArrayList<>();
     cluster.entryFault =
@@ -155,11 +152,8 @@ class CallsTest {
         int before = numbers.size();
         int kind = random.nextInt(60);
         if (kind < 2) {
-          var call = client.call(new Append(kind == 0 ? MockCluster.REFUSED : failing), key);
-          checks.add(
-              () ->
-                  assertThatThrownBy(call::join)
-                      .hasMessageContaining(kind == 0 || lossy ? "422" : "500"));
+          var call = client.call(new Append(MockCluster.REFUSED), key);
+          checks.add(() -> assertThatThrownBy(call::join).hasMessageContaining("422"));
         } else if (kind == 2) {
           var read = client.call(new Notebook.Numbers(), key);
           checks.add(() -> assertThat(read.join()).hasSizeGreaterThanOrEqualTo(before));
@@ -383,7 +377,7 @@ class CallsTest {
           queued.await();
           request.exchange().getResponseHeaders().add("Retry-After", "100000");
           return request.body().size() == 2
-              ? new Reply(200, List.of(Reply.problem(500), Reply.problem(429)))
+              ? new Reply(200, List.of(Reply.problem(400), Reply.problem(429)))
               : cluster.batch(request);
         };
     try (SkaldClient client = connect()) {
@@ -660,12 +654,11 @@ class CallsTest {
       var later = append(client, 3, false);
       queued.countDown();
       assertThatThrownBy(failed::join).hasCauseInstanceOf(SkaldException.class);
-      later.exceptionally(heldBack -> 0).join();
-    }
+      assertThatThrownBy(later::join).hasMessageContaining("held back");
+      assertThat(cluster.numbers("a")).containsExactly(1);
 
-    OpenBug.expect(
-        "The Java client takes a 500 for a call's verdict, and goes on",
-        () -> assertThat(cluster.numbers("a")).containsExactly(1),
-        () -> assertThat(cluster.numbers("a")).containsExactly(1, 3));
+      append(client, 3, false).join();
+    }
+    assertThat(cluster.numbers("a")).containsExactly(1, 3);
   }
 }
