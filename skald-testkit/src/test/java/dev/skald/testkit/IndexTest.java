@@ -14,13 +14,14 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.testkit.cluster.Hang;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an application sees of its indexes. */
 class IndexTest {
@@ -225,23 +226,44 @@ class IndexTest {
   }
 
   @Test
-  void theSagasOfARetiredPlanStayInAnIndexAndEnterANewOne() {
+  void theSagasOfARetiredPlanAreFiledByAPlanThatTakesTheirInputsClass() {
     Saga<Payment, ?> first = waiting(1, Payment.class, Duration.ofSeconds(1));
-    Saga<Invoice, ?> second = waiting(2, Invoice.class, Duration.ofSeconds(1));
+    Saga<Payment, ?> second = waiting(2, Payment.class, Duration.ofSeconds(1));
     Index<Void> byOrder = Index.of(second, "byOrder").by("input.order");
     Index<Void> ofA = Index.of(second, "ofA").where("input.order", "a").by("status");
-    Sim sim =
-        Sim.of(
-            PLAIN
-                .saga(first)
-                .migration(Payment.class, OldPayment.class, old -> new Payment(old.order()))
-                .index(byOrder));
+    Sim sim = Sim.of(PLAIN.saga(first).index(byOrder));
     sim.start(first, "old", new Payment("a")).await();
 
     sim.forceDeploy(PLAIN.saga(second).index(byOrder).index(ofA)).finish();
 
     assertThat(sim.find(byOrder, "a")).containsExactly("old");
     assertThat(sim.find(ofA, "completed")).containsExactly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the plan returns", "the saga expires"})
+  void anIndexWaitsWhileNoPlanTakesAnEndedSagasInput(String until) {
+    Saga<Payment, ?> first = waiting(1, Payment.class, Duration.ofSeconds(1));
+    Saga<Invoice, ?> second = waiting(2, Invoice.class, Duration.ofSeconds(1));
+    Index<Void> byOrder = Index.of(second, "byOrder").by("input.order");
+    Index<Void> byStatus = Index.of(second, "byStatus").by("status");
+    Sim sim = Sim.of(PLAIN.saga(first).index(byOrder));
+    sim.start(first, "old", new Payment("a")).await();
+
+    App retired = PLAIN.saga(second).index(byOrder).index(byStatus);
+    sim.forceDeploy(retired).finish();
+
+    assertThatThrownBy(() -> sim.find(byOrder, "a")).hasMessageContaining("still being filled");
+    assertThat(sim.find(byStatus, "completed")).containsExactly("old");
+    assertThat(sim.stalled()).singleElement().asString().contains("bill/old", "byOrder");
+    if (until.equals("the plan returns")) {
+      sim.upgrade(retired.saga(first));
+      assertThat(sim.find(byOrder, "a")).containsExactly("old");
+    } else {
+      sim.advance(Duration.ofHours(31));
+      assertThat(sim.find(byOrder, "a")).isEmpty();
+    }
+    assertThat(sim.stalled()).isEmpty();
   }
 
   @Test
@@ -308,7 +330,7 @@ class IndexTest {
   }
 
   @Test
-  void anEndedSagaWhoseInputCannotBeReadStaysAsItWasFiled() {
+  void anEndedSagaWhoseInputCannotBeReadHoldsUpTheIndexesThatReadIt() {
     Saga<Payment, ?> quick = waiting(1, Payment.class, Duration.ofSeconds(1));
     Index<Void> byOrder = Index.of(quick, "byOrder").by("input.order");
     Index<Void> byStatus = Index.of(quick, "byStatus").by("status");
@@ -322,10 +344,7 @@ class IndexTest {
             .index(byStatus)
             .index(ofA));
 
-    OpenBug.expect(
-        "It keeps terms that this build can't derive, where the index should say that it can't tell",
-        () -> assertThatThrownBy(() -> sim.find(byOrder, "a")).hasMessageContaining("being filled"),
-        () -> assertThat(sim.find(byOrder, "a")).containsExactly("s"));
+    assertThatThrownBy(() -> sim.find(byOrder, "a")).hasMessageContaining("being filled");
     assertThat(sim.find(byStatus, "completed")).containsExactly("s");
     assertThatThrownBy(() -> sim.find(ofA)).hasMessageContaining("still being filled");
   }

@@ -176,7 +176,7 @@ final class Fill {
     }
     Address owner = Address.read(key.from(Table.OWNER_AT));
     if (table == Table.INDEX_POSTED) {
-      postings.prepareFill(owner, state.whole(), declared);
+      postings.prepareFill(owner, state.whole());
     } else if (anyPending(index -> index.type().equals(owner.type()))) {
       for (IndexModel index : refresh.apply(owner)) {
         if (isPending(index)) {

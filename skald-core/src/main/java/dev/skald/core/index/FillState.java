@@ -10,18 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a shard's {@link Fill} has got. Both halves of a split go on from it.
  *
- * <p>The row has two lists of indexes' ids. The stamp, and the inherited and checked indexes,
- * follow a divider in those, as ids that no index has. Release 0.4.0 takes them for removed indexes
- * and drops them, so whatever it has led is checked again.
+ * <p>The row has two lists of indexes' ids. The stamp ends the first, and the checked indexes end
+ * the second, each after a divider. A row of format 4 has no dividers, and counts as another
+ * build's.
  *
  * @param history the depth of the cluster's history. In a new one, entries may have been lost.
  * @param stamp that of the build that leads, or {@link #NO_STAMP}
  * @param kept the indexes that turns keep up to date
  * @param whole those of them in which some build has filed every owner
  * @param checked those in which this build has. Only they answer.
- * @param inherited the unchecked indexes that were whole under 0.4.0, or in an earlier history.
- *     Release 0.4.0 passed over the sagas of retired plans, so those without a term are tried
- *     again.
  * @param cursor the next row to look at, or null at the end
  */
 record FillState(
@@ -30,12 +27,10 @@ record FillState(
     List<Long> kept,
     List<Long> whole,
     List<Long> checked,
-    List<Long> inherited,
     @Nullable Key cursor)
     implements Row {
   static final long NO_STAMP = 0;
-  static final FillState UNUSED =
-      new FillState(0, NO_STAMP, List.of(), List.of(), List.of(), List.of(), null);
+  static final FillState UNUSED = new FillState(0, NO_STAMP, List.of(), List.of(), List.of(), null);
   private static final long DIVIDER = 0;
 
   static FillState read(Input in) {
@@ -49,7 +44,6 @@ record FillState(
         beforeDivider(kept),
         beforeDivider(whole),
         stamped ? afterDivider(whole) : whole,
-        stamped ? afterDivider(kept.subList(0, kept.size() - 1)) : List.of(),
         in.bool() ? new Key(in.bytes()) : null);
   }
 
@@ -64,30 +58,24 @@ record FillState(
   /** The state in which a build that has the {@code declared} indexes begins to check them. */
   FillState begin(int history, long stamp, List<Long> declared, Key cursor) {
     boolean sameHistory = history == this.history;
-    boolean inherits = !sameHistory || this.stamp == NO_STAMP;
     return new FillState(
         history,
         stamp,
         declared,
         declared.stream().filter(id -> sameHistory && whole.contains(id)).toList(),
         List.of(),
-        declared.stream()
-            .filter(id -> inherited.contains(id) || (inherits && whole.contains(id)))
-            .toList(),
         cursor);
   }
 
   FillState with(List<Long> whole, List<Long> checked, @Nullable Key cursor) {
-    List<Long> unchecked = inherited.stream().filter(id -> !checked.contains(id)).toList();
-    return new FillState(history, stamp, kept, whole, checked, unchecked, cursor);
+    return new FillState(history, stamp, kept, whole, checked, cursor);
   }
 
   @Override
   public void writeTo(Output out) {
-    out.varint(history).varint(kept.size() + inherited.size() + 2);
+    out.varint(history).varint(kept.size() + 2);
     kept.forEach(out::i64);
     out.i64(DIVIDER);
-    inherited.forEach(id -> out.i64(~id));
     out.i64(stamp).varint(whole.size() + 1 + checked.size());
     whole.forEach(out::i64);
     out.i64(DIVIDER);

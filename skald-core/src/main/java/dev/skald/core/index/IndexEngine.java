@@ -22,6 +22,7 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The way in to a shard's part of the indexes, for messages, look-ups and background work. */
 public final class IndexEngine {
@@ -145,14 +146,23 @@ public final class IndexEngine {
       } else {
         String reason =
             reading.untold().getFirst()
-                + " needs a field of its input that can no longer be read. The index answers once such sagas have expired or been purged";
-        postings.fail(owner, reading.terms(), new Failure(ResultCode.GONE, reason));
+                + " needs its input, which has gone or which this build can't read. Deploy its plan again, or purge such sagas, or wait until they expire";
+        postings.fail(owner, withFiledTerms(owner, reading), new Failure(ResultCode.GONE, reason));
       }
       return reading.untold();
     } catch (Failure unreadable) {
       postings.fail(owner, postings.of(owner).terms(), unreadable);
       return context.catalog.indexesOf(owner.type());
     }
+  }
+
+  /** An index that this build has already checked still answers, so it must keep its entries. */
+  private List<Term> withFiledTerms(Address owner, Owners.Reading reading) {
+    List<Long> untold = reading.untold().stream().map(IndexModel::id).toList();
+    return Stream.concat(
+            reading.terms().stream(),
+            postings.of(owner).terms().stream().filter(term -> untold.contains(term.index())))
+        .toList();
   }
 
   private Owners ownersOf(Address owner) {

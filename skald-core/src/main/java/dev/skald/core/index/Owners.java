@@ -13,7 +13,9 @@ public interface Owners {
   /** The expiry of an object, or of a saga that is running. */
   long NEVER = Long.MAX_VALUE;
 
-  /** {@code untold} are the indexes that need a part of an ended saga's input that is gone. */
+  /**
+   * {@code untold} are the indexes that need an ended saga's input, which this build can't read.
+   */
   record Reading(List<Term> terms, long expiresAt, List<IndexModel> untold) {
     public static final Reading NOTHING = new Reading(List.of(), NEVER);
 

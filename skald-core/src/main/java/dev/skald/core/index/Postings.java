@@ -9,12 +9,10 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
-import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
@@ -95,41 +93,12 @@ public final class Postings {
             : context.passed() + context.retentionMillis() / 4);
   }
 
-  /**
-   * Stands for an ended saga's having no term in an index that is not yet whole. It has no entry.
-   */
-  public static Term leftOutOf(IndexModel index) {
-    return new Term(index.id(), 0, 0);
-  }
-
-  /**
-   * Stands for an owner's having yet to be filed, even in a whole index. It has no entry either.
-   */
-  public static Term unfiledIn(IndexModel index) {
-    return new Term(index.id(), 0, 1);
-  }
-
-  /** Whether some build has filed every owner of this shard in the index. */
-  public boolean isWhole(IndexModel index) {
-    return fill.whole().contains(index.id());
-  }
-
-  /** Whether the index was whole under 0.4.0 or in an earlier history, and is still unchecked. */
-  public boolean isInherited(IndexModel index) {
-    return fill.inherited().contains(index.id());
-  }
-
-  /** What the owner was last filed under in the index. */
-  public List<Term> termsIn(IndexModel index, Address owner) {
-    return of(owner).terms().stream().filter(term -> term.index() == index.id()).toList();
-  }
-
   /** The owner has changed, and can't be read. Its type's indexes don't answer until it can. */
-  public void lose(Address owner, List<IndexModel> indexes, Failure cause) {
+  public void lose(Address owner, Failure cause) {
     if (of(owner).failures() == 0) {
       doubt.accept(owner.type());
     }
-    fail(owner, indexes.stream().map(Postings::unfiledIn).toList(), cause);
+    fail(owner, List.of(), cause);
   }
 
   /** The owner can't be read. It has only those terms, and is stalled, until it can. */
@@ -140,21 +109,12 @@ public final class Postings {
         owner, StalledWork.Kind.INDEX, "", cause.reason(), failures, Bytes.EMPTY);
   }
 
-  /**
-   * Takes back the owner's entries in the indexes that are not whole. An ended saga's input may be
-   * gone, so it posts those of the declared indexes again instead, as does any owner that is due to
-   * be read again.
-   */
-  void prepareFill(Address owner, List<Long> whole, List<Long> declared) {
+  /** Takes back the owner's entries in the indexes that are not whole. */
+  void prepareFill(Address owner, List<Long> whole) {
     Posted posted = of(owner);
-    List<Long> indexes = posted.dueAt() != Owners.NEVER ? declared : whole;
-    List<Term> kept =
-        posted.terms().stream().filter(term -> indexes.contains(term.index())).toList();
+    List<Term> kept = posted.terms().stream().filter(term -> whole.contains(term.index())).toList();
     boolean gone = kept.isEmpty() && posted.failures() == 0;
     replace(owner, gone ? Posted.NONE : new Posted(kept, posted.dueAt(), posted.failures()));
-    kept.stream()
-        .filter(term -> !whole.contains(term.index()))
-        .forEach(term -> post(owner, term, true));
   }
 
   Posted of(Address owner) {
@@ -195,8 +155,7 @@ public final class Postings {
   }
 
   private void post(Address owner, Term term, boolean present) {
-    if (term.high() != 0) {
-      boolean dated = !present && context.rows.format() >= Rows.DATED_REMOVALS_FORMAT;
+    if (term.high() != 0) { // Release 0.5.0 stored marks as terms, which have no entries.
       outbox.post(
           new Envelope.IndexEntry(
               term.hashFor(owner),
@@ -204,7 +163,7 @@ public final class Postings {
               owner.key(),
               present,
               fill.history(),
-              dated ? context.passed() : 0));
+              present ? 0 : context.passed()));
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.skald.core.saga;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Owners;
@@ -14,21 +13,16 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.Term;
-import dev.skald.model.json.AnswerJson;
-import dev.skald.model.json.Json;
-import dev.skald.model.value.Stored;
-import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Works out sagas' terms, and posts them as the sagas go on. */
 final class IndexedSagas implements Owners {
@@ -83,32 +77,20 @@ final class IndexedSagas implements Owners {
         posted.pollFirstEntry();
       }
     } catch (Failure unreadable) {
-      postings.lose(saga.address, context.catalog.indexesOf(saga.address.type()), unreadable);
+      postings.lose(saga.address, unreadable);
     }
   }
 
   private void post(SagaRow saga) throws Failure {
-    if (!saga.ended()) {
-      postings.set(saga.address, termsOf(saga), NEVER);
-      return;
+    if (saga.ended()) {
+      keepInput(saga, planOf(saga), store.origin(saga).input());
     }
-    keepInput(saga, planOf(saga), store.origin(saga).input());
-    List<Term> terms = new ArrayList<>(termsOf(saga));
-    for (IndexModel index : context.catalog.indexesOf(saga.address.type())) {
-      // The filling may come to it only once its input has gone.
-      if (!postings.isWhole(index)
-          && index.readsInput()
-          && terms.stream().noneMatch(term -> term.index() == index.id())) {
-        terms.add(Postings.leftOutOf(index));
-      }
-    }
-    postings.set(saga.address, terms, context.expiry());
+    postings.set(saga.address, termsOf(saga), saga.ended() ? context.expiry() : NEVER);
   }
 
   /** Gives whether the ended saga's row has changed. */
   private boolean keepInput(SagaRow saga, SagaModel plan, byte[] input) {
-    if (context.rows.format() < KeptInput.FORMAT
-        || (saga.keptInput != null && saga.keptInput.isTakenBy(plan))
+    if ((saga.keptInput != null && saga.keptInput.isTakenBy(plan))
         || context.catalog.indexesOf(saga.address.type()).stream()
             .noneMatch(IndexModel::readsInput)) {
       return false;
@@ -132,67 +114,51 @@ final class IndexedSagas implements Owners {
     } else if (!saga.ended()) {
       return new Owners.Reading(termsOf(saga), NEVER);
     }
-    List<IndexModel> indexes = context.catalog.indexesOf(owner.type());
-    SagaModel plan = context.catalog.saga(owner.type(), saga.endedVersion);
-    byte[] input =
-        indexes.stream().anyMatch(IndexModel::readsInput)
-            ? requireNonNullElse(repeats.inputOf(saga), Bytes.EMPTY)
-            : Bytes.EMPTY;
-    if (plan != null && input.length > 0) {
-      if (keepInput(saga, plan, input)) {
-        store.saveProgress(saga);
-      }
-      try {
-        return new Owners.Reading(termsOf(saga, plan, input), saga.expiresAt);
-      } catch (Failure failure) {
-        if (!failure.needsAnotherBuild() || failure.code() == ResultCode.BUSY) {
-          throw failure;
-        }
-        return readWithoutCode(saga, indexes, Bytes.EMPTY); // This build can't read its input.
-      }
+    Map<Boolean, List<IndexModel>> byInput =
+        context.catalog.indexesOf(owner.type()).stream()
+            .collect(Collectors.partitioningBy(IndexModel::readsInput));
+    List<IndexModel> needInput = requireNonNull(byInput.get(true));
+    List<Term> terms = needInput.isEmpty() ? null : termsFromInput(saga);
+    if (terms != null) {
+      return new Owners.Reading(terms, saga.expiresAt);
     }
-    SagaModel newest = requireNonNull(context.catalog.saga(owner.type()));
-    if (input.length > 0
-        && newest.input().version() > 0
-        && saga.keptInput != null
-        && saga.keptInput.isTakenBy(newest)) {
-      try {
-        return new Owners.Reading(termsOf(saga, newest, input), saga.expiresAt);
-      } catch (Failure unreadable) {
-        // A build need not be able to read a retired plan's inputs.
-      }
-    }
-    return readWithoutCode(saga, indexes, input);
+    var withoutInput = new IndexModel.SagaFields<>("", saga.status.label, "");
+    return new Owners.Reading(
+        IndexModel.termsOf(requireNonNull(byInput.get(false)), withoutInput),
+        saga.expiresAt,
+        needInput);
   }
 
-  /**
-   * For an ended saga whose plan or input has gone. It stays as it was filed, and enters another
-   * index by its input as that was stored.
-   */
-  private Owners.Reading readWithoutCode(SagaRow saga, List<IndexModel> indexes, byte[] input) {
-    ObjectNode stored =
-        Json.mapper().createObjectNode().put("status", saga.status.label).put("awaiting", "");
-    JsonNode json = AnswerJson.tree(Stored.json(input));
-    if (json != null) {
-      stored.set("input", json);
+  /** An ended saga's terms, or null if its input has gone or this build can't read it. */
+  private @Nullable List<Term> termsFromInput(SagaRow saga) throws Failure {
+    SagaModel plan = readerOf(saga);
+    byte[] input = plan == null ? null : repeats.inputOf(saga);
+    if (plan == null || input == null || input.length == 0) {
+      return null;
     }
-    List<Term> terms = new ArrayList<>();
-    List<IndexModel> untold = new ArrayList<>();
-    for (IndexModel index : indexes) {
-      List<Term> filed = postings.termsIn(index, saga.address);
-      boolean leftOutBefore = filed.isEmpty() && postings.isInherited(index);
-      boolean neverFiled =
-          filed.isEmpty() ? !postings.isWhole(index) : filed.contains(Postings.unfiledIn(index));
-      if (!neverFiled && !leftOutBefore) {
-        terms.addAll(filed);
-      } else if (index.canJudge(stored)) {
-        Optional.ofNullable(index.termOfStored(stored)).ifPresent(terms::add);
-      } else if (!leftOutBefore) {
-        terms.add(Postings.unfiledIn(index));
-        untold.add(index);
+    if (keepInput(saga, plan, input)) {
+      store.saveProgress(saga);
+    }
+    try {
+      return termsOf(saga, plan, input);
+    } catch (Failure failure) {
+      if (!failure.needsAnotherBuild() || failure.code() == ResultCode.BUSY) {
+        throw failure;
       }
+      return null;
     }
-    return new Owners.Reading(terms, saga.expiresAt, untold);
+  }
+
+  /** An ended saga's own plan or, if that has been retired, one that takes its input's class. */
+  private @Nullable SagaModel readerOf(SagaRow saga) {
+    SagaModel own = context.catalog.saga(saga.address.type(), saga.endedVersion);
+    KeptInput kept = saga.keptInput;
+    return own != null || kept == null
+        ? own
+        : context.catalog.plansOf(saga.address.type()).stream()
+            .filter(kept::isTakenBy)
+            .findFirst()
+            .orElse(null);
   }
 
   @Override

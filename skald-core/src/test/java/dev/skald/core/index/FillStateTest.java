@@ -13,7 +13,7 @@ class FillStateTest {
   private static final Key FIRST = Key.of(Table.INDEX_POSTED.key());
 
   @Test
-  void anIndexThatWasWholeInFormat4IsInheritedUntilItIsChecked() {
+  void anIndexThatWasWholeInFormat4StaysWholeAndIsChecked() {
     // Indexes 7 and 8 are kept, and only 7 is whole.
     Output old = new Output(64).varint(0).varint(2).i64(7).i64(8).varint(1).i64(7).bool(false);
     List<Long> declared = List.of(7L, 8L, 9L);
@@ -25,11 +25,15 @@ class FillStateTest {
 
     assertThat(FillState.read(new Input(row.toBytes()))).isEqualTo(begun);
     assertThat(next.whole()).containsExactly(7L);
-    assertThat(next.inherited()).containsExactly(7L);
     assertThat(next.checked()).isEmpty();
-    assertThat(next.with(declared, declared, null).begin(0, 102, declared, FIRST).inherited())
-        .isEmpty();
-    assertThat(next.begin(0, 102, List.of(), FIRST).begin(0, 101, declared, FIRST).inherited())
-        .isEmpty();
+  }
+
+  @Test
+  void theInheritedIndexesOfFormat5ArePassedOver() {
+    Output old = new Output(64).varint(0).varint(4).i64(7).i64(0).i64(~7L).i64(100);
+    old.varint(2).i64(7).i64(0).bool(false);
+
+    assertThat(FillState.read(new Input(old.toBytes())))
+        .isEqualTo(new FillState(0, 100, List.of(7L), List.of(7L), List.of(), null));
   }
 }

@@ -7,7 +7,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,6 @@ final class FieldPath {
 
   final String name;
   private final List<String> steps;
-  private final List<String> storedSteps = new ArrayList<>();
   private final Class<?> type;
 
   /** Throws IllegalArgumentException if {@code root} has no such field. */
@@ -68,7 +66,6 @@ final class FieldPath {
                     at.getRawClass().getSimpleName(),
                     new TreeSet<>(ACCESSORS.get(at.getRawClass()).keySet())));
       }
-      storedSteps.add(storedName(at.getRawClass(), step));
       at =
           Json.mapper()
               .getTypeFactory()
@@ -76,14 +73,6 @@ final class FieldPath {
       at = at.hasRawClass(Optional.class) ? at.containedTypeOrUnknown(0) : at;
     }
     type = MethodType.methodType(at.getRawClass()).wrap().returnType();
-  }
-
-  private static String storedName(Class<?> record, String component) {
-    return Stream.of(record.getRecordComponents())
-        .filter(each -> each.getName().equals(component))
-        .map(each -> new Names(record).of(each))
-        .findFirst()
-        .orElseThrow();
   }
 
   /** Whether it is that component of the root, or lies inside it. */
@@ -134,25 +123,6 @@ final class FieldPath {
       case JsonNode tree when tree.isNull() -> null;
       case null, default -> value;
     };
-  }
-
-  /** The field in the root's stored JSON, or a missing node if that has no field of its name. */
-  JsonNode storedIn(JsonNode root) {
-    JsonNode at = root;
-    for (String step : storedSteps) {
-      at = at.isNull() ? at : at.path(step);
-    }
-    return at;
-  }
-
-  /** As {@link #valueIn}, for stored JSON that has the field. */
-  @Nullable Object valueStoredIn(JsonNode root) {
-    JsonNode at = storedIn(root);
-    if (at.isIntegralNumber()) {
-      return at.numberValue();
-    }
-    String text = at.isNull() ? "" : at.isString() ? at.stringValue() : at.toString();
-    return text.isEmpty() ? null : text;
   }
 
   /**

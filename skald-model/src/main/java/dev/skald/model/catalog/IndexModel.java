@@ -12,12 +12,10 @@ import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.JsonNode;
 
 /** One index: which {@link Term} an object or a saga has in it, if any. */
 public final class IndexModel {
@@ -177,7 +175,7 @@ public final class IndexModel {
   public static List<Term> termsOf(List<IndexModel> indexes, Object record) {
     List<Term> terms = new ArrayList<>(indexes.size());
     for (IndexModel index : indexes) {
-      Term term = index.termOf(field -> field.valueIn(record));
+      Term term = index.termOf(record);
       if (term != null) {
         terms.add(term);
       }
@@ -185,30 +183,15 @@ public final class IndexModel {
     return terms;
   }
 
-  /** Whether the stored JSON of {@link SagaFields} has enough of its fields to tell the term. */
-  public boolean canJudge(JsonNode stored) {
-    return paths().noneMatch(path -> path.storedIn(stored).isMissingNode())
-        || filters.stream()
-            .anyMatch(
-                filter ->
-                    !filter.field.storedIn(stored).isMissingNode()
-                        && !filter.passes(filter.field.valueStoredIn(stored)));
-  }
-
-  /** The term of JSON that it {@link #canJudge}, or null. None of the application's code runs. */
-  public @Nullable Term termOfStored(JsonNode stored) {
-    return termOf(field -> field.valueStoredIn(stored));
-  }
-
-  private @Nullable Term termOf(Function<FieldPath, @Nullable Object> read) {
+  private @Nullable Term termOf(Object record) {
     for (Filter filter : filters) {
-      if (!filter.passes(read.apply(filter.field))) {
+      if (!filter.passes(filter.field.valueIn(record))) {
         return null;
       }
     }
     List<String> values = new ArrayList<>(fields.size());
     for (FieldPath field : fields) {
-      Object value = read.apply(field);
+      Object value = field.valueIn(record);
       if (value == null) {
         return null;
       }
