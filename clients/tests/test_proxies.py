@@ -9,7 +9,7 @@ from proxies import Proxy
 @pytest.fixture
 def proxy(client, node):
     with closing(Proxy(node.urls[0])) as started:
-        client.connect([started.url], node.token)
+        client.connect([started.url], node.admin_token)
         yield started
 
 

@@ -32,11 +32,13 @@ def test_a_negative_zero_suits_an_int_and_keeps_its_sign_in_a_double(client, key
     assert client.do("negativeZero", key) is True
 
 
-def test_a_call_takes_effect_once(client, key):
+def test_a_call_takes_effect_once(client, node, key):
     assert [client.append(LARGE, key=key, idempotencyKey="k") for _ in range(2)] == [str(LARGE)] * 2
     assert client.append(2, key=key, idempotencyKey="k") == {"status": 409, "unknown": False, "key": "k"}
     assert client.append(13, key=key) == {"refused": "unlucky"}
     assert client.do("state", key) == [str(LARGE)]
+    assert client.do("journal", key)["status"] == 403
+    client.connect(node.urls, node.admin_token)
     assert client.do("journal", key) == 2
 
 

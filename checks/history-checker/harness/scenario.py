@@ -80,7 +80,14 @@ class Audit(Client):
     async def journal(self, key):
         entries, cursor = [], ""
         while cursor is not None:
-            page = (await self.must("GET", f"/v1/objects/log/{key}/journal?limit=1000" + (cursor and f"&cursor={cursor}")))["body"]
+            path = f"/v1/objects/log/{key}/journal?limit=1000" + (cursor and f"&cursor={cursor}")
+            attempt = await self.admin.attempt(random.choice(self.nodes), "GET", path)
+            if attempt["status"] != 200:
+                if time.monotonic() > self.deadline:
+                    raise TimeoutError(f"a healed cluster answers {attempt['status']} to GET {path}")
+                await asyncio.sleep(0.1)
+                continue
+            page = attempt["body"]
             entries += [[entry["number"], entry["message"], entry["outcome"]] for entry in page["entries"]]
             cursor = page["next"]
         self.final["journals"][key] = entries[::-1]

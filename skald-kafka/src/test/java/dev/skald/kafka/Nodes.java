@@ -52,7 +52,15 @@ final class Nodes implements AutoCloseable {
     programs.run(
         "token",
         CLASS_PATH,
-        command("token", "add", "kafka", "call:tape/*", "start:splice", "list:tape", "inspect"));
+        command(
+            "token",
+            "add",
+            "kafka",
+            "call:tape/*",
+            "start:splice",
+            "list:tape",
+            "journal:tape",
+            "inspect"));
     token =
         Files.readAllLines(programs.dir.resolve("token.log")).stream()
             .filter(line -> line.matches("\\S+"))

@@ -40,15 +40,18 @@ class ClientTest {
   @TempDir static Path dir;
   private static Shop shop;
   private static SkaldClient client;
+  private static SkaldClient admin;
 
   @BeforeAll
   static void up() throws IOException {
     shop = Shop.up(dir);
     client = shop.client();
+    admin = shop.asAdmin();
   }
 
   @AfterAll
   static void down() {
+    admin.close();
     shop.close();
   }
 
@@ -63,8 +66,10 @@ class ClientTest {
         .isInstanceOfSatisfying(SkaldException.class, e -> assertThat(e.status()).isEqualTo(409));
     assertThat(client.state(Wallet.class, key)).isEqualTo(new Wallet(15, 0));
 
-    JournalPage newest = client.journal(Wallet.class, key, JournalPage.NEWEST, 3);
-    JournalPage oldest = client.journal(Wallet.class, key, newest.next().orElseThrow(), 3);
+    assertThatThrownBy(() -> client.journal(Wallet.class, key, JournalPage.NEWEST, 3))
+        .hasMessageContaining("journal:wallet");
+    JournalPage newest = admin.journal(Wallet.class, key, JournalPage.NEWEST, 3);
+    JournalPage oldest = admin.journal(Wallet.class, key, newest.next().orElseThrow(), 3);
     assertThat(newest.entries())
         .extracting(JournalPage.Entry::key)
         .containsExactly("pay-5", "pay-4", "pay-3");
@@ -119,7 +124,7 @@ class ClientTest {
     SagaStatus undone = client.run(SAGA, "bad", Shop.cart("oar", "ZZ"), WAIT);
     assertThat(undone.phase()).isEqualTo(Phase.COMPENSATED);
     assertThat(undone.step()).contains("ship");
-    assertThat(client.journal(SAGA, "bad", JournalPage.NEWEST, 100).entries())
+    assertThat(admin.journal(SAGA, "bad", JournalPage.NEWEST, 100).entries())
         .extracting(JournalPage.Entry::outcome)
         .contains("applied", "refused", "undone");
   }

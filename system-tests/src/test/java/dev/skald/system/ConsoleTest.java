@@ -536,7 +536,13 @@ class ConsoleTest {
                   .mapToObj(
                       i ->
                           Map.of(
-                              "type", "checkout", "id", "s" + i, "status", "running", "startedAt",
+                              "type",
+                              "checkout",
+                              "id",
+                              "s" + i,
+                              "status",
+                              "running",
+                              "startedAt",
                               0));
           route.fulfill(
               new Route.FulfillOptions().setBodyBytes(Json.write(Map.of("sagas", sagas.toList()))));
@@ -758,9 +764,7 @@ class ConsoleTest {
     Locator applied = page.getByLabel("The service carried it out");
     applied.check();
 
-    pretend(
-        "admin/calls/**",
-        Map.of("choices", List.of("applied"), "handOvers", 1));
+    pretend("admin/calls/**", Map.of("choices", List.of("applied"), "handOvers", 1));
     assertThat(page.locator("dialog .problem")).containsText("gone on to another action");
     assertThat(applied).not().isChecked();
     pretend("admin/resolve/**", Map.of());
@@ -963,7 +967,7 @@ class ConsoleTest {
   }
 
   @Test
-  void aReadOnlyTokenIsOfferedNoActions() throws Exception {
+  void aReadOnlyTokenIsOfferedNoActionsAndNoJournal() throws Exception {
     String token =
         Cli.succeed("token", "add", "help", "read:*", "inspect", "--dir", dir).out().strip();
     while (shop.cluster()
@@ -981,6 +985,10 @@ class ConsoleTest {
     page.waitForResponse("**/v1/admin/cluster*", () -> {});
     assertThat(page.getByText("n3 leader").first()).isVisible();
     assertThat(page.locator("main button")).hasCount(0);
+
+    find("stock", MARKUP);
+    assertThat(part(".card", "State")).containsText("available");
+    assertThat(part(".card", "Journal")).containsText("lacks the scope journal:stock");
   }
 
   @Test

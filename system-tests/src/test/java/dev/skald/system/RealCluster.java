@@ -84,6 +84,11 @@ final class RealCluster implements AutoCloseable {
     return send(request(method, path, body, headers).header("Authorization", bearer()));
   }
 
+  Answer readAsAdmin(String path) throws Exception {
+    String token = description.path("adminToken").asString();
+    return send(request("GET", path, "", "Authorization", "Bearer " + token));
+  }
+
   /** Repeats while the outcome is unknown, as the contract tells clients to. */
   Answer insist(String method, String path, String body, String... headers) throws Exception {
     while (true) {

@@ -23,6 +23,15 @@ record Shop(RealCluster cluster, SkaldClient client) implements AutoCloseable {
   }
 
   static SkaldClient connect(RealCluster cluster, boolean routeToLeaders) {
+    return connect(cluster, "token", routeToLeaders);
+  }
+
+  /** A client that may read journals. The caller closes it. */
+  SkaldClient asAdmin() {
+    return connect(cluster, "adminToken", true);
+  }
+
+  private static SkaldClient connect(RealCluster cluster, String token, boolean routeToLeaders) {
     JsonNode description = cluster.description();
     List<URI> nodes =
         description
@@ -31,7 +40,7 @@ record Shop(RealCluster cluster, SkaldClient client) implements AutoCloseable {
             .map(node -> URI.create(node.path("http").asString()))
             .toList();
     App app = Tidewell.app(URI.create(description.at("/provider/http").asString()));
-    ClientOptions options = ClientOptions.of(nodes, description.path("token").asString());
+    ClientOptions options = ClientOptions.of(nodes, description.path(token).asString());
     return SkaldClient.connect(
         app, options.withTimeout(Duration.ofMinutes(2)).withRouteToLeaders(routeToLeaders));
   }

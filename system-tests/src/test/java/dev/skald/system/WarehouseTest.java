@@ -134,7 +134,7 @@ class WarehouseTest {
         .containsExactlyInAnyOrder(
             "{'collection':'items','key':'i0','value':'x'}",
             "{'collection':'items','key':'i1','value':'x'}",
-            "{'collection':'undeclared','key':'last','value':2}");
+            "{'collection':'undeclared','key':'last','value':2,'stored':true}");
     assertThat(entries.get("e:heavy")).hasSize(6).doesNotHaveDuplicates();
     assertThat(entries.get("e:lo/ng")).hasSize(2501).doesNotHaveDuplicates();
   }

@@ -57,7 +57,7 @@ class WebhooksTest {
           .isEqualTo("pi_o1");
       assertThat(cluster.state("stock/oar")).isEqualTo(json("{'available':4,'reserved':1}"));
       assertThat(cluster.state("wallet/zoe")).isEqualTo(json("{'balance':1500,'spent':0}"));
-      assertThat(cluster.insist("GET", "/v1/sagas/sale/o1/journal", "").body().toString())
+      assertThat(cluster.readAsAdmin("/v1/sagas/sale/o1/journal").body().toString())
           .containsOnlyOnce("client:webhook:stripe");
     }
   }

@@ -125,7 +125,8 @@ final class BulkCommand extends ClusterCommand {
   /** Notes in {@code answer} if some that match may have been left out. */
   private List<Target> select(Transport cluster, Verb verb, ObjectNode answer) {
     boolean sagas = verb == Verb.CANCEL;
-    HttpCall list = HttpCall.of("GET", "v1", "admin", sagas ? "running" : "stalled");
+    HttpCall list =
+        HttpCall.of("GET", "v1", "admin", sagas ? "running" : "stalled").query("partial", "true");
     String field = sagas ? "sagas" : "stalled";
     Set<Target> targets = new LinkedHashSet<>();
     String cursor = "";

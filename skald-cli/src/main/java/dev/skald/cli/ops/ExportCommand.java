@@ -19,8 +19,6 @@ import tools.jackson.databind.node.ObjectNode;
     name = "export",
     description = "Print every object of a type, with its collections, as lines of JSON.")
 final class ExportCommand extends RemoteCommand {
-  private static final int TRIES_OF_A_PAGE = 5;
-
   /** Ends the cursor of an export that has already met a value that it could not read. */
   private static final String AFTER_ERRORS = ".errors";
 
@@ -51,8 +49,8 @@ final class ExportCommand extends RemoteCommand {
     out().endTornLine();
     try {
       do {
-        JsonNode page = wholePage(cluster, objects.page(cursor, Paging.LARGEST_PAGE));
-        if (!page.path("unavailable").isEmpty()) {
+        JsonNode page = cluster.send(objects.page(cursor, Paging.LARGEST_PAGE)).join();
+        if (!page.path("unavailable").isEmpty()) { // A node of 0.5.0 passes over a shard unasked.
           return fail(FAILED, 503, "these shards did not answer: " + page.path("unavailable"));
         }
         if (!print(cluster, page.path("objects"))) {
@@ -117,14 +115,5 @@ final class ExportCommand extends RemoteCommand {
       }
     }
     return out().jsonLines(lines);
-  }
-
-  /** A listing passes over a shard that does not answer, but an export must not. */
-  private static JsonNode wholePage(Transport cluster, HttpCall call) {
-    JsonNode page = cluster.send(call).join();
-    for (int i = 1; i < TRIES_OF_A_PAGE && !page.path("unavailable").isEmpty(); i++) {
-      page = cluster.send(call).join();
-    }
-    return page;
   }
 }

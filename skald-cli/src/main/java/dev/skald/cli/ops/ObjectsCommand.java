@@ -5,11 +5,14 @@ import dev.skald.cli.remote.Screen.Column;
 import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @CommandLine.Command(name = "objects", description = "List the objects of a type.")
 final class ObjectsCommand extends ListingCommand {
+  @Mixin private Partial partial = new Partial();
+
   @Parameters(index = "0", paramLabel = "TYPE")
   private String type = "";
 
@@ -27,6 +30,7 @@ final class ObjectsCommand extends ListingCommand {
 
   @Override
   protected HttpCall request() {
-    return HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true");
+    return partial.of(
+        HttpCall.of("GET", "v1", "objects", type).query("prefix", prefix).query("state", "true"));
   }
 }

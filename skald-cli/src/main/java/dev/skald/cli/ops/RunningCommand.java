@@ -5,9 +5,12 @@ import dev.skald.cli.remote.Screen.Column;
 import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 
 @CommandLine.Command(name = "running", description = "List the sagas that have not ended.")
 final class RunningCommand extends ListingCommand {
+  @Mixin private Partial partial = new Partial();
+
   RunningCommand() {
     super(
         "sagas",
@@ -22,6 +25,6 @@ final class RunningCommand extends ListingCommand {
 
   @Override
   protected HttpCall request() {
-    return HttpCall.of("GET", "v1", "admin", "running");
+    return partial.of(HttpCall.of("GET", "v1", "admin", "running"));
   }
 }

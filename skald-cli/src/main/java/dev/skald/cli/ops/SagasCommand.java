@@ -5,11 +5,14 @@ import dev.skald.cli.remote.Screen.Column;
 import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @CommandLine.Command(name = "sagas", description = "List the sagas of a type, ended ones included.")
 final class SagasCommand extends ListingCommand {
+  @Mixin private Partial partial = new Partial();
+
   @Parameters(index = "0", paramLabel = "TYPE")
   private String type = "";
 
@@ -46,10 +49,11 @@ final class SagasCommand extends ListingCommand {
 
   @Override
   protected HttpCall request() {
-    return HttpCall.of("GET", "v1", "sagas", type)
-        .query("prefix", prefix)
-        .query("status", status)
-        .query("from", from)
-        .query("to", to);
+    return partial.of(
+        HttpCall.of("GET", "v1", "sagas", type)
+            .query("prefix", prefix)
+            .query("status", status)
+            .query("from", from)
+            .query("to", to));
   }
 }

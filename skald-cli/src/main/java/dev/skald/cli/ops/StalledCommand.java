@@ -5,12 +5,15 @@ import dev.skald.cli.remote.Screen.Column;
 import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
 @CommandLine.Command(
     name = "stalled",
     description = "List the work that keeps failing or awaits an operator.")
 final class StalledCommand extends ListingCommand {
+  @Mixin private Partial partial = new Partial();
+
   StalledCommand() {
     super(
         "stalled",
@@ -30,6 +33,6 @@ final class StalledCommand extends ListingCommand {
 
   @Override
   protected HttpCall request() {
-    return HttpCall.of("GET", "v1", "admin", "stalled");
+    return partial.of(HttpCall.of("GET", "v1", "admin", "stalled"));
   }
 }

@@ -16,6 +16,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.json.Codec;
+import dev.skald.model.json.Json;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -90,7 +91,7 @@ final class CollectionReader {
     byte[] stored = context.rows.require(row, Row.Raw::read).bytes();
     Keyed<?> declared = model.collections().get(collection);
     if (declared == null) {
-      return entry.json("value", stored);
+      return entry.json("value", stored).json("stored", Json.write(true));
     }
     Codec<Object> codec = context.catalog.codecOf(declared);
     try {

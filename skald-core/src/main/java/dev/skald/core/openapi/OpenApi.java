@@ -109,7 +109,7 @@ public final class OpenApi {
         .answers(200, "A page of entries.", reference("schemas", "CollectionPage"))
         .finish();
     operation("get", "/v1/objects/" + name, name, "list", "Scan the objects")
-        .parameters("prefix", "state", "collections", "cursor", "limit")
+        .parameters("prefix", "state", "collections", "partial", "cursor", "limit")
         .answers(200, "A page of objects, in no useful order.", pageOf(object))
         .finish();
     feed(name, "Follow the changes", changeOf(object));
@@ -260,7 +260,7 @@ public final class OpenApi {
     get.parameters("prefer").finish();
     journal(path, name);
     operation("get", "/v1/sagas/" + name, name, "list", "Scan the sagas")
-        .parameters("prefix", "status", "from", "to", "cursor", "limit")
+        .parameters("prefix", "status", "from", "to", "partial", "cursor", "limit")
         .answers(200, "A page of sagas, in no useful order.", reference("schemas", "SagaPage"))
         .finish();
     if (!saga.exposed()) {

@@ -11,6 +11,7 @@ enum Access {
   /** Any of the cluster's tokens. */
   TOKEN,
   READ,
+  JOURNAL,
   LIST,
   /** An object's collections, which an export needs as well. */
   CONTENTS,
@@ -34,6 +35,7 @@ enum Access {
     switch (this) {
       case ANYONE, TOKEN -> {}
       case READ -> require(caller, Verb.READ, in.segment(TYPE_AT), "");
+      case JOURNAL -> require(caller, Verb.JOURNAL, in.segment(TYPE_AT), "");
       case LIST -> require(caller, Verb.LIST, in.segment(TYPE_AT), "");
       case CONTENTS -> {
         if (!caller.may(Verb.LIST, in.segment(TYPE_AT))) {

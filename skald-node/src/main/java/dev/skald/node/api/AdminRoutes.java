@@ -92,14 +92,7 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
         "v1/admin/stalled",
         INSPECT,
         in -> finding.list(in, Request.ListStalled::new, "stalled"));
-    routes.add(
-        GET,
-        "v1/admin/calls/*/*",
-        INSPECT,
-        in ->
-            ask(
-                core,
-                new Request.StalledCalls(in.address(3), in.parameter("cursor"), in.pageSize())));
+    routes.add(GET, "v1/admin/calls/*/*", INSPECT, finding::stalledCalls);
     routes.add(
         GET,
         "v1/admin/calls/*/*/*",

@@ -6,6 +6,7 @@ import static dev.skald.node.api.Access.BATCH;
 import static dev.skald.node.api.Access.CALL;
 import static dev.skald.node.api.Access.CANCEL;
 import static dev.skald.node.api.Access.CONTENTS;
+import static dev.skald.node.api.Access.JOURNAL;
 import static dev.skald.node.api.Access.LIST;
 import static dev.skald.node.api.Access.METRICS;
 import static dev.skald.node.api.Access.READ;
@@ -86,8 +87,8 @@ public final class Api implements Router {
         Kind.READ,
         in -> ask(core, new Request.Read(in.address(2), in.caller.name())));
     routes.add(GET, "v1/sagas/*/*", STATUS, Kind.READ, this::inspect);
-    routes.add(GET, "v1/objects/*/*/journal", READ, this::journal);
-    routes.add(GET, "v1/sagas/*/*/journal", READ, this::journal);
+    routes.add(GET, "v1/objects/*/*/journal", JOURNAL, this::journal);
+    routes.add(GET, "v1/sagas/*/*/journal", JOURNAL, this::journal);
     routes.add(POST, "v1/sagas/*/*/signals/*", SIGNAL, in -> signal(webhooks, in));
     routes.add(POST, "v1/webhooks/*", ANYONE, in -> webhook(webhooks, in));
     routes.add(
@@ -104,7 +105,7 @@ public final class Api implements Router {
     routes.add(GET, "v1/objects/*", LIST, finding::objects);
     routes.add(GET, "v1/sagas/*", LIST, finding::sagas);
     routes.add(GET, "v1/indexes/*/*", LIST, new IndexRoutes(core, views::catalog)::lookUp);
-    routes.add(GET, "v1/changes/*", LIST, finding::changes);
+    routes.add(GET, "v1/changes/*", LIST, in -> changes(finding, views, in));
     routes.add(GET, "v1/token", TOKEN, in -> now(describe(in.caller)));
     routes.add(GET, "v1/openapi.json", TOKEN, in -> later(loop, views::openApi));
     routes.add(GET, "v1/routes", TOKEN, in -> now(views.routes(in.parameter("known"))));
@@ -248,6 +249,13 @@ public final class Api implements Router {
 
   private Action journal(Incoming in) throws Rejection {
     return ask(core, new Request.Journal(in.address(2), in.parameter("cursor"), in.pageSize()));
+  }
+
+  private static Action changes(Finding finding, Views views, Incoming in) throws Rejection {
+    if (views.catalog().saga(in.segment(2)) == null) {
+      JOURNAL.check(in.caller, in); // An object's changes are its journal's entries.
+    }
+    return finding.changes(in);
   }
 
   private Action batch(Views views, Incoming in) throws Rejection {

@@ -33,7 +33,7 @@ final class Finding {
   }
 
   Action objects(Incoming in) throws Rejection {
-    in.allowOnly("prefix", "state", "collections", "cursor", "limit");
+    in.allowOnly("prefix", "state", "collections", "partial", "cursor", "limit");
     Search search =
         new Search.Objects(
             in.segment(2), in.parameter("prefix"), in.flag("state"), in.flag("collections"));
@@ -41,7 +41,7 @@ final class Finding {
   }
 
   Action sagas(Incoming in) throws Rejection {
-    in.allowOnly("prefix", "status", "from", "to", "cursor", "limit");
+    in.allowOnly("prefix", "status", "from", "to", "partial", "cursor", "limit");
     Search search =
         new Search.Sagas(
             in.segment(2),
@@ -56,15 +56,29 @@ final class Finding {
     in.allowOnly("cursor", "limit");
     Address object = in.address(2);
     Search search = new Search.Collections(object.type(), object.key());
-    return ask(
-        core, new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
+    return pageOf(object, search, "entries", in);
   }
 
   Action schedules(Incoming in) throws Rejection {
     Address object = in.address(2);
-    Search search = new Search.Schedules(object.type(), object.key());
-    return ask(
-        core, new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize()));
+    return pageOf(object, new Search.Schedules(object.type(), object.key()), "schedules", in);
+  }
+
+  Action stalledCalls(Incoming in) throws Rejection {
+    Address owner = in.address(3);
+    Request request = new Request.StalledCalls(owner, in.parameter("cursor"), in.pageSize());
+    return page(request, "stalled", new StoredForms(in.caller, owner.type()));
+  }
+
+  private Action pageOf(Address object, Search search, String field, Incoming in) throws Rejection {
+    Request request =
+        new Request.Find(object.hash(), search, in.parameter("cursor"), in.pageSize());
+    return page(request, field, new StoredForms(in.caller, object.type()));
+  }
+
+  private Action page(Request request, String field, StoredForms forms) {
+    return (body, done) ->
+        core.gather(List.of(request), only -> forms.page(only.getFirst(), field), done);
   }
 
   Action changes(Incoming in) throws Rejection {
@@ -109,13 +123,21 @@ final class Finding {
   }
 
   private Action list(Incoming in, Search search, String field) throws Rejection {
-    return list(in, (hash, cursor, limit) -> new Request.Find(hash, search, cursor, limit), field);
+    Listing.Part part = (hash, cursor, limit) -> new Request.Find(hash, search, cursor, limit);
+    return list(in, part, field, in.segment(2));
   }
 
+  /** A list whose rows each name their type. */
   Action list(Incoming in, Listing.Part part, String field) throws Rejection {
+    return list(in, part, field, "");
+  }
+
+  private Action list(Incoming in, Listing.Part part, String field, String type) throws Rejection {
     Listing page = new Listing(topology.get(), part, field, in.parameter("cursor"), in.pageSize());
+    StoredForms forms = new StoredForms(in.caller, type);
+    boolean partial = in.flag("partial");
     return (body, done) ->
-        core.gather(List.copyOf(page.requests), parts -> page.answer(parts, in.caller), done);
+        core.gather(List.copyOf(page.requests), parts -> page.answer(parts, forms, partial), done);
   }
 
   private static long time(Incoming in, String name, long ifAbsent) throws Rejection {

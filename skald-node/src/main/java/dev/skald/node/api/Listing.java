@@ -1,7 +1,5 @@
 package dev.skald.node.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Cursors;
@@ -13,11 +11,8 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
-import dev.skald.node.security.Caller;
-import dev.skald.node.security.Scope.Verb;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One page of a list that spans all shards. Rows are in order of hash and a cursor is a place in
@@ -57,7 +52,8 @@ final class Listing {
     }
   }
 
-  Answer answer(List<Response> responses, Caller caller) {
+  /** Only a {@code partial} page passes over a shard that did not answer, and it names that. */
+  Answer answer(List<Response> responses, StoredForms forms, boolean partial) {
     List<JsonObject> rows = new ArrayList<>();
     List<Integer> unavailable = new ArrayList<>();
     String next = requests.getFirst().cursor();
@@ -71,7 +67,7 @@ final class Listing {
         if (!rows.isEmpty() && rows.size() + part.rows().size() > limit) {
           break;
         }
-        part.rows().forEach(row -> rows.add(visibleTo(caller, row)));
+        rows.addAll(forms.rows(part));
         bytes += response.body().length;
         next = part.next();
       } else if (response.status() == 429 && i > 0) {
@@ -79,9 +75,11 @@ final class Listing {
 
       } else if (response.status() == 400 || response.status() == 404) {
         return Answer.of(response);
-      } else {
+      } else if (partial) {
         unavailable.add(shards.get(i).id());
         next = cursorBefore(shards.get(i).end());
+      } else {
+        return response.status() == 429 ? Answer.of(response) : missing(shards.get(i));
       }
     }
     JsonObject page =
@@ -92,21 +90,11 @@ final class Listing {
     return Answer.of(Response.ok(page.toBytes()));
   }
 
-  /** A refused message's body is its receiver's data, which the scope inspect does not open. */
-  private static JsonObject visibleTo(Caller caller, Map<String, String> row) {
-    JsonObject visible = new JsonObject();
-    row.forEach(
-        (name, json) -> {
-          if (!name.equals("body") || mayRead(caller, row)) {
-            visible.json(name, json.getBytes(UTF_8));
-          }
-        });
-    return visible;
-  }
-
-  private static boolean mayRead(Caller caller, Map<String, String> row) {
-    String type = Json.tree(row.getOrDefault("type", "\"\"").getBytes(UTF_8)).asString();
-    return caller.may(Verb.READ, type) || caller.may(Verb.LIST, type);
+  private static Answer missing(ShardSpec shard) {
+    return Answer.problem(
+        503,
+        "Shard %d did not answer. Ask again, or accept pages without its rows by partial=true, or --partial"
+            .formatted(shard.id()));
   }
 
   /** Empty at the end of all hashes. */

@@ -13,7 +13,7 @@ public record Caller(String name, List<Scope> scopes) {
   /** Whoever has shown no token. */
   public static final Caller NOBODY = new Caller("", List.of());
 
-  /** A client token with no name. It can use any key that it knows, but can't list keys. */
+  /** A client token with no name. It can use any key that it knows, but sees no list or journal. */
   public static final Caller CLIENT =
       new Caller(
           "",

@@ -16,8 +16,10 @@ public record Scope(Verb verb, String type, String name) {
 
   /** What is allowed. */
   public enum Verb {
-    /** Read an object or a saga whose key is known, with its journal. */
+    /** Read an object or a saga whose key is known. */
     READ(":TYPE"),
+    /** See values as they are stored, with the fields that annotations hide from clients. */
+    JOURNAL(":TYPE"),
     /** Find, export and follow all the objects or sagas of a type. */
     LIST(":TYPE"),
     CALL(":TYPE/HANDLER"),

@@ -3,7 +3,7 @@
 import { list } from "./api.js";
 import { card, el, empty, inline, link, muted, table } from "./dom.js";
 import { duration, instant } from "./format.js";
-import { incomplete, pager, statusBadge } from "./work.js";
+import { pager, statusBadge } from "./work.js";
 
 const PAGE = 100;
 /** A search may have to look at every row, so it stops after this many requests and offers to go on. */
@@ -31,8 +31,8 @@ export async function findPage({ cluster }, type = "", prefix = "", status = "",
   last.found ??= list([field, type], field, PAGE, cursor, query, MOST_REQUESTS).catch((problem) => ({ problem }));
   const found = await last.found;
   if (found.problem) return card("Find", "", form, el("p.banner.bad", found.problem.message));
-  const nothing = found.next ? "Nothing matches so far." : found.unavailable.size ? "" : `Nothing ${cursor ? "more " : ""}matches.`;
-  return card("Find", muted("In no useful order. Search again to refresh."), form, incomplete(found),
+  const nothing = found.next ? "Nothing matches so far." : `Nothing ${cursor ? "more " : ""}matches.`;
+  return card("Find", muted("In no useful order. Search again to refresh."), form,
     table(isSaga ? SAGA_COLUMNS : objectColumns(type), found.rows, keyOf, nothing),
     pager(addressOf(type, prefix, status, from, to), cursor, found.next, "First page", "Keep looking"));
 }

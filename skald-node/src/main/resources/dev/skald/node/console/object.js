@@ -1,6 +1,6 @@
 // An object's state and journal.
 
-import { list, request } from "./api.js";
+import { list, may, request } from "./api.js";
 import { badge, card, el, inline, json, link, muted, nameOf, pageOf, table } from "./dom.js";
 import { count, duration, instant } from "./format.js";
 import { pager, stalledCalls } from "./work.js";
@@ -12,6 +12,11 @@ export const outcomeBadge = (outcome) => outcome && badge(TONES[outcome] ?? "pla
 /** A link if `name` is an object's or a saga's, and otherwise plain text such as "client". */
 export const party = (name = "") => (/^[\w-]+\/./s.test(name) ? link(...name.split(/\/(.*)/s)) : name);
 
+export async function loadJournal(kind, type, key, limit, cursor = "") {
+  if (!may("journal", type)) return { rows: [], next: "", withheld: `This token lacks the scope journal:${type}.` };
+  return { ...(await list([kind, type, key, "journal"], "entries", limit, cursor)), withheld: null };
+}
+
 const repeats = ({ everyMillis, cron, zone }) =>
   everyMillis ? `every ${duration(everyMillis)}` : cron ? `${cron} in ${zone}` : "no";
 
@@ -19,7 +24,7 @@ export async function objectPage(type, key, cursor) {
   const [{ state, written = true }, schedules, journal, calls] = await Promise.all([
     request("GET", ["objects", type, key]),
     list(["objects", type, key, "schedules"], "schedules", 100),
-    list(["objects", type, key, "journal"], "entries", 25, cursor),
+    loadJournal("objects", type, key, 25, cursor),
     stalledCalls(type, key),
   ]);
   return [
@@ -45,7 +50,7 @@ export async function objectPage(type, key, cursor) {
       ["Body", (entry) => inline(entry.body), "text"],
       ["Outcome", (entry) => outcomeBadge(entry.outcome)],
       ["Result", (entry) => entry.reason || inline(entry.result), "text"],
-    ], journal.rows, (entry) => `${entry.number} ${entry.time}`, "This object has no journal entries."),
+    ], journal.rows, (entry) => `${entry.number} ${entry.time}`, journal.withheld ?? "This object has no journal entries."),
     pager(pageOf(type, key), cursor, journal.next, "Newest", "Older")),
   ];
 }

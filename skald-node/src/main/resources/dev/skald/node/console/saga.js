@@ -1,9 +1,9 @@
 // A saga's status, and its timeline of steps and undos.
 
-import { list, request } from "./api.js";
+import { request } from "./api.js";
 import { badge, card, el, empty, inline, json, meter, muted, nameOf } from "./dom.js";
 import { count, duration, instant } from "./format.js";
-import { party } from "./object.js";
+import { loadJournal, party } from "./object.js";
 import { cancelButton, retryButton, stalledCalls, statusBadge } from "./work.js";
 
 const MOST_ENTRIES = 3000;
@@ -29,7 +29,7 @@ const LOOKS = {
 export async function sagaPage(type, id, sagaTypes) {
   const [saga, journal, calls] = await Promise.all([
     request("GET", ["sagas", type, id]),
-    list(["sagas", type, id, "journal"], "entries", MOST_ENTRIES),
+    loadJournal("sagas", type, id, MOST_ENTRIES),
     stalledCalls(type, id),
   ]);
   const entries = journal.rows.toReversed();
@@ -58,7 +58,7 @@ export async function sagaPage(type, id, sagaTypes) {
       card("Timeline", start && muted(`Started ${instant(start.time)} UTC`),
         journal.next && muted(`Only the last ${count(MOST_ENTRIES)} entries are shown.`),
         entries.length === 0
-          ? empty("Its journal has expired.")
+          ? empty(journal.withheld ?? "Its journal has expired.")
           : el("ol.timeline", entries.map(event), now && item("now", "plain", "…", el("strong", now)))),
       el("div.stack",
         start && card("Input", "", json(start.body)),

@@ -8,11 +8,13 @@ import { resolveButton } from "./resolve.js";
 import { totalsOf } from "./shards.js";
 
 const PAGE = 100;
+/** These lists matter most while a shard is down, so they show the rest and say what is missing. */
+const PARTIAL = { partial: "true" };
 const TONES = { running: "second", compensating: "warn", completed: "good", compensated: "plain" };
 
 export const statusBadge = (status) => badge(TONES[status], status);
 
-export const loadStalled = (cursor, limit = PAGE) => list(["admin", "stalled"], "stalled", limit, cursor);
+export const loadStalled = (cursor, limit = PAGE) => list(["admin", "stalled"], "stalled", limit, cursor, PARTIAL);
 
 const causeOf = ({ type, kind, service, reason }) => JSON.stringify([type, kind, service, reason]);
 
@@ -74,7 +76,7 @@ export async function stalledCalls(type, key) {
   ], rows, (row) => row.call));
 }
 
-export const incomplete = ({ unavailable }) =>
+const incomplete = ({ unavailable }) =>
   unavailable.size > 0 &&
   el("p.banner.warn", `This list is incomplete: ${unavailable.size} of the shards did not answer.`);
 
@@ -135,7 +137,7 @@ export async function stalledPage({ cluster }, cursor) {
 }
 
 export async function runningPage(state, cursor) {
-  const running = await list(["admin", "running"], "sagas", PAGE, cursor);
+  const running = await list(["admin", "running"], "sagas", PAGE, cursor, PARTIAL);
   return card("Running sagas", muted("In shard order"), table([
     ["Saga", (saga) => link(saga.type, saga.id), "text"],
     ["Status", (saga) => statusBadge(saga.status)],

@@ -27,6 +27,7 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.RequestHead;
+import dev.skald.node.security.Caller;
 import dev.skald.node.http.Router;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -550,7 +551,9 @@ class FindingTest {
     List<Answer> answers = new ArrayList<>();
     try {
       var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/" + path);
-      route.prepare(new Incoming(RequestHead.of(head), () -> false)).run(Bytes.EMPTY, answers::add);
+      Incoming in = new Incoming(RequestHead.of(head), () -> false);
+      in.caller = Caller.ADMIN;
+      route.prepare(in).run(Bytes.EMPTY, answers::add);
     } catch (Rejection rejection) {
       return rejection.answer();
     }

@@ -65,7 +65,10 @@ class ListingTest {
       JsonNode page =
           Json.tree(
               listing
-                  .answer(listing.requests.stream().map(this::ask).toList(), Caller.ADMIN)
+                  .answer(
+                      listing.requests.stream().map(this::ask).toList(),
+                      new StoredForms(Caller.ADMIN, ""),
+                      false)
                   .body());
       assertThat(page.get("unavailable")).isEmpty();
       assertThat(page.get("sagas")).hasSizeLessThanOrEqualTo(limit);

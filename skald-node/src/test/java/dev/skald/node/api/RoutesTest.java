@@ -77,8 +77,8 @@ class RoutesTest extends ApiFixture {
     "GET /v1/objects/t/%FF, X: 1, 400",
     "GET /v1/objects/t/%C0%AF, X: 1, 400",
     "GET /v1/objects/t/%ED%A0%80, X: 1, 400",
-    "GET /v1/objects/t/k/journal?limit=0, X: 1, 400",
-    "GET /v1/objects/t/k/journal?limit=99999999999999999999, X: 1, 400",
+    "GET /v1/objects/t/k/schedules?limit=0, X: 1, 400",
+    "GET /v1/objects/t/k/schedules?limit=99999999999999999999, X: 1, 400",
     "PUT /v1/sagas/t/k, Prefer: wait=-1, 400",
     "PUT /v1/sagas/t/k, Prefer: wait, 400",
     "POST /v1/objects/t/k/h, Idempotency-Key:, 400",
@@ -88,7 +88,7 @@ class RoutesTest extends ApiFixture {
     "POST /v1/batch?history=another, Skald-After: k, 400",
     "POST /v1/batch?history=another, X: 1, 503",
     "GET /v1/objects/t/bob, Skald-Path: /v1/objects/t/x%2F..%2Fbob, 400",
-    "GET /v1/objects/t/k/journal, Skald-Path: /v1/objects/t/k%2Fjournal, 400",
+    "GET /v1/objects/t/k/schedules, Skald-Path: /v1/objects/t/k%2Fschedules, 400",
     "GET /v1/objects, X: 1, 404",
     "GET /v1/objects/t, X: 1, 403",
     "GET /console/..%2Fnode.key, X: 1, 404",
@@ -253,7 +253,8 @@ class RoutesTest extends ApiFixture {
     List<Integer> unavailable = new ArrayList<>();
     String cursor = "";
     while (cursor != null) {
-      JsonNode page = json(ask("GET /v1/admin/running?limit=3&cursor=" + cursor, ADMIN, ""));
+      JsonNode page =
+          json(ask("GET /v1/admin/running?partial=true&limit=3&cursor=" + cursor, ADMIN, ""));
       assertThat(page.get("sagas")).hasSizeLessThanOrEqualTo(3);
       page.get("sagas").forEach(row -> rows.add(row.get("id").asString()));
       page.get("unavailable").forEach(shard -> unavailable.add(shard.intValue()));
@@ -264,6 +265,10 @@ class RoutesTest extends ApiFixture {
     assertThat(paged).isPositive();
     assertThat(rows).doesNotHaveDuplicates().hasSize(39 + 2 * (int) paged);
     assertThat(unavailable).containsExactly(0);
+    for (String list : List.of("admin/running", "admin/stalled", "objects/wallet", "sagas/sale")) {
+      assertThat(ask("GET /v1/" + list, ADMIN, "").status()).as(list).isEqualTo(503);
+      assertThat(ask("GET /v1/" + list + "?partial=true", ADMIN, "").status()).isEqualTo(200);
+    }
     assertThat(ask("GET /v1/admin/stalled?cursor=40.", ADMIN, "").status()).isEqualTo(400);
     assertThat(ask("GET /v1/admin/stalled?cursor=QAAAAA", ADMIN, "").status()).isEqualTo(400);
   }

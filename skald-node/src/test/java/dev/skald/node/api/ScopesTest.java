@@ -17,6 +17,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
 import tools.jackson.databind.JsonNode;
@@ -35,6 +38,8 @@ class ScopesTest extends ApiFixture {
           "read:* inspect",
           "oncall",
           "read:wallet inspect",
+          "auditor",
+          "journal:wallet list:wallet inspect",
           "warehouse",
           "list:wallet",
           "prometheus",
@@ -49,8 +54,9 @@ class ScopesTest extends ApiFixture {
       POST /v1/objects/wallet/c/deposit       | client shop
       POST /v1/batch                          | client marketing shop
       GET /v1/objects/customer/c              | client support
-      GET /v1/objects/checkout/c/journal      | client support
-      GET /v1/sagas/checkout/c/journal        | client support
+      GET /v1/objects/wallet/c/journal        | auditor
+      GET /v1/sagas/wallet/c/journal          | auditor
+      GET /v1/sagas/checkout/c/journal        |
       GET /v1/sagas/checkout/c                | client shop support
       GET /v1/sagas/refund/c                  | client support
       PUT /v1/sagas/checkout/c                | client shop
@@ -62,22 +68,22 @@ class ScopesTest extends ApiFixture {
       POST /v1/objects/%2A/c/%2A              | client
       PUT /v1/admin/sinks/s                   |
       POST /v1/admin/sinks/s/reset            |
-      GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse oncall
+      GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse oncall auditor
       GET /v1/objects/wallet/c/schedules      | client support oncall
-      GET /v1/objects/wallet/c/collections    | client support warehouse oncall
-      GET /v1/objects/wallet                  | warehouse
-      GET /v1/changes/wallet                  | warehouse
-      GET /v1/indexes/wallet/overdrawn        | warehouse
+      GET /v1/objects/wallet/c/collections    | client support warehouse oncall auditor
+      GET /v1/objects/wallet                  | warehouse auditor
+      GET /v1/changes/wallet                  | auditor
+      GET /v1/indexes/wallet/overdrawn        | warehouse auditor
       GET /v1/objects/customer                |
       GET /v1/changes/customer                |
       GET /v1/changes/checkout                |
       GET /v1/sagas/checkout                  |
       GET /metrics                            | prometheus
-      GET /v1/admin/cluster                   | support oncall
-      GET /v1/admin/nodes                     | support oncall
-      GET /v1/admin/stalled                   | support oncall
-      GET /v1/admin/calls/checkout/c          | support oncall
-      GET /v1/admin/calls/checkout/c/k        | support oncall
+      GET /v1/admin/cluster                   | support oncall auditor
+      GET /v1/admin/nodes                     | support oncall auditor
+      GET /v1/admin/stalled                   | support oncall auditor
+      GET /v1/admin/calls/checkout/c          | support oncall auditor
+      GET /v1/admin/calls/checkout/c/k        | support oncall auditor
       POST /v1/admin/retry/checkout/c         |
       POST /v1/admin/cancel/checkout/c/charge |
       POST /v1/admin/resolve/checkout/c/k     |
@@ -138,17 +144,44 @@ class ScopesTest extends ApiFixture {
         .doesNotContain("by-shop");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "admin/stalled, stalled, oncall",
+    "admin/calls/wallet/k, stalled, oncall",
+    "objects/wallet/k/schedules, schedules, client"
+  })
+  void onlyTheScopeJournalShowsAStoredMessage(String route, String field, String reader)
+      throws IOException {
+    String row = "{\"type\":\"wallet\",\"reason\":\"closed\",\"body\":{\"pin\":7}}";
+    core = request -> ok("{\"" + field + "\":[" + row + "]}");
+
+    assertThat(ask("GET /v1/" + route, tokenOf(reader), "").body())
+        .contains("closed")
+        .doesNotContain("pin");
+    assertThat(ask("GET /v1/" + route, tokenOf("admin"), "").body()).contains("pin");
+  }
+
   @Test
-  void aRefusedMessagesBodyIsListedOnlyToThoseWhoMayReadItsType() throws IOException {
-    String row = "{\"type\":\"%s\",\"key\":\"k\",\"reason\":\"closed\",\"body\":\"%s\"}";
+  void theScopeJournalOpensOnlyItsOwnTypesRows() throws IOException {
+    String row = "{\"type\":\"%s\",\"key\":\"k\",\"body\":\"%s\"}";
     String rows = row.formatted("wallet", "coins") + "," + row.formatted("customer", "address");
     core = request -> ok("{\"stalled\":[" + rows + "]}");
 
-    assertThat(ask("GET /v1/admin/stalled", tokenOf("oncall"), "").body())
-        .contains("customer", "closed", "coins")
+    assertThat(ask("GET /v1/admin/stalled", tokenOf("auditor"), "").body())
+        .contains("customer", "coins")
         .doesNotContain("address");
-    assertThat(ask("GET /v1/admin/stalled", tokenOf("admin"), "").body())
-        .contains("coins", "address");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"objects/wallet/k/collections", "objects/wallet?collections=true"})
+  void onlyTheScopeJournalShowsACollectionsStoredValue(String route) throws IOException {
+    String entries = "\"entries\":[{\"value\":\"shown\"},{\"value\":\"pin\",\"stored\":true}]";
+    core = request -> ok("{" + entries + ",\"objects\":[{" + entries + "}]}");
+
+    assertThat(ask("GET /v1/" + route, tokenOf("warehouse"), "").body())
+        .contains("shown", "lacks the scope journal:wallet")
+        .doesNotContain("pin");
+    assertThat(ask("GET /v1/" + route, tokenOf("auditor"), "").body()).contains("shown", "pin");
   }
 
   @Test

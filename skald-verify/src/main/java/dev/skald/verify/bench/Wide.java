@@ -6,6 +6,7 @@ import dev.skald.verify.figures.Series;
 import dev.skald.verify.figures.Span;
 import dev.skald.verify.history.Entry.Calls;
 import dev.skald.verify.history.Names;
+import dev.skald.verify.http.Call;
 import dev.skald.verify.load.Checkouts;
 import dev.skald.verify.load.Job;
 import dev.skald.verify.load.Jobs;
@@ -48,19 +49,22 @@ public final class Wide extends Scenario {
     require(seconds > 0, "--seconds must be above 0");
     List<String> known =
         Stream.concat(
-                cases(new Names("t", "c")).stream().map(Case::name), Stream.of("start-up", "cold"))
+                cases(new Names("t", "c"), "").stream().map(Case::name),
+                Stream.of("start-up", "cold"))
             .toList();
     require(known.containsAll(only), "--only takes any of " + known);
     return List.of();
   }
 
-  private List<Case> cases(Names names) {
+  private List<Case> cases(Names names, String adminToken) {
     Keys people = Keys.skewed(scaled(Checkouts.CUSTOMERS), 0.5);
     Keys goods = Keys.skewed(scaled(Checkouts.ITEMS), 0.99);
     Job read = walletReads(random -> names.wallet(people.next(random)));
     return List.of(
         new Case("reads", x -> new Load("", 5000.0 * x, read)),
-        new Case("journal", x -> new Load("pages of " + 50 * x, 200, journalPages(names, 50 * x))),
+        new Case(
+            "journal",
+            x -> new Load("pages of " + 50 * x, 200, journalPages(names, 50 * x, adminToken))),
         new Case("calls", x -> new Load("", 3000.0 * x, Jobs.events("wide", people, 1, 0))),
         new Case("carts", x -> new Load(100 * x + " lines", 50, mix().lines(100 * x))),
         new Case("payloads", x -> new Load(64 * x + " KB", 50, mix().note(64_000 * x))),
@@ -81,15 +85,17 @@ public final class Wide extends Scenario {
   private static Job walletReads(Function<RandomGenerator, String> keys) {
     return Jobs.reads(
         "wide",
-        random -> Names.objectPath("wallet", keys.apply(random)),
+        random -> Call.get(Names.objectPath("wallet", keys.apply(random))),
         body ->
             body.at("/state/balance").asLong(0) + body.at("/state/spent").asLong(0) == Jobs.AMPLE);
   }
 
-  private static Job journalPages(Names names, int size) {
+  private static Job journalPages(Names names, int size, String adminToken) {
     return Jobs.reads(
         "wide",
-        random -> Insight.journalPath("stock", names.item(random.nextInt(3)), size),
+        random ->
+            Call.get(Insight.journalPath("stock", names.item(random.nextInt(3)), size))
+                .header("Authorization", "Bearer " + adminToken),
         body -> !body.path("entries").isEmpty());
   }
 
@@ -106,7 +112,7 @@ public final class Wide extends Scenario {
     warmUp(trial, scaled(10_000), openShop(trial));
     trial.drain();
     afterAudit(card -> card.heading("p99 wait, with the rate, p50 and share finished"));
-    for (Case each : cases(names)) {
+    for (Case each : cases(names, trial.cluster().adminToken())) {
       for (int size : SIZES) {
         if (chosen(each.name)) {
           measure(trial, each.name, each.at.apply(size), 1);

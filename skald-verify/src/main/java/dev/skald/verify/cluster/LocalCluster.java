@@ -41,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ProviderControl provider;
   private Target target;
   private Reader admin;
+  private final String adminToken;
   private volatile boolean keep;
   private volatile boolean stopping;
 
@@ -60,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
         relay(i, folder.resolve("cluster").resolve(node(i).name()).resolve("node.toml"));
       }
       target = target(cluster, "token");
+      adminToken = cluster.path("adminToken").asString();
       admin = new Reader(target(cluster, "adminToken"), 1);
       provider = new ProviderControl(URI.create(cluster.at("/provider/http").asString()));
       providerProcess = child("provider", List.of(), cluster.path("provider"));
@@ -174,6 +176,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path folder() {
     return folder;
+  }
+
+  public String adminToken() {
+    return adminToken;
   }
 
   public Target target() {

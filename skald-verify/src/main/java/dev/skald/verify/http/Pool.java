@@ -37,6 +37,10 @@ public final class Pool {
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final String commonHeaders;
+
+  /** The header for a call that brings no token of its own. */
+  private final String authorization;
+
   private final int limit;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
@@ -47,11 +51,10 @@ public final class Pool {
   public Pool(EventLoop loop, Target target, URI server, int limit) {
     this.loop = loop;
     this.limit = limit;
+    authorization = "Authorization: Bearer " + target.token() + "\r\n";
     commonHeaders =
         " HTTP/1.1\r\nHost: "
             + server.getAuthority()
-            + "\r\nAuthorization: Bearer "
-            + target.token()
             + "\r\nContent-Type: application/json\r\nContent-Length: ";
     bootstrap =
         new Bootstrap()
@@ -177,7 +180,14 @@ public final class Pool {
       byte[] body = call.body().getBytes(UTF_8);
       String line = call.method() + " " + call.path();
       byte[] head =
-          (line + commonHeaders + body.length + "\r\n" + call.headers() + "\r\n").getBytes(UTF_8);
+          (line
+                  + commonHeaders
+                  + body.length
+                  + "\r\n"
+                  + (call.headers().startsWith("Authorization:") ? "" : authorization)
+                  + call.headers()
+                  + "\r\n")
+              .getBytes(UTF_8);
       ByteBuf out = channel.alloc().ioBuffer(head.length + body.length);
       channel.writeAndFlush(out.writeBytes(head).writeBytes(body), channel.voidPromise());
     }

@@ -104,9 +104,9 @@ public final class Jobs {
 
   /** One timed GET, whose answer must be {@code plausible}. */
   public static Job reads(
-      String label, Function<RandomGenerator, String> paths, Predicate<JsonNode> plausible) {
+      String label, Function<RandomGenerator, Call> reads, Predicate<JsonNode> plausible) {
     return (lane, intended, done) -> {
-      Call read = Call.get(paths.apply(lane.random));
+      Call read = reads.apply(lane.random);
       lane.send(
           read,
           answer -> {
