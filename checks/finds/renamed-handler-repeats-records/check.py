@@ -27,6 +27,8 @@ c.stop_all()
 c.start_all(javac(mended.name))
 kafka.sink("deposits", NAME.lower())
 kafka.ask("POST", "/connectors/deposits/restart?includeTasks=true&onlyFailed=true")
+if not CONTROL:
+    kafka.allow_change("deposits")
 until(lambda: not kafka.failure("deposits"), 10)
 need(until(lambda: finished() or kafka.failure("deposits"), 60, 0.5), "the sink did not finish")
 balances, failure = [c.state("wallet/" + key)["balance"] for key in KEYS], kafka.failure("deposits")

@@ -25,8 +25,10 @@ SINK = {
 DEPOSIT, BONUS = ("ann", '{"kind": "deposit", "amount": 1}'), ("bob", '{"kind": "bonus", "amount": 100}')
 
 
-def read_all(name, handlers):
+def read_all(name, handlers, changed=False):
     kafka.configure(name, SINK | {"skald.handler": handlers})
+    if changed:
+        kafka.allow_change(name)
 
     def committed():
         return any(each["offset"]["kafka_offset"] == 2 for each in kafka.offsets(name) or [])
@@ -41,6 +43,6 @@ read_all("pay", "deposit")
 kafka.ask("PUT", "/connectors/pay/stop")
 need(until(lambda: kafka.ask("DELETE", "/connectors/pay/offsets")[0] == 200, 30, 0.5), "the offsets were not reset")
 kafka.ask("DELETE", "/connectors/pay")
-read_all("pay" if CONTROL else "pay2", "deposit,bonus")
+read_all("pay" if CONTROL else "pay2", "deposit,bonus", changed=CONTROL)
 dead, balance = len(kafka.read("dead")), c.state("wallet/bob")["balance"]
 verdict(not (dead and balance), f"a bonus of 100 left {dead} dead letters and a balance of {balance}")

@@ -43,6 +43,7 @@ time.sleep(8)
 kafka.configure("pay", SINK | {"skald.handler": "deposit,bonus"})
 if not CONTROL:
     c.start_all()
+kafka.allow_change("pay")
 need(until(lambda: committed(3) or kafka.failure("pay"), 60, 0.5), "the sink did not finish")
 dead, balance = len(kafka.read("dead")), c.state("wallet/bob")["balance"]
 verdict(not (dead and balance), f"a bonus of 100 left {dead} dead letters and a balance of {balance}")

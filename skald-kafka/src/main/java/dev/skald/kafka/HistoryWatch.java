@@ -12,40 +12,26 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Ties a sink to the history in which it began, or in which its offsets were last set. Another may
- * lack records whose offsets have been committed, and later records must not overtake those.
+ * Ties a task to the history in which it started. Another may lack records that the task has sent,
+ * and later records must not overtake those.
  */
 final class HistoryWatch {
+  static final String MEND =
+      "While Skald is up, stop the connector, set each partition's offset to before the loss with"
+          + " PATCH /connectors/NAME/offsets, and resume it. If it is a new connector, DELETE its"
+          + " offsets instead";
+
   private static final Logger LOG = LoggerFactory.getLogger(HistoryWatch.class);
   private static final long ASK_EVERY_MILLIS = 2000;
 
   private final Transport transport;
-  private final ClusterFormat format;
-  private final String sink;
-  private boolean stored;
+  private final SinkNotes notes;
   private volatile @Nullable String own;
   private volatile @Nullable String other;
 
-  HistoryWatch(Transport transport, ClusterFormat format, String sink) {
+  HistoryWatch(Transport transport, SinkNotes notes) {
     this.transport = transport;
-    this.format = format;
-    this.sink = sink;
-  }
-
-  /** Lets the sink go on in the present history, since an operator is setting its offsets. */
-  static void reset(SinkConfig config) {
-    try (Transport transport = new Transport(config.options())) {
-      if (new ClusterFormat(transport).knowsSinks()) {
-        HttpCall reset = HttpCall.of("POST", "v1", "admin", "sinks", config.name, "reset");
-        transport.send(reset.query("history", requireNonNullElse(present(transport), ""))).get();
-      }
-    } catch (ExecutionException failure) {
-      // The cluster may be gone, and about to be restored. If it is not, its tasks will object.
-      LOG.warn("Could not tell Skald that the sink's offsets are being set", failure);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new ConnectException(e);
-    }
+    this.notes = notes;
   }
 
   /** The task's history, as a batch names it. */
@@ -65,7 +51,7 @@ final class HistoryWatch {
     return history != null && note(history);
   }
 
-  private static @Nullable String present(Transport transport)
+  static @Nullable String present(Transport transport)
       throws ExecutionException, InterruptedException {
     JsonNode node = transport.send(HttpCall.of("GET", "v1", "admin", "node")).get();
     // A node that has not heard from its cluster, as on an empty disk, may not know the history.
@@ -79,14 +65,9 @@ final class HistoryWatch {
   private synchronized boolean note(String history)
       throws ExecutionException, InterruptedException {
     String first = requireNonNullElse(own, history);
-    if (other == null && (!stored || !history.equals(first)) && format.knowsSinks()) {
-      HttpCall call = HttpCall.of("PUT", "v1", "admin", "sinks", sink).query("history", first);
-      String noted = transport.send(call).get().required("history").asString();
-      first = history.equals(first) ? noted : first;
-      stored = true;
-    }
     own = first;
-    if (!history.equals(first)) {
+    if (other == null && !history.equals(first)) {
+      notes.history().read(first);
       other = history;
     }
     return other == null;
@@ -112,10 +93,8 @@ final class HistoryWatch {
     if (other != null) {
       throw new ConnectException(
           ("Skald's history has changed from %s to %s, by a restore or by assume-lost, so it may have"
-                  + " lost records whose offsets are committed. While Skald is up, stop the connector,"
-                  + " set its offsets to before the loss through Connect, and resume it. If it is"
-                  + " a new connector, delete its offsets instead")
-              .formatted(own, other));
+                  + " lost records whose offsets are committed. %s")
+              .formatted(own, other, MEND));
     }
   }
 }

@@ -4,14 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.JsonNode;
@@ -23,15 +20,12 @@ import tools.jackson.databind.JsonNode;
 final class ObjectTarget implements Target {
   private final Transport transport;
   private final HistoryWatch history;
-  private final ClusterFormat format;
   private final CallKeys keys;
   private final String type;
 
-  ObjectTarget(
-      Transport transport, HistoryWatch history, ClusterFormat format, CallKeys keys, String type) {
+  ObjectTarget(Transport transport, HistoryWatch history, CallKeys keys, String type) {
     this.transport = transport;
     this.history = history;
-    this.format = format;
     this.keys = keys;
     this.type = type;
   }
@@ -39,31 +33,10 @@ final class ObjectTarget implements Target {
   @Override
   public List<Outcome> send(List<Delivery> batch, boolean lastChance)
       throws ExecutionException, InterruptedException {
-    history.own(); // Waits for a node that has heard from its cluster.
-    if (format.knowsSinks()) {
-      return call(batch, lastChance, keys::of);
-    }
-    // Nodes of format 4 know only their own keys, and would apply a stand-in.
-    List<Delivery> sound = batch.stream().filter(each -> each.flaw() == null).toList();
-    Iterator<Outcome> outcomes =
-        sound.isEmpty()
-            ? Collections.emptyIterator()
-            : call(sound, lastChance, Delivery::idempotencyKey).iterator();
-    List<Outcome> all = new ArrayList<>();
-    for (Delivery delivery : batch) {
-      String flaw = delivery.flaw();
-      all.add(flaw == null ? outcomes.next() : new Outcome(422, flaw));
-    }
-    return all;
-  }
-
-  private List<Outcome> call(
-      List<Delivery> batch, boolean lastChance, Function<Delivery, String> keyOf)
-      throws ExecutionException, InterruptedException {
     HttpCall call =
         HttpCall.of("POST", "v1", "batch")
             .query("history", history.own())
-            .withBody(encode(batch, lastChance, keyOf));
+            .withBody(encode(batch, lastChance));
     JsonNode answers = transport.send(call.near(type, batch.getFirst().message().key())).get();
     if (!answers.isArray() || answers.size() != batch.size()) {
       return Collections.nCopies(
@@ -79,8 +52,7 @@ final class ObjectTarget implements Target {
         : new Outcome(status, answer.path("body").path("detail").asString(""));
   }
 
-  private byte[] encode(
-      List<Delivery> batch, boolean lastChance, Function<Delivery, String> keyOf) {
+  private byte[] encode(List<Delivery> batch, boolean lastChance) {
     ByteArrayBuilder out = new ByteArrayBuilder(256 * batch.size());
     // A batch goes on after a 403, so each call also names the one that it must follow.
     Map<String, String> latest = new HashMap<>();
@@ -92,7 +64,7 @@ final class ObjectTarget implements Target {
       field(out, "type", type);
       field(out, "key", message.key());
       field(out, "handler", message.handler());
-      String idempotencyKey = keyOf.apply(delivery);
+      String idempotencyKey = keys.of(delivery);
       field(out, "idempotencyKey", idempotencyKey);
       String after = latest.put(message.key(), idempotencyKey);
       if (after != null) {

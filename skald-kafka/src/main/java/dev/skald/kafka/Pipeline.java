@@ -34,7 +34,10 @@ final class Pipeline implements AutoCloseable {
   /** Partitions with an unreadable record and nowhere to put it. Nothing after it is sent. */
   private final Set<TopicPartition> halted = new HashSet<>();
 
-  /** A record that waits for its fields' types, and all that came after it. */
+  /**
+   * A record that waits for its fields' types or its partition's admission, and all that came after
+   * it.
+   */
   private final Deque<SinkRecord> unread = new ArrayDeque<>();
 
   private final List<Lane> lanes = new ArrayList<>();
@@ -44,6 +47,7 @@ final class Pipeline implements AutoCloseable {
   private final MessageReader reader;
   private final Transport transport;
   private final HistoryWatch history;
+  private final Admission admission;
   private final DeadLetterWatch writes;
   private final int bufferBytes;
   private volatile @Nullable Throwable crash;
@@ -62,16 +66,13 @@ final class Pipeline implements AutoCloseable {
     reader =
         new MessageReader(
             config.getList(SinkConfig.HANDLER), new DeclaredFields(transport, type)::formAt);
-    ClusterFormat format = new ClusterFormat(transport);
-    history = new HistoryWatch(transport, format, config.name);
+    SinkNotes notes = new SinkNotes(transport, config.name);
+    history = new HistoryWatch(transport, notes);
+    admission = new Admission(config, notes, history);
     Target target =
         config.startsSagas()
-            ? new SagaTarget(
-                new SagaStarter(transport, options),
-                history,
-                format,
-                config.getString(SinkConfig.SAGA))
-            : new ObjectTarget(transport, history, format, new CallKeys(config), type);
+            ? new SagaTarget(new SagaStarter(transport, options), history, type)
+            : new ObjectTarget(transport, history, new CallKeys(config), type);
     ReplayGuard guard = new ReplayGuard(transport, config, clock);
     Thread.Builder builder =
         Thread.ofPlatform()
@@ -79,6 +80,7 @@ final class Pipeline implements AutoCloseable {
             .name("skald-sink-", 1)
             .uncaughtExceptionHandler((thread, e) -> crash = e);
     threads.add(builder.start(history::run));
+    threads.add(builder.start(admission::run));
     for (int i = 0; i < LANES; i++) {
       Lane lane =
           new Lane(
@@ -88,7 +90,13 @@ final class Pipeline implements AutoCloseable {
     }
   }
 
+  /** Until this holds, the partition must stay where it is, for {@link #settled} to see. */
+  boolean admits(TopicPartition partition) {
+    return admission.admits(partition);
+  }
+
   void add(SinkRecord record) {
+    admission.isAt(partitionOf(record), record.originalKafkaOffset());
     unread.add(record);
     readAll();
   }
@@ -96,11 +104,11 @@ final class Pipeline implements AutoCloseable {
   /** Returns false if some must wait. */
   private boolean readAll() {
     try {
-      while (!unread.isEmpty()) {
+      while (!unread.isEmpty() && admits(partitionOf(unread.getFirst()))) {
         read(unread.getFirst());
         unread.removeFirst();
       }
-      return true;
+      return unread.isEmpty();
     } catch (DeclaredFields.NotYet waiting) {
       return false;
     }
@@ -156,6 +164,7 @@ final class Pipeline implements AutoCloseable {
           boolean allRead = readAll();
           long bytes = advance();
           history.failIfChanged();
+          admission.failIfRefused();
           if (crash != null) {
             throw new ConnectException("A record could not be delivered", crash);
           }
@@ -174,6 +183,7 @@ final class Pipeline implements AutoCloseable {
   /** The offsets that are safe to commit, after a wait for the records that are under way. */
   Map<TopicPartition, OffsetAndMetadata> settled(
       Map<TopicPartition, OffsetAndMetadata> read, Duration patience) {
+    read.forEach((partition, next) -> admission.isAt(partition, next.offset()));
     if (!await(patience, writes::allEnded) || writes.anyFailed()) {
       return new HashMap<>();
     }
@@ -192,6 +202,7 @@ final class Pipeline implements AutoCloseable {
   }
 
   void revoke(TopicPartition partition) {
+    admission.revoke(partition);
     halted.remove(partition);
     unread.removeIf(record -> partitionOf(record).equals(partition));
     Backlog backlog = backlogs.remove(partition);

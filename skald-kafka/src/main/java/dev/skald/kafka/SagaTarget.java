@@ -17,13 +17,11 @@ final class SagaTarget implements Target {
 
   private final SagaStarter starter;
   private final HistoryWatch history;
-  private final ClusterFormat format;
   private final String type;
 
-  SagaTarget(SagaStarter starter, HistoryWatch history, ClusterFormat format, String type) {
+  SagaTarget(SagaStarter starter, HistoryWatch history, String type) {
     this.starter = starter;
     this.history = history;
-    this.format = format;
     this.type = type;
   }
 
@@ -34,12 +32,11 @@ final class SagaTarget implements Target {
       return Collections.nCopies(
           batch.size(), new Outcome(503, "The node is not known to be in this task's history"));
     }
-    boolean keyed = format.knowsSinks();
     // Starts race each other, so only the first with each id goes.
     Map<String, Future<?>> starts = new HashMap<>();
     for (Delivery delivery : batch) {
       Message message = delivery.message();
-      StartKey key = keyed ? new StartKey(delivery.idempotencyKey(), lastChance) : StartKey.NONE;
+      StartKey key = new StartKey(delivery.idempotencyKey(), lastChance);
       starts.computeIfAbsent(message.key(), id -> starter.start(type, id, message.body(), key));
     }
     List<Outcome> outcomes = new ArrayList<>();

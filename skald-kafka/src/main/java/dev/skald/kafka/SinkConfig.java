@@ -1,9 +1,15 @@
 package dev.skald.kafka;
 
+import dev.skald.model.json.Json;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
@@ -16,6 +22,8 @@ final class SinkConfig extends ClusterConfig {
 
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
+  static final String ALLOW_CHANGE = "skald.allow.change";
+
   static final String BUFFER = "skald.buffer.bytes";
 
   /** The connector numbers its tasks, since Connect doesn't tell a task its own number. */
@@ -23,6 +31,13 @@ final class SinkConfig extends ClusterConfig {
 
   static final String ISOLATION = "consumer.override.isolation.level";
   static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name";
+
+  /** The settings that decide what a record becomes. */
+  private static final Pattern MAPPING =
+      Pattern.compile(
+          "skald\\.(object|saga|handler)|((key|value|header)\\.converter|transforms|predicates)(\\..*)?");
+
+  private static final int DIGEST_DIGITS = 12;
 
   static final ConfigDef DEFINITION =
       common()
@@ -53,6 +68,12 @@ final class SinkConfig extends ClusterConfig {
               Importance.LOW,
               "Until this time, records of any age are applied, even if that is for a second time.")
           .define(
+              ALLOW_CHANGE,
+              ConfigDef.Type.STRING,
+              "",
+              Importance.LOW,
+              "Allows one change of what records become. The task that fails at it gives the value.")
+          .define(
               BUFFER,
               ConfigDef.Type.INT,
               16 << 20,
@@ -67,7 +88,7 @@ final class SinkConfig extends ClusterConfig {
   SinkConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
     name = settings.getOrDefault("name", "unnamed");
-    task = settings.getOrDefault(TASK, numberOfThreadsTask());
+    task = settings.getOrDefault(TASK, "unknown");
     if (getString(OBJECT).isEmpty() != startsSagas()
         || getList(HANDLER).isEmpty() != startsSagas()) {
       throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));
@@ -94,12 +115,37 @@ final class SinkConfig extends ClusterConfig {
     }
   }
 
-  /** A connector of 0.4.0 numbers no task, and may run on another worker during an upgrade. */
-  private static String numberOfThreadsTask() {
-    String thread = Thread.currentThread().getName();
-    return thread.startsWith("task-thread-")
-        ? thread.substring(thread.lastIndexOf('-') + 1)
-        : "unknown";
+  /**
+   * A worker's default converters can change unseen. Only new settings are held to this, so that a
+   * sink which was made without them goes on.
+   */
+  SinkConfig requireConverters() {
+    for (String converter : List.of("key.converter", "value.converter")) {
+      if (Objects.toString(originals().get(converter), "").isBlank()) {
+        throw new ConfigException(
+            "Set " + converter + " in the connector, so that the sink can tell when it changes");
+      }
+    }
+    return this;
+  }
+
+  /** Of the settings that decide what a record becomes. It is stored, so it must never change. */
+  String digest() {
+    Map<String, String> mapping = new TreeMap<>();
+    originals()
+        .forEach(
+            (key, value) -> {
+              String text = Objects.toString(value, "").strip();
+              if (MAPPING.matcher(key).matches() && !text.isEmpty()) {
+                mapping.put(key, text);
+              }
+            });
+    long hash = UUID.nameUUIDFromBytes(Json.write(mapping)).getLeastSignificantBits();
+    return HexFormat.of().toHexDigits(hash, DIGEST_DIGITS);
+  }
+
+  static boolean isDigest(String text) {
+    return text.matches("\\p{XDigit}{" + DIGEST_DIGITS + "}");
   }
 
   boolean startsSagas() {

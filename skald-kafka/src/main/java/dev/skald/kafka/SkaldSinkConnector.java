@@ -26,7 +26,8 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public Config validate(Map<String, String> proposed) {
-    return ClusterConfig.validate(super.validate(proposed), () -> new SinkConfig(proposed));
+    return ClusterConfig.validate(
+        super.validate(proposed), () -> new SinkConfig(proposed).requireConverters());
   }
 
   @Override
@@ -52,7 +53,7 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public boolean alterOffsets(Map<String, String> current, Map<TopicPartition, Long> offsets) {
-    HistoryWatch.reset(new SinkConfig(current));
+    Admission.expect(new SinkConfig(current), offsets);
     return true;
   }
 

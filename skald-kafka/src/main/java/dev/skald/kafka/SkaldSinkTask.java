@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class SkaldSinkTask extends SinkTask {
   /** Less than the five seconds that Connect allows for a commit, and for a task to stop. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** So that the task resumes, or fails at a stuck record, even if no more records arrive. */
+  private static final long POLL_MILLIS = 200;
 
   private @Nullable Pipeline pipeline;
 
@@ -33,6 +37,20 @@ public final class SkaldSinkTask extends SinkTask {
         ClusterConfig.toleratesErrors(settings) ? context.errantRecordReporter() : null;
     DeadLetterWatch writes = new DeadLetterWatch(config, deadLetters != null);
     pipeline = new Pipeline(config, deadLetters, writes, InstantSource.system());
+    context.timeout(POLL_MILLIS);
+  }
+
+  /** Holds each partition until it is admitted. Only a commit shows a task where they start. */
+  @Override
+  public void open(Collection<TopicPartition> partitions) {
+    TopicPartition[] held =
+        partitions.stream()
+            .filter(partition -> !requireNonNull(pipeline).admits(partition))
+            .toArray(TopicPartition[]::new);
+    if (held.length > 0) {
+      context.pause(held);
+      context.requestCommit();
+    }
   }
 
   /**
@@ -42,13 +60,13 @@ public final class SkaldSinkTask extends SinkTask {
   @Override
   public void put(Collection<SinkRecord> records) {
     Pipeline running = requireNonNull(pipeline);
-    context.timeout(200); // So that a stuck record fails the task even if no more arrive.
+    context.timeout(POLL_MILLIS);
     records.forEach(running::add);
-    TopicPartition[] assigned = context.assignment().toArray(TopicPartition[]::new);
+    Set<TopicPartition> assigned = context.assignment();
     if (running.awaitRoom(PATIENCE)) {
-      context.resume(assigned);
+      context.resume(assigned.stream().filter(running::admits).toArray(TopicPartition[]::new));
     } else {
-      context.pause(assigned);
+      context.pause(assigned.toArray(TopicPartition[]::new));
     }
   }
 

@@ -24,6 +24,10 @@ class ConfigTest {
           "append",
           "consumer.override.isolation.level",
           "read_committed",
+          "key.converter",
+          "org.apache.kafka.connect.storage.StringConverter",
+          "value.converter",
+          "org.apache.kafka.connect.storage.StringConverter",
           "topic",
           "out");
 
@@ -52,6 +56,8 @@ class ConfigTest {
         "skald.urls=",
         "skald.urls=http://node.invalid",
         "skald.token=",
+        "key.converter=",
+        "value.converter=",
         "errors.tolerance=all",
         "skald.ca.file=/no/such/file",
         "skald.allow.replay.until=true",

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,30 @@ abstract class EmbeddedNode {
                 .withBody(Tape.append(n).getBytes(UTF_8))
                 .withIdempotencyKey("n" + n))
         .join();
+  }
+
+  /** Calls a handler as a sink of 0.4.0 did, whose keys name no connector. */
+  static void sendAsOldSink(SinkRecord record, String handler) {
+    String key =
+        "kafka:topic:0:%d:%d:%s".formatted(record.kafkaOffset(), record.timestamp(), handler);
+    transport
+        .send(
+            HttpCall.object("POST", "tape", (String) record.key(), handler)
+                .withBody(((String) record.value()).getBytes(UTF_8))
+                .withIdempotencyKey(key))
+        .join();
+  }
+
+  /** The settings, with the operator's leave for whatever differs from the sink's last run. */
+  static Map<String, String> allowed(Map<String, String> settings) {
+    SinkConfig config = new SinkConfig(settings);
+    try {
+      String last = new SinkNotes(transport, config.name).settings().read(config.digest());
+      settings.put(SinkConfig.ALLOW_CHANGE, last + ":" + config.digest());
+    } catch (ExecutionException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+    return settings;
   }
 
   static Tape tape(String key) {

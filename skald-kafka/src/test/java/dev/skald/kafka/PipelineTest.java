@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
-import dev.skald.testsupport.OpenBug;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,9 +61,13 @@ class PipelineTest extends EmbeddedNode {
   }
 
   private Pipeline pipeline(String... more) {
+    return start(allowed(settings(more)));
+  }
+
+  private Pipeline start(Map<String, String> settings) {
     pipelines.add(
         new Pipeline(
-            new SinkConfig(settings(more)),
+            new SinkConfig(settings),
             reporter,
             new DeadLetterWatch(new SinkConfig(settings()), false),
             () -> Instant.ofEpochMilli(clock.get())));
@@ -84,11 +88,16 @@ class PipelineTest extends EmbeddedNode {
 
   private static String failure(Pipeline pipeline) throws Exception {
     try {
-      eventually("a failure", () -> !pipeline.awaitRoom(Duration.ZERO));
+      eventually(
+          "a failure",
+          () -> {
+            pipeline.awaitRoom(Duration.ZERO);
+            return false;
+          });
     } catch (ConnectException e) {
       return e.getMessage();
     }
-    throw new AssertionError("The buffer is full");
+    throw new AssertionError("The task did not fail");
   }
 
   /** Has a new task settle the records, and returns the reasons for its dead letters. */
@@ -114,14 +123,6 @@ class PipelineTest extends EmbeddedNode {
     return records;
   }
 
-  /** Its keys are then those of 0.4.0. */
-  private List<String> replayInFormat4(List<SinkRecord> records, String handler) throws Exception {
-    try (Relay relay = new Relay(settings())) {
-      relay.answers = json -> json.replaceAll("\"format\":\\d+", "\"format\":4");
-      return replay(records, "skald.urls=" + relay.url(), "skald.handler=" + handler);
-    }
-  }
-
   @Test
   void aRecordKeepsItsOutcomeUnderAnotherHandlerValueOrName() throws Exception {
     assertThat(replay(appends("renamed", 0, -1))).hasSize(1);
@@ -130,7 +131,7 @@ class PipelineTest extends EmbeddedNode {
     assertThat(replay(List.of(record(0, now, "renamed", "{")))).isEmpty();
     assertThat(replay(appends("renamed", 0), "name=other")).isEmpty();
     replay(appends("renamed", 0), "name=b", "skald.handler=add", "skald.former.handlers=append");
-    assertThat(replayInFormat4(appends("renamed", 0), "append")).isEmpty();
+    sendAsOldSink(appends("renamed", 0).getFirst(), "append");
     assertThat(tape("renamed")).isEqualTo(new Tape(2, 0));
   }
 
@@ -140,8 +141,8 @@ class PipelineTest extends EmbeddedNode {
     replay(appends("twice", 0), "name=two", "skald.handler=add");
     assertThat(tape("twice").length()).isEqualTo(2);
 
-    replayInFormat4(appends("twice4", 0), "append");
-    replayInFormat4(appends("twice4", 0), "add");
+    sendAsOldSink(appends("twice4", 0).getFirst(), "append");
+    sendAsOldSink(appends("twice4", 0).getFirst(), "add");
     assertThat(replay(appends("twice4", 0))).isEmpty();
     assertThat(tape("twice4").length()).isEqualTo(2);
   }
@@ -151,7 +152,7 @@ class PipelineTest extends EmbeddedNode {
   void anOperatorSaysWhoseAKeyOfFormat4Is(String former) throws Exception {
     String key = "former-" + former;
     List<SinkRecord> records = List.of(appends(key, 0).getFirst(), record(1, now, key, "{"));
-    assertThat(replayInFormat4(records, "append")).hasSize(1);
+    sendAsOldSink(records.getFirst(), "append");
     try (Pipeline undeclared = pipeline("skald.handler=add")) {
       records.forEach(undeclared::add);
       assertThat(failure(undeclared)).contains("offset 0", "append", "skald.former.handlers");
@@ -426,35 +427,92 @@ class PipelineTest extends EmbeddedNode {
     assertThat(failure(pipeline)).contains("offset 0", "500");
   }
 
-  @Test
-  void noRecordGoesToAnotherHistoryUntilTheOffsetsAreSet(@TempDir Path dir) throws Exception {
+  /** Has the sink apply a record in one history, and then meet another. */
+  private void loseFirstRecord(String sink, Path dir) throws Exception {
     try (Skald before = Skald.embedded(Tape.app(), dir, Ports.freeRow());
         Relay relay =
             new Relay(
                 settings(
                     "skald.urls=" + before.uri(),
                     "skald.token=" + Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
-      Pipeline pipeline = pipeline("name=restored", "skald.urls=" + relay.url());
-      pipeline.add(record(0, now, "restored", Tape.append(0)));
-      assertThat(safeOffset(pipeline, 1, LONG)).isOne();
+      Pipeline pipeline = pipeline("name=" + sink, "skald.urls=" + relay.url());
+      pipeline.add(record(4, now, sink, Tape.append(0)));
+      assertThat(safeOffset(pipeline, 5, LONG)).isEqualTo(5);
 
       relay.cluster = settings();
-      pipeline.add(record(1, now, "restored", Tape.append(1)));
+      pipeline.add(record(5, now, sink, Tape.append(1)));
       assertThat(failure(pipeline)).contains("history");
       pipeline.close();
     }
-    Pipeline restarted = pipeline("name=restored");
-    restarted.add(record(1, now, "restored", Tape.append(1)));
-    assertThat(failure(restarted)).contains("history");
-    restarted.close();
-    assertThat(tape("restored").length()).isZero();
+  }
 
-    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 0L));
-    Pipeline rewound = pipeline("name=restored");
-    rewound.add(record(0, now, "restored", Tape.append(0)));
-    rewound.add(record(1, now, "restored", Tape.append(1)));
-    assertThat(safeOffset(rewound, 2, LONG)).isEqualTo(2);
-    assertThat(tape("restored")).isEqualTo(new Tape(2, 0));
+  private static void askForOffset(String sink, TopicPartition partition, Long offset) {
+    new SkaldSinkConnector()
+        .alterOffsets(settings("name=" + sink), Collections.singletonMap(partition, offset));
+  }
+
+  private void assertStaysStopped(String sink) throws Exception {
+    try (Pipeline restarted = pipeline("name=" + sink)) {
+      restarted.add(record(5, now, sink, Tape.append(1)));
+      assertThat(failure(restarted)).contains("history", "topic-0 is at offset 5");
+      assertThat(safeOffset(restarted, 6, Duration.ZERO)).isEqualTo(5);
+    }
+    assertThat(tape(sink).length()).isZero();
+  }
+
+  @Test
+  void noRecordGoesToAnotherHistoryUntilATaskSeesTheOffsetThatWasSet(@TempDir Path dir)
+      throws Exception {
+    loseFirstRecord("restored", dir);
+    assertStaysStopped("restored");
+
+    // Connect tells the connector of each of these, and then fails to carry it out.
+    askForOffset("restored", new TopicPartition("tpoic", 0), 5L);
+    assertStaysStopped("restored");
+    askForOffset("restored", PARTITION, null);
+    assertStaysStopped("restored");
+    askForOffset("restored", PARTITION, 3L);
+    assertStaysStopped("restored");
+
+    try (Pipeline rewound = pipeline("name=restored")) {
+      safeOffset(rewound, 3, Duration.ZERO); // A transaction's marker is at that offset.
+      rewound.add(record(4, now, "restored", Tape.append(0)));
+      rewound.add(record(5, now, "restored", Tape.append(1)));
+      assertThat(safeOffset(rewound, 6, LONG)).isEqualTo(6);
+    }
+    askForOffset("restored", PARTITION, 1L);
+    Pipeline later = pipeline("name=restored");
+    later.add(record(6, now, "restored", Tape.append(2)));
+    assertThat(safeOffset(later, 7, LONG)).isEqualTo(7);
+    assertThat(tape("restored")).isEqualTo(new Tape(3, 0));
+  }
+
+  @Test
+  void onePartitionsRewindAdmitsNoOther(@TempDir Path dir) throws Exception {
+    loseFirstRecord("halfway", dir);
+    TopicPartition other = new TopicPartition("topic", 1);
+    askForOffset("halfway", other, 2L);
+    try (Pipeline rewound = pipeline("name=halfway")) {
+      rewound.settled(Map.of(other, new OffsetAndMetadata(2)), Duration.ZERO);
+      eventually("its admission", () -> rewound.admits(other));
+    }
+    assertStaysStopped("halfway");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void aSinkThatHasCommittedNothingGoesOnInAnotherHistory(int first, @TempDir Path dir)
+      throws Exception {
+    String sink = "afresh" + first;
+    loseFirstRecord(sink, dir);
+    if (first
+        > 0) { // A topic that has lost its oldest records, and a sink with no offsets to delete.
+      new SkaldSinkConnector().alterOffsets(settings("name=" + sink), Map.of());
+    }
+    Pipeline pipeline = pipeline("name=" + sink);
+    pipeline.add(record(first, now, sink, Tape.append(0)));
+    assertThat(safeOffset(pipeline, first + 1, LONG)).isEqualTo(first + 1);
+    assertThat(tape(sink).length()).isOne();
   }
 
   @ParameterizedTest
@@ -480,21 +538,6 @@ class PipelineTest extends EmbeddedNode {
     }
     assertThat(dead).containsExactly(0L, 0L);
     eventually("the saga's step", () -> tape(id).length() == 1);
-  }
-
-  @Test
-  void aClusterOfFormat4IsAskedNothingThatItsNodesMayNotKnow() throws Exception {
-    try (Relay relay = new Relay(settings())) {
-      relay.answers = json -> json.replaceAll("\"format\":\\d+", "\"format\":4");
-      Pipeline pipeline =
-          pipeline(
-              "skald.urls=" + relay.url(), "skald.object=", "skald.handler=", "skald.saga=splice");
-      pipeline.add(record(0, now, "old", "{\"tape\":\"old\",\"by\":1}"));
-      assertThat(safeOffset(pipeline, 1, LONG)).isOne();
-      assertThat(relay.targets)
-          .contains("/v1/sagas/splice/old")
-          .noneMatch(each -> each.contains("/sinks/"));
-    }
   }
 
   @Test
@@ -550,21 +593,48 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"key", "timestamp", "sink"})
-  void aReplayHasNoEffectWhateverHasChanged(String changed) {
-    String key = "changed-" + changed;
-    replay(appends(key, 0));
+  @ValueSource(
+      strings = {
+        "skald.object=reel",
+        "skald.handler=add",
+        "key.converter=Another",
+        "value.converter.schemas.enable=false",
+        "header.converter=Another",
+        "transforms=rekey",
+        "transforms.rekey.fields=account",
+        "predicates.old.pattern=.*"
+      })
+  void aChangeOfWhatRecordsBecomeFailsTheTaskBeforeItSendsAny(String change) throws Exception {
+    String name = "name=" + change;
+    replay(appends(change, 0), name);
 
-    switch (changed) {
-      case "key" -> replay(appends(key + "2", 0));
-      case "timestamp" -> replay(List.of(record(0, now + 1, key, Tape.append(0))));
-      default -> replay(appends(key, 0), "name=renamed", "skald.handler=add");
+    Pipeline changed = start(settings(name, change));
+    changed.add(record(0, now, change + " rekeyed", Tape.append(0)));
+
+    assertThat(failure(changed)).contains("skald.allow.change");
+    assertThat(safeOffset(changed, 1, Duration.ZERO)).isZero();
+    assertThat(tape(change + " rekeyed").length()).isZero();
+  }
+
+  @Test
+  void leaveHoldsForOneChangeAndOtherSettingsNeedNone() throws Exception {
+    replay(appends("leave", 0), "name=leave");
+    String refusal = failure(start(settings("name=leave", "transforms=a")));
+    String leave = "skald.allow.change=" + refusal.substring(refusal.lastIndexOf(' ') + 1);
+
+    assertThat(failure(start(settings("name=leave", "transforms=b", leave)))).contains("changed");
+    int offset = 0;
+    for (String other : List.of(leave, "skald.buffer.bytes=9999", "topics=more")) {
+      Pipeline pipeline = start(settings("name=leave", "transforms=a", other));
+      pipeline.add(record(++offset, now, "leave", Tape.append(offset)));
+      assertThat(safeOffset(pipeline, offset + 1, LONG)).isEqualTo(offset + 1);
     }
+    assertThat(failure(start(settings("name=leave", leave)))).contains("changed");
+    assertThat(tape("leave")).isEqualTo(new Tape(4, 0));
+  }
 
-    long effects = tape(key).length() + tape(key + "2").length();
-    OpenBug.expect(
-        "A record is known only at its object, by its timestamp and its sink's name or handler",
-        () -> assertThat(effects).isOne(),
-        () -> assertThat(effects).isEqualTo(2));
+  @Test
+  void aSinksDigestNeverChanges() {
+    assertThat(new SinkConfig(settings("transforms=a")).digest()).isEqualTo("e8a29ad85882");
   }
 }

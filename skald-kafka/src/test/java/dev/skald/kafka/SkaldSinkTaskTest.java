@@ -61,20 +61,11 @@ class SkaldSinkTaskTest extends EmbeddedNode {
   }
 
   @Test
-  void aTaskKnowsItsNumberThoughAnOlderConnectorGaveItNone() {
-    CompletableFuture<String> number =
-        CompletableFuture.supplyAsync(
-            () -> new SinkConfig(settings()).task,
-            work -> new Thread(work, "task-thread-sink-2-13").start());
-
-    assertThat(number.join()).isEqualTo("13");
-  }
-
-  @Test
   void aFullTaskPausesItsPartitionsAndLeavesNoBatchWithConnect() throws Exception {
     SkaldSinkTask task = new SkaldSinkTask();
     task.initialize(context());
     task.start(settings("skald.buffer.bytes=1"));
+    task.open(List.of(PARTITION));
     beginUpgrade(); // So that the invalid record stays in the buffer.
     try {
       task.put(batch(0, "{\"m\":0}"));

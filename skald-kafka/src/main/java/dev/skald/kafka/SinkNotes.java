@@ -1,0 +1,53 @@
+package dev.skald.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * What a sink keeps in the cluster, since Connect gives a sink nowhere to keep anything. The notes'
+ * names are stored, so their form must never change.
+ */
+record SinkNotes(Transport transport, String sink) {
+  /** One note, which holds a short text. */
+  record Note(Transport transport, String name) {
+    /**
+     * Its text. An empty note first takes {@code initial}, unless the cluster may have lost notes.
+     * It then takes a text that equals no other.
+     */
+    String read(String initial) throws ExecutionException, InterruptedException {
+      HttpCall call = HttpCall.of("PUT", "v1", "admin", "sinks", name).query("history", initial);
+      return transport.send(call).get().required("history").asString();
+    }
+
+    void write(String text) throws ExecutionException, InterruptedException {
+      HttpCall call = HttpCall.of("POST", "v1", "admin", "sinks", name, "reset");
+      transport.send(call.query("history", text)).get();
+    }
+  }
+
+  /** The history in which the sink began with no offsets. */
+  Note history() {
+    return new Note(transport, sink);
+  }
+
+  /** The digest of the settings that decide what a record becomes. */
+  Note settings() {
+    return about("settings");
+  }
+
+  /** A later history in which the partition may go on, or the offset that was set for it there. */
+  Note partition(TopicPartition partition) {
+    return about("partition " + partition);
+  }
+
+  /** A connector's name has no line break, so no two subjects get the same text to hash. */
+  private Note about(String subject) {
+    return new Note(
+        transport, UUID.nameUUIDFromBytes((sink + "\n" + subject).getBytes(UTF_8)).toString());
+  }
+}
