@@ -21,6 +21,7 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
 import dev.skald.node.peer.PeerQueries;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -260,8 +261,15 @@ final class NodeViews implements Views {
     return object()
         .put("name", name(number))
         .put("node", number)
-        .put("http", url(number))
+        .put("http", number == self ? servedUrl() : url(number))
         .put("reachable", reachable);
+  }
+
+  /** HTTPS may have been switched on with the node's address left as it was. */
+  private String servedUrl() {
+    String url = url(self);
+    boolean direct = URI.create(url).getPort() == node.uri.getPort();
+    return direct && node.config.http().tls() != null ? url.replaceFirst("^http:", "https:") : url;
   }
 
   private String url(int number) {

@@ -63,8 +63,7 @@ class FoldersTest {
     try (RealCluster cluster = RealCluster.up(temp.resolve("rolled"), "--nodes=3")) {
       for (String node : List.of("n1", "n2", "n3")) {
         Path config = cluster.dir().resolve(node).resolve("node.toml");
-        String text = Files.readString(config).replace("http = \"http:", "http = \"https:");
-        Files.writeString(config, text.replace("[http]", "[http]\ntls = true"));
+        Files.writeString(config, Files.readString(config).replace("[http]", "[http]\ntls = true"));
       }
 
       assertThat(Cli.run("upgrade", "--dir", cluster.dir(), "--timeout", "20").err())
@@ -72,7 +71,9 @@ class FoldersTest {
       Cli.succeed("status", "--dir", cluster.dir());
 
       Cli.succeed("restart", "--dir", cluster.dir(), "--timeout", "60");
-      Cli.succeed("status", "--dir", cluster.dir());
+      assertThat(Cli.succeed("status", "--dir", cluster.dir()).out())
+          .contains("https://")
+          .doesNotContain("http://");
       assertThat(Cli.succeed("add-node", "--dir", cluster.dir()).out()).contains("https://");
     }
   }

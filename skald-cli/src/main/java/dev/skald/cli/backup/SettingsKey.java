@@ -34,6 +34,12 @@ final class SettingsKey {
   private static final Pattern ADDRESS =
       Pattern.compile("https?://([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+\\])(:[0-9]+)?/?");
 
+  /** The only one of a node's own settings that may hold a secret. */
+  private static final String TRACES = "traces";
+
+  /** Its name among the sealed values. */
+  private static final String SEALED_TRACES = "skald.traces";
+
   private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
@@ -67,6 +73,11 @@ final class SettingsKey {
         .app()
         .forEach(
             (name, value) -> (ADDRESS.matcher(value).matches() ? plain : secret).put(name, value));
+    List<String> needed = List.copyOf(secret.keySet()); // A cluster can run without traces.
+    Map<String, String> settings = new TreeMap<>(origin.settings());
+    if (settings.containsKey(TRACES) && !ADDRESS.matcher(settings.get(TRACES)).matches()) {
+      secret.put(SEALED_TRACES, settings.remove(TRACES));
+    }
     if (secret.isEmpty()) {
       return origin;
     }
@@ -87,7 +98,7 @@ final class SettingsKey {
           "the backup lacks the settings %s, so its restore needs them as --app, and --keep deletes nothing. Give --settings-key a file that can be used: %s"
               .formatted(secret.keySet(), e.getMessage()));
     }
-    return origin.withApp(plain, new Sealed(List.copyOf(secret.keySet()), values));
+    return origin.with(settings, plain, new Sealed(needed, values));
   }
 
   /**
@@ -107,7 +118,11 @@ final class SettingsKey {
       Map<String, String> app = new TreeMap<>(origin.app());
       Json.tree(crypt(Cipher.DECRYPT_MODE, nonce, origin, text))
           .forEachEntry((name, value) -> app.put(name, value.asString()));
-      return origin.withApp(app, null);
+      Map<String, String> settings = new TreeMap<>(origin.settings());
+      if (app.containsKey(SEALED_TRACES)) {
+        settings.put(TRACES, app.remove(SEALED_TRACES));
+      }
+      return origin.with(settings, app, null);
     } catch (ConfigException e) {
       List<String> missing = sealed.names().stream().filter(name -> !given.contains(name)).toList();
       if (missing.isEmpty()) {

@@ -69,6 +69,18 @@ class SettingsKeyTest {
   }
 
   @Test
+  void aPasswordInTheAddressForTracesIsSealedAndNoRestoreNeedsIt() {
+    Map<String, String> settings = Map.of("loops", "2", "traces", "https://a:made-up@c.example");
+    Origin origin = new Origin("c", 1, 1, settings, Map.of(), null, List.of(), Map.of());
+
+    Origin sealed = key("home").seal(origin, said -> {}, warnings::add);
+
+    assertThat(Json.mapper().writeValueAsString(sealed)).doesNotContain("made-up");
+    assertThat(key("home").open(sealed, Set.of())).isEqualTo(origin);
+    assertThat(key("none").open(sealed, Set.of()).settings()).containsOnlyKeys("loops");
+  }
+
+  @Test
   void withoutTheKeyARestoreMustBeGivenEachSetting() throws IOException {
     Origin origin = backUp(key("home"));
     backUp(key("other"));

@@ -127,8 +127,8 @@ public abstract class BackupStore implements AutoCloseable {
       this(cluster, nodes, shards, settings, app, mainClass, classpath, code, null);
     }
 
-    public Origin withApp(Map<String, String> plain, @Nullable Sealed rest) {
-      return new Origin(cluster, nodes, shards, settings, plain, mainClass, classpath, code, rest);
+    public Origin with(Map<String, String> own, Map<String, String> plain, @Nullable Sealed rest) {
+      return new Origin(cluster, nodes, shards, own, plain, mainClass, classpath, code, rest);
     }
 
     /**

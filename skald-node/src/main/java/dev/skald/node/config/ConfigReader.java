@@ -8,6 +8,7 @@ import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.http.HttpServer;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -257,12 +258,18 @@ final class ConfigReader {
     return text;
   }
 
+  /** Its errors never quote the text, which may hold a password. */
   private static URI url(String text) {
-    URI uri = URI.create(text);
-    if (uri.getHost() == null || !text.matches("https?://.*")) {
-      throw new ConfigException("\"" + text + "\" is not http://HOST:PORT or https://HOST:PORT");
+    String problem = "it is not http://HOST:PORT or https://HOST:PORT";
+    try {
+      URI uri = new URI(text);
+      if (uri.getHost() != null && text.matches("https?://.*")) {
+        return uri;
+      }
+    } catch (URISyntaxException malformed) {
+      problem += " (" + malformed.getReason() + ")";
     }
-    return uri;
+    throw new ConfigException(problem);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.skald.node.monitor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.core.port.Observer;
 import dev.skald.model.catalog.TraceContext;
 import io.opentelemetry.api.trace.Tracer;
@@ -10,8 +12,10 @@ import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +44,6 @@ public final class Tracing implements Observer, AutoCloseable {
   /** Everything but spans goes on to {@code next}. */
   public Tracing(URI collector, String app, String node, Observer next) {
     this.next = next;
-    URI endpoint = collector.getPath().length() <= 1 ? collector.resolve("/v1/traces") : collector;
-    var exporter = OtlpHttpSpanExporter.builder().setEndpoint(endpoint.toString()).build();
     provider =
         SdkTracerProvider.builder()
             .addResource(
@@ -50,12 +52,26 @@ public final class Tracing implements Observer, AutoCloseable {
                     .put("service.instance.id", node)
                     .build())
             .addSpanProcessor(
-                BatchSpanProcessor.builder(exporter)
+                BatchSpanProcessor.builder(exporterTo(collector))
                     .setMaxQueueSize(16_384)
                     .setScheduleDelay(Duration.ofSeconds(1))
                     .build())
             .build();
     tracer = provider.get("dev.skald");
+  }
+
+  /** A user and a password go in a header, so that nothing can log them with the address. */
+  private static SpanExporter exporterTo(URI collector) {
+    URI endpoint = collector.getPath().length() <= 1 ? collector.resolve("/v1/traces") : collector;
+    var exporter = OtlpHttpSpanExporter.builder();
+    String address = endpoint.toString();
+    if (endpoint.getUserInfo() != null) {
+      byte[] credentials = endpoint.getUserInfo().getBytes(UTF_8);
+      exporter.addHeader(
+          "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+      address = address.replace("//" + endpoint.getRawUserInfo() + "@", "//");
+    }
+    return exporter.setEndpoint(address).build();
   }
 
   @Override

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,15 @@ class NodeConfigTest {
     assertThat(
             load(TEXT.replace("maxConnections = 50", "idleTimeout = '90s'")).http().idleTimeout())
         .isEqualTo(Duration.ofSeconds(90));
+  }
+
+  @Test
+  void anErrorNeverQuotesTheAddressForTraces() {
+    for (String url : List.of("ftp://a:secret@c", "http://a:secret @c", "http://a:secret@/")) {
+      assertThatThrownBy(() -> load("traces = '" + url + "'\n" + TEXT))
+          .hasMessageContaining("traces")
+          .satisfies(e -> assertThat(Throwables.getStackTrace(e)).doesNotContain("secret"));
+    }
   }
 
   @Test

@@ -78,7 +78,7 @@ class BusinessMetersTest {
         exchange -> {
           String spans = new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1);
           if (spans.contains("review")) {
-            spanOfWait.complete(spans);
+            spanOfWait.complete(exchange.getRequestHeaders().get("Authorization") + spans);
           }
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
@@ -86,7 +86,7 @@ class BusinessMetersTest {
     collector.start();
     var setup =
         ClusterSetup.onLoopback(1, TestLoops.freePorts())
-            .set("traces", "http://127.0.0.1:" + collector.getAddress().getPort())
+            .set("traces", "http://ann:p%40ss@127.0.0.1:" + collector.getAddress().getPort())
             .set("loops", "2")
             .set("memory", "768MiB")
             .write(dir);
@@ -114,7 +114,7 @@ class BusinessMetersTest {
               "step{refused,rest,order} 1",
               "attempt{applied,bank} 6",
               "attempt{refused,bank} 1");
-      assertThat(spanOfWait.get()).contains("applied");
+      assertThat(spanOfWait.get()).startsWith("[Basic YW5uOnBAc3M=]").contains("applied");
     } finally {
       collector.stop(0);
     }
