@@ -62,6 +62,24 @@ def steady_firings(h):
         yield from ((log, a, b) for a, b in zip(fires, fires[1:]))
 
 
+def occurrence_dropped_by_its_replacement(h):
+    for log in h.final["logs"].values():
+        fired = {}
+        for entry in log:
+            name, _, kind = entry["info"].partition("/")
+            if entry["k"] == "fire":
+                fired[entry["v"]] = entry
+            elif entry["k"] == "timer" and (dropped := fired.pop(name, None)) and not kind.startswith("cancel"):
+                dropped["k"] = "nothing"
+                return
+
+
+def later_schedule_fired_first(h):
+    log = h.final["logs"]["clock0"]
+    i = next(i for i, (a, b) in enumerate(zip(log, log[1:])) if a["k"] == b["k"] == "fire" and a["v"] != b["v"] and a["info"] < b["info"])
+    log[i], log[i + 1] = log[i + 1], log[i]
+
+
 def occurrence_dropped_in_a_calm(h):
     """The one before it was late, so the dropped one was past."""
     _, late, dropped = next(each for each in steady_firings(h) if each[1]["mono"] > h.when("load_ends") - 4e6)
@@ -278,6 +296,8 @@ DAMAGE = {
     "stepped3": {
         firing_5_ms_early: "5 never before dueAt",
         occurrence_dropped_in_a_calm: "5 no occurrence is missing",
+        occurrence_dropped_by_its_replacement: "5 what is due fires before its schedule is set again",
+        later_schedule_fired_first: "5 an object's schedules fire in order",
         deadline_not_begun_anew: "5 no deadline or time-out is early",
     },
     "erase3": {expired_saga_not_found: "3 a read or cancel of an expired saga gets 410"},

@@ -6,6 +6,14 @@ from history import began
 SLACK = 2_000  # turn.now() has whole milliseconds.
 
 
+def next_due(timer):
+    start, period = timer["set"]["now"] * 1000, timer["set"]["ref"] * 1000
+    if timer["kind"] == "cron":
+        period = 60_000_000
+        start -= start % period
+    return timer.get("dues", [start])[-1] + period
+
+
 def occurrence(check, timer, entry, fired, start, period):
     """Judges a firing by its turn.dueAt(), which shows the occurrences that were left out before it."""
     before, due = timer.setdefault("dues", [start]), int(entry["info"]) * 1000
@@ -25,27 +33,29 @@ def check_all(h, check):
         for entry in (entry for entry in log if entry["k"] in ("timer", "fire")):
             time = h.wall(entry["mono"])
             if entry["k"] == "timer":
-                name, kind = entry["info"].split("/")
+                name, kind, *plain = entry["info"].split("/")
                 old = active.pop(name, None)
+                if old and kind != "cancel":
+                    overdue = entry["now"] * 1000 - next_due(old)
+                    check("5 what is due fires before its schedule is set again", overdue < 0, old["set"], entry, overdue)
                 if old and name == "steady" and calm:
                     check("5 an interval goes on after healing", old["fires"] and old["fires"][-1] > load_ends - 2e6, entry, old["fires"][-1:])
                 if old and name == "cron" and calm:
                     minute = (load_ends - 3e6) // 60e6 * 60e6
                     check("5 cron goes on after healing", minute < h.wall(old["set"]["mono"]) + 1e6 or old["fires"] and old["fires"][-1] >= minute - SLACK, entry, old)
                 # The audit cancels all of a clock's schedules, so one that was lost shows as a cancel or a replacement long after it was due.
-                if old and old["kind"] == "once":
-                    due = (old["set"]["now"] + old["set"]["ref"]) * 1000
-                    check("5 every schedule fires", time - max(due, h.wall(calm) if calm else load_ends) < 5e6, old["set"], entry)
-                if old and old["kind"] != "once":
-                    period = 60e6 if old["kind"] == "cron" else old["set"]["ref"] * 1000
-                    due = old.get("dues", [old["set"]["now"] * 1000])[-1] + period
-                    check("5 a recurring schedule catches up", time - max(due, h.wall(calm) if calm else load_ends) < 5e6, old["set"], entry, time - due)
+                if old:
+                    rule = "5 every schedule fires" if old["kind"] == "once" else "5 a recurring schedule catches up"
+                    check(rule, time - max(next_due(old), h.wall(calm) if calm else load_ends) < 5e6, old["set"], entry, time - next_due(old))
                 if kind != "cancel":
-                    active[name] = {"set": entry, "kind": kind, "fires": []}
+                    active[name] = {"set": entry, "kind": kind, "fires": [], "event": 0 if plain else entry["nonce"]}
                 continue
             timer = active.get(entry["v"])
-            if not check("5 only the current schedule fires", timer and timer["set"]["nonce"] == entry["ref"], entry, timer and timer["set"]):
+            if not check("5 only the current schedule fires", timer and timer["event"] == entry["ref"], entry, timer and timer["set"]):
                 continue
+            if key.startswith("clock"):  # Elsewhere an occurrence may have thrown, and is then passed.
+                earliest = min(active.values(), key=next_due)
+                check("5 an object's schedules fire in order", int(entry["info"]) * 1000 <= next_due(earliest), entry, earliest["set"])
             fires, start, period = timer["fires"], timer["set"]["now"] * 1000, timer["set"]["ref"] * 1000
             fires.append(time)
             if timer["kind"] == "cron":
