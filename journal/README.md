@@ -43,6 +43,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
 | [Connectors for Kafka](kafka.md) | A record may be passed over only if every repeat of it would be turned away too. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
+| [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn can be dated in the gap, and then need not wait. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |

@@ -35,3 +35,25 @@ Each of these would have deadlocked the first design, and has a test.
 | Two sagas' undos delete two objects in opposite orders | A saga that waits tells the objects of its other steps, and no undo waits for those. We first left this as too rare, but nothing could have ended it. |
 
 Callbacks hold nothing. One that waited to delete would be parked ahead of the callback that it waited for.
+
+## An undo may not delete
+
+The last two rows above were mended four more times, and still lost deletions: an undo that was denied its deletion had often reversed nothing, and misled the next.
+Nothing can tell what such an undo meant. So `turn.delete()` now fails an undo, even if the handler catches that. The undo sends its object an event, whose deletion already waits
+for every saga and then decides afresh. Each undo runs once and whole, and none waits for another.
+
+| option | verdict |
+| --- | --- |
+| Give undos a `Turn` without `delete`, so that the compiler refuses | Every step of every application would have to change its signature, and so would each helper that both directions share. |
+| Search the bytecode at start-up | It would refuse a shared helper that an undo never takes that way, and miss a call through an interface. |
+| A type declares when it is empty, and Skald deletes it | A new concept, for what six lines of the application do. |
+| **Fail the undo, with the mend in its reason** | Chosen. The saga is listed, changes nothing, and goes on after a deploy. The test kit shows the same reason. |
+
+That deleted `Undos`, the notices between waiting sagas and their trees, and the journal number in each step's record. Those notices are still decoded, and ignored.
+A step that 0.5.0 marked to run again reads as closed, since its saga has been told that it is undone. Its object stays listed as `reconcile-deletion`.
+
+| inverted | replacement |
+| --- | --- |
+| 21 cases of `DeletionTest` whose undos deleted, one of them an open bug | The same histories with the event, which must end with the right coins, the purse deleted or kept, and nothing listed. `anUndoThatDeletesChangesNothingAndIsListedWithItsMend` is the refusal. |
+| `ChildSagasTest.anUndoThatDeletes*`, and the planted bug `child-waits-for-own-tree` | `aDeletionThatAnUndoSendsDoesNotHoldUpItsOwnTree`, and the planted bug `undo-deletes` |
+| The checks `changed-state-counts-as-unchanged`, `deleting-undo-breaks-order-of-undos`, `deleting-undos-take-turns-slowly`, `deletion-erases-undos-refund`, `overruled-deletion-skips-undo`, `refusal-bars-deleting-undo`, `rehearsed-undo-stalls-saga`, `second-sign-up-leaves-minus-one`, `skipped-undo-makes-last-one-delete`, `undone-subscription-goes-on-billing` and `upgrade-bars-deleting-undo` | `deleting-undo-waits-for-its-mend` begins such sagas on 0.5.0. It demands the listing, and after a deploy the exact points of each member. Several of the old ones accepted a wrong state if it was listed. |

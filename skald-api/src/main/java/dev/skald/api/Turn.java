@@ -19,15 +19,17 @@ public interface Turn<S> extends View {
   void send(Event<?> event, String key);
 
   /**
-   * Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. A
-   * late one fires first, unless it is cancelled first, or has the same event and can't fire at
-   * once: then it only moves.
+   * Handles {@code event} once, no earlier than {@code at}. Replaces any schedule of that name. If
+   * that is due by {@link #now}, it fires first, and this handler is run again on the state that it
+   * leaves. While it can't fire, the turn waits, and a client gets 429. To drop it instead, {@link
+   * #cancel(String)} it first.
    */
   void schedule(String name, Instant at, Event<S> event);
 
   /**
-   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name, whose
-   * late occurrences still fire, unless it is cancelled first. An interval starts afresh.
+   * Handles {@code event} at each occurrence after now. Replaces any schedule of that name, as
+   * {@link #schedule(String, Instant, Event)} does. An interval starts afresh. If a late firing
+   * replaces a schedule that is due, the new occurrences count from its {@link #dueAt}.
    */
   void schedule(String name, Recurrence recurrence, Event<S> event);
 
@@ -41,7 +43,7 @@ public interface Turn<S> extends View {
    */
   Instant dueAt();
 
-  /** Removes the schedule of that name, if there is one. */
+  /** Removes the schedule of that name, if there is one, with any occurrences that are due. */
   void cancel(String name);
 
   /**
@@ -90,6 +92,8 @@ public interface Turn<S> extends View {
    * messages, actions and sagas go ahead. While a saga may still undo a step on this object, the
    * whole turn is put off, and a client gets 429. A step may delete only after its saga's point of
    * no return.
+   *
+   * @throws IllegalStateException in an undo, which should send its object an event that deletes it
    */
   void delete();
 }

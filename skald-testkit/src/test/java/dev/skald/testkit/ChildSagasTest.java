@@ -60,6 +60,14 @@ class ChildSagasTest {
 
       @Override
       public Seller undo(Seller seller, Turn<Seller> turn) {
+        turn.send(new Leave(), turn.key());
+        return seller;
+      }
+    }
+
+    record Leave() implements Event<Seller> {
+      @Override
+      public Seller apply(Seller seller, Turn<Seller> turn) {
         turn.delete();
         return seller;
       }
@@ -313,7 +321,7 @@ class ChildSagasTest {
   }
 
   @Test
-  void anUndoThatDeletesDoesNotWaitForEverForItsOwnTree() {
+  void aDeletionThatAnUndoSendsDoesNotHoldUpItsOwnTree() {
     Saga<String, Void> enrol =
         Saga.of(
             "enrol",
@@ -330,7 +338,9 @@ class ChildSagasTest {
     Sim sim = Sim.of(app(bank, PAYOUT, enrol, doomed));
 
     assertThat(sim.start(doomed, "p", Payroll.of(0, "")).await()).isEqualTo(Status.COMPENSATED);
+    sim.advance(Duration.ofSeconds(15));
     assertThat(credits(sim, "ada")).isZero();
+    assertThat(sim.stalled()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.skald.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +19,6 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -96,6 +96,7 @@ class LateSchedulesTest {
     record Pay(String price, String next) implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.cancel("often");
         turn.schedule("often", EACH_MINUTE, new Bill(next));
         return new Plan(plan.bills + price, false);
       }
@@ -279,6 +280,63 @@ class LateSchedulesTest {
       }
     }
 
+    @Exposed
+    record Mend() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        return new Plan(plan.bills, false);
+      }
+    }
+
+    /** Sets its own interval again, for the next number. */
+    @Exposed
+    record Count(int number) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("often", Recurrence.every(Duration.ofSeconds(10)), new Count(number + 1));
+        return new Plan(plan.bills + number, false);
+      }
+    }
+
+    /** A bill, and a firing of the same time that replaces it. Their names give their order. */
+    @Exposed
+    record Tie(String bill, String replacer) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule(bill, turn.now().plusSeconds(10), new Bill("a"));
+        turn.schedule(replacer, turn.now().plusSeconds(10), new Replace(bill, 30));
+        return plan;
+      }
+    }
+
+    @Exposed
+    record RepriceIn(int seconds) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("reprice", turn.now().plusSeconds(seconds), new Replace("often", 1000));
+        return plan;
+      }
+    }
+
+    record Replace(String name, int seconds) implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule(name, turn.now().plusSeconds(seconds), new Bill("b"));
+        return new Plan(plan.bills + "/", false);
+      }
+    }
+
+    /** Sets two schedules for one time, each of which does the same. */
+    @Exposed
+    record Rearm() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        turn.schedule("one", turn.now().plusSeconds(10), this);
+        turn.schedule("two", turn.now().plusSeconds(10), this);
+        return new Plan(plan.bills + "r", false);
+      }
+    }
+
     record Idle() implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
@@ -332,7 +390,7 @@ class LateSchedulesTest {
   }
 
   @Test
-  void aLateBillThatAClientPaysAndReplacesIsNotMadeAgain() {
+  void aLateBillThatAClientPaysAndCancelsIsNotMadeAgain() {
     leaveOneLate("a");
     send("pay", new Plan.Pay("a", "b"));
 
@@ -340,11 +398,14 @@ class LateSchedulesTest {
   }
 
   @Test
-  void aCronWhoseEventFailsCanBeReplaced() {
+  void aCronWhoseEventFailsIsReplacedOnlyByATurnThatCancelsIt() {
     leaveOneLate("");
-    send("choose", new Plan.Choose("b", false));
+    assertThat(refusalOf("choose", new Plan.Choose("b", false)))
+        .contains("often", "cancels the schedule", "not yet");
 
-    assertThat(billsAfter(120_000)).isEqualTo("bb");
+    send("reset", new Plan.Reset("* * * * *", "b", true));
+
+    assertThat(billsAfter(120_000)).isEqualTo("/bb");
   }
 
   @Test
@@ -371,7 +432,7 @@ class LateSchedulesTest {
 
     send("payAt", new Plan.PayAt(due));
 
-    assertThat(billsAfter(60_000)).isEqualTo("/p/pp");
+    assertThat(billsAfter(60_000)).isEqualTo("/ppp/");
     assertThat(Json.tree(ask(Request.read("plan", "payee")).body()).at("/state/bills").asString())
         .isEqualTo("aaa");
   }
@@ -419,12 +480,18 @@ class LateSchedulesTest {
   }
 
   @Test
-  void aRandomCronThatIsSetAgainKeepsItsLateOccurrences() {
+  void aRandomCronThatIsSetAgainKeepsItsLateOccurrencesAndItsDraw() {
     leavePaused("0~59/2 * * * *", 240_000);
-    send("reset", new Plan.Reset("0~59/2 * * * *", "a", false));
+    Plan.Reset same = new Plan.Reset("0~59/2 * * * *", "a", false);
+    assertThat(refusalOf("reset", same)).contains("paused");
     bills(Request.Pause.Verb.RESUME);
 
-    assertThat(billsAfter(120_000)).isEqualTo("//aaa");
+    for (int i = 0; i < 20; i++) {
+      send("reset", same);
+      cluster.time().runFor(60_000);
+    }
+
+    assertThat(billsOf("p")).matches("/aa(//a){10}|/aa(/a/){10}");
   }
 
   @ParameterizedTest
@@ -485,115 +552,108 @@ class LateSchedulesTest {
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void anIntervalThatIsSetAgainDuringAPauseKeepsEachPeriodsBills(boolean restart) {
-    runToTenPastTheMinute();
+  void anIntervalIsSetAgainOnlyOnceItsPausedBillsHaveFired(boolean restart) {
     send("pace", new Plan.Pace(10, false));
     bills(Request.Pause.Verb.PAUSE);
     cluster.time().runFor(35_000);
-    send("pace", new Plan.Pace(10, false));
-    cluster.time().runFor(8000);
-    send("pace", new Plan.Pace(4, false));
-    cluster.time().runFor(9000);
-    send("pace", new Plan.Pace(100, false));
+    assertThat(refusalOf("pace", new Plan.Pace(100, false))).contains("paused");
     if (restart) {
       stopFor(0);
     }
     bills(Request.Pause.Verb.RESUME);
+    send("pace", new Plan.Pace(100, false));
 
-    assertThat(billsAfter(80_000)).isEqualTo("////aaaaa");
-    assertThat(billsAfter(30_000)).isEqualTo("////aaaaaa");
+    assertThat(billsAfter(99_000)).isEqualTo("/aaa/");
+    assertThat(billsAfter(2000)).isEqualTo("/aaa/a");
     assertThat(stalled()).doesNotContain("often");
   }
 
   @Test
   void aLateCronThatIsGivenOtherTimesKeepsItsBills() {
     leavePaused("* * * * *", 120_000);
-    send("reset", new Plan.Reset("*/2 * * * *", "a", false));
-    cluster.time().runFor(240_000);
-    send("reset", new Plan.Reset("*/2 * * * *", "a", false));
+    Plan.Reset slower = new Plan.Reset("*/2 * * * *", "a", false);
+    assertThat(refusalOf("reset", slower)).contains("paused");
     stopFor(0);
     bills(Request.Pause.Verb.RESUME);
+    send("reset", slower);
 
-    assertThat(billsAfter(30_000)).isEqualTo("///aaaa");
-    assertThat(billsAfter(120_000)).isEqualTo("///aaaaa");
+    assertThat(billsAfter(240_000)).isEqualTo("/aa/aa");
   }
 
   @Test
-  void occurrencesThatThrewFireThoughTheirIntervalIsSetAgain() {
-    runToTenPastTheMinute();
+  void occurrencesThatThrewFireBeforeTheirIntervalIsSetAgain() {
     send("pace", new Plan.Pace(10, true));
     cluster.time().runFor(35_000);
+    for (int i = 0; i < 300; i++) {
+      assertThat(refusalOf("pace", new Plan.Pace(100, false))).contains("not yet");
+    }
+
+    send("mend", new Plan.Mend());
     send("pace", new Plan.Pace(100, false));
 
-    assertThat(billsAfter(60_000)).isEqualTo("//aaa");
+    assertThat(billsAfter(60_000)).isEqualTo("/aaa/");
   }
 
   @Test
-  void aCancelDropsWhatWasKept() {
-    runToTenPastTheMinute();
+  void aCancelDropsWhatARefusedTurnWaitedFor() {
     send("pace", new Plan.Pace(10, false));
     bills(Request.Pause.Verb.PAUSE);
     cluster.time().runFor(35_000);
-    send("pace", new Plan.Pace(5, false));
+    refusalOf("pace", new Plan.Pace(5, false));
     send("end", new Plan.End());
     bills(Request.Pause.Verb.RESUME);
 
-    assertThat(billsAfter(60_000)).isEqualTo("//.");
+    assertThat(billsAfter(60_000)).isEqualTo("/.");
+    assertThat(stalled()).doesNotContain("often");
   }
 
   @Test
-  void aScheduleWhoseRowIsFullOfChangesMakesTheTurnWait() {
-    runToTenPastTheMinute();
-    bills(Request.Pause.Verb.PAUSE);
-    for (int i = 0; i <= 256; i++) {
-      send("pace", new Plan.Pace(1, false));
-      cluster.time().runFor(1300);
-    }
-    byte[] slower = Json.write(new Plan.Pace(1000, false));
-    assertThat(ask(Request.call("plan", "p", "pace", slower, "")).status()).isEqualTo(429);
-    bills(Request.Pause.Verb.RESUME);
+  void aLateFiringThatSetsItsIntervalAgainSkipsNoPeriod() {
+    send("count", new Plan.Count(1));
+    stopFor(55_000);
 
-    assertThat(billsAfter(30_000).replace("/", "")).hasSize(256 + 31);
+    assertThat(billsAfter(2000)).isEqualTo("123456");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,b", "b,a"})
+  void anOccurrenceFiresBeforeAFiringOfTheSameTimeThatReplacesIt(String bill, String replacer) {
+    send("tie", new Plan.Tie(bill, replacer));
+
+    assertThat(billsAfter(20_000)).isEqualTo("a/");
+    assertThat(billsAfter(30_000)).isEqualTo("a/b");
   }
 
   @Test
-  void soDoesOneWhoseHandlerThrows() {
-    runToTenPastTheMinute();
-    for (int i = 0; i <= 256; i++) {
-      send("pace", new Plan.Pace(1, true));
-      cluster.time().runFor(1300);
-    }
+  void firingsOfTheSameTimeThatReplaceEachOtherDoNotBothWait() {
+    send("rearm", new Plan.Rearm());
 
-    byte[] slower = Json.write(new Plan.Pace(1000, false));
-    assertThat(ask(Request.call("plan", "p", "pace", slower, "")).status()).isEqualTo(429);
+    assertThat(billsAfter(35_000)).isEqualTo("rrrr");
   }
 
   @Test
-  void aTimeOutSlidesDuringAPauseAndFiresOnlyAtItsNewTime() {
-    leaveTimeOutPaused();
-    send("use", new Plan.Use("x"));
-    bills(Request.Pause.Verb.RESUME);
+  void aFiringDoesNotReplaceAnEarlierOccurrenceThatThrew() {
+    send("pace", new Plan.Pace(10, true));
+    send("repriceIn", new Plan.RepriceIn(25));
+    assertThat(billsAfter(40_000)).isEqualTo("/");
+    assertThat(stalled()).contains("waits for the schedule often");
 
-    assertThat(billsAfter(29_000)).isEqualTo("//");
-    assertThat(billsAfter(60_000)).isEqualTo("//x");
+    send("mend", new Plan.Mend());
+
+    assertThat(billsAfter(30_000)).isEqualTo("/aa/");
   }
 
-  @Test
-  void aLateSingleTimeIsNotLostToAnotherEvent() {
-    leaveTimeOutPaused();
-    Plan.Use other = new Plan.Use("y");
-    assertThat(ask(Request.call("plan", "p", "use", Json.write(other), "")).status())
-        .isEqualTo(429);
-    bills(Request.Pause.Verb.RESUME);
-    send("use", other);
-
-    assertThat(billsAfter(60_000)).isEqualTo("/x/y");
-  }
-
-  private void leaveTimeOutPaused() {
+  @ParameterizedTest
+  @CsvSource({"x", "y"})
+  void aPausedTimeOutFiresBeforeItIsRenewedWithAnyEvent(String price) {
     send("use", new Plan.Use("x"));
     bills(Request.Pause.Verb.PAUSE);
     cluster.time().runFor(40_000);
+    assertThat(refusalOf("use", new Plan.Use(price))).contains("idle", "paused");
+    bills(Request.Pause.Verb.RESUME);
+    send("use", new Plan.Use(price));
+
+    assertThat(billsAfter(60_000)).isEqualTo("/x/" + price);
   }
 
   @ParameterizedTest
@@ -642,33 +702,27 @@ class LateSchedulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void aSignalPassesTheDeletionThatWaitsForItsSaga(boolean outage) {
-    signalAfterEnding(new Plan.SignalIn(190, "v", false));
-    if (outage) {
-      stopFor(200_000);
-    }
-
-    assertThat(billsAfter(outage ? 15_000 : 210_000)).isEqualTo("aaa!+x");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"190,w,false", "190,v,true", "250,v,false"})
-  void unlessItIsAnotherSagasOrComesWithABillOrAfterOne(int seconds, String visit, boolean bills) {
+  @CsvSource({"190,v,false", "190,w,false", "190,v,true", "250,v,false"})
+  void norDoesASignal(int seconds, String visit, boolean bills) {
     ask(Request.start("visit", "w", Json.write("q"), 0));
-    signalAfterEnding(new Plan.SignalIn(seconds, visit, bills));
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(0, "delete"));
+    ask(Request.start("visit", "v", Json.write("p"), 0));
+    send("signalIn", new Plan.SignalIn(seconds, visit, bills));
 
     assertThat(billsAfter(300_000)).isEqualTo("aaa");
     assertThat(billsOf("q")).isEmpty();
     assertThat(stalled()).contains("schedule finish");
   }
 
-  private void signalAfterEnding(Plan.SignalIn signal) {
-    runToTenPastTheMinute();
-    send("term", new Plan.Term(0, "delete"));
-    ask(Request.start("visit", "v", Json.write("p"), 0));
-    send("signalIn", signal);
-    cluster.time().runFor(1000);
+  @Test
+  void aClientDoesNotReplaceADeletionThatIsPutOff() {
+    putEndingOff(0);
+    assertThat(refusalOf("term", new Plan.Term(0, "cancel"))).contains("can't be deleted");
+
+    ask(Request.signal("visit", "v", "over", Json.write(true)));
+
+    assertThat(billsAfter(30_000)).isEqualTo("aaa+x");
   }
 
   @Test
@@ -687,15 +741,13 @@ class LateSchedulesTest {
   }
 
   @Test
-  void aLateOccurrenceThatThrewFiresThoughItsCronIsReplaced() {
+  void aLateOccurrenceThatThrewFiresBeforeItsCronIsReplaced() {
     leaveOneLate("a");
+    refusalOf("choose", new Plan.Choose("b", false));
+    send("mend", new Plan.Mend());
     send("choose", new Plan.Choose("b", false));
 
-    String bills = billsAfter(120_000);
-    OpenBug.expect(
-        "Giving a schedule another event drops the occurrences behind a handler that throws",
-        () -> assertThat(bills).isEqualTo("abb"),
-        () -> assertThat(bills).isEqualTo("bb"));
+    assertThat(billsAfter(120_000)).isEqualTo("abb");
   }
 
   @Test
@@ -804,6 +856,13 @@ class LateSchedulesTest {
   private void send(String handler, Event<Plan> event, String plan) {
     assertThat(ask(Request.call("plan", plan, handler, Json.write(event), "")).status())
         .isEqualTo(200);
+  }
+
+  /** The reason for the 429 that the call must get. */
+  private String refusalOf(String handler, Event<Plan> event) {
+    Response answer = ask(Request.call("plan", "p", handler, Json.write(event), ""));
+    assertThat(answer.status()).isEqualTo(429);
+    return new String(answer.body(), UTF_8);
   }
 
   private Response ask(Request request) {

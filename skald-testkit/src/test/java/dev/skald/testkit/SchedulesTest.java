@@ -288,6 +288,8 @@ class SchedulesTest {
     send("cron", new Meter.Cron("* * * * *"));
     assertThat(ticksAt(start + 190_000)).isZero();
 
+    assertThat(send("cron", new Meter.Cron("* * * * *")).status()).isEqualTo(429);
+    runUntil(start + 202_000);
     assertThat(send("cron", new Meter.Cron("* * * * *")).status()).isEqualTo(200);
 
     assertThat(ticksAt(start + 310_000)).isEqualTo(5);

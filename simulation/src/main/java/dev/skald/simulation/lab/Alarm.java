@@ -11,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows which schedules it has set, and notes any that fires early, twice or after its removal, or
- * skips an occurrence.
+ * Knows which schedules it has set, and notes any that fires early, twice or after its removal,
+ * skips an occurrence, or is replaced while one is due.
  */
 public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
   /**
@@ -27,7 +27,7 @@ public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
     @Override
     public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
       turn.schedule(name, Instant.ofEpochMilli(at), new Ring(name, token, flaw));
-      return alarm.with(name, new Armed(token, at, 0, 1));
+      return alarm.replacing(name, turn).with(name, new Armed(token, at, 0, 1));
     }
   }
 
@@ -38,7 +38,8 @@ public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
     @Override
     public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
       turn.schedule(name, Recurrence.every(Duration.ofMillis(period)), new Ring(name, token, flaw));
-      return alarm.with(name, new Armed(token, turn.now().toEpochMilli() + period, period, times));
+      long first = turn.now().toEpochMilli() + period;
+      return alarm.replacing(name, turn).with(name, new Armed(token, first, period, times));
     }
   }
 
@@ -85,6 +86,13 @@ public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
       Map<String, Armed> armed = Lab.with(next.armed, name, rest.ringsLeft == 0 ? null : rest);
       return flaw.pass(new Alarm(armed, next.rings + 1, next.wrong));
     }
+  }
+
+  /** Judges the schedule that a turn replaces by that turn's own time. */
+  private Alarm replacing(String name, Turn<Alarm> turn) {
+    Armed old = armed.get(name);
+    long overdue = old == null ? -1 : turn.now().toEpochMilli() - old.due;
+    return overdue < 0 ? this : blame(name + " was replaced " + overdue + " ms after it was due");
   }
 
   private Alarm with(String name, @Nullable Armed set) {

@@ -25,7 +25,17 @@ public final class AlarmLoad implements Load {
 
   @Override
   public void act() {
-    client.persist(client.call("alarm", dice.pick(alarms), message(dice.pick(names))));
+    String alarm = dice.pick(alarms);
+    String name = dice.pick(names);
+    Event<Alarm> message = message(name);
+    client.persist(client.call("alarm", alarm, message));
+    if (message instanceof Alarm.Once once && dice.chance(0.3)) {
+      // A renewal that lands about when the time-out falls due.
+      long delay = once.at() - time.trueMillis() + dice.between(-5, dice.pick(List.of(5, 300)));
+      if (delay > 0 && delay < 5000) {
+        client.later(delay, () -> client.persist(client.call("alarm", alarm, message(name))));
+      }
+    }
   }
 
   private Event<Alarm> message(String name) {

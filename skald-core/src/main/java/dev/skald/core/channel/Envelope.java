@@ -207,10 +207,7 @@ public sealed interface Envelope {
     }
   }
 
-  /**
-   * Says that a step will be undone, but that its saga waits to delete another object first. No
-   * undo may then wait for this step, or the two sagas could wait for each other.
-   */
+  /** Format 5 sent it to order undos that deleted their objects. It is read, and ignored. */
   record Waiting(int destination, StepKey key) implements Envelope {
     @Override
     public void writeTo(Output out) {
@@ -248,7 +245,7 @@ public sealed interface Envelope {
       REFUSED,
       UNDONE,
       UNDO_FAILED,
-      /** As UNDO_FAILED, the first time that it must wait to delete its object. */
+      /** Format 5 sent it for an undo that waited to delete. It is read as UNDO_FAILED. */
       UNDO_WAITS,
       /**
        * The step needs another build, and must be sent again. Nothing was recorded under its key.
@@ -357,7 +354,7 @@ public sealed interface Envelope {
     public enum Verb {
       FINISH,
       UNDO,
-      /** It will be undone, but after an undo that waits. See {@link Waiting}. */
+      /** It is ignored, as {@link Waiting} is. */
       UNDO_WAITS
     }
 
@@ -384,7 +381,7 @@ public sealed interface Envelope {
       PREPARED,
       /** It has decided to undo, for the reason in {@code detail}. */
       REFUSED,
-      /** One of its undos waits. See {@link Waiting}. */
+      /** It is ignored, as {@link Waiting} is. */
       UNDO_WAITS,
       ENDED,
       /** One of its steps waits for an upgrade. {@code detail} is the time of its next attempt. */

@@ -180,18 +180,6 @@ public final class Journal {
     return found == null ? null : found.entry().body();
   }
 
-  /**
-   * The number of the newest entry that {@code sender} caused, or 0 if none is kept.
-   *
-   * @throws Failure as {@link #bodyOf} does
-   */
-  public long lastNumberFrom(Address sender, Address owner, Head head) throws Failure {
-    String name = sender.toString();
-    StoredEntry found =
-        find(new Search(owner, List.of(sender)), head, each -> each.sender().equals(name));
-    return found == null ? 0 : found.previous().number() + 1;
-  }
-
   private @Nullable StoredEntry find(Search search, Head from, Predicate<StoredEntry> wanted)
       throws Failure {
     Bookmark bookmark = bookmarks.get(search);

@@ -91,7 +91,7 @@ final class Dispatcher {
     switch (envelope) {
       case Envelope.Step step -> objects.apply(step);
       case Envelope.StepReply reply -> sagas.receive(reply);
-      case Envelope.Waiting notice -> objects.markWaiting(notice);
+      case Envelope.Waiting obsolete -> {}
       case Envelope.FreeKey message -> objects.freeKey(message);
       case Envelope.Event event -> objects.deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);
@@ -242,9 +242,6 @@ final class Dispatcher {
 
   private Response dismiss(Request.Dismiss request) throws Failure {
     Address owner = request.address();
-    if (request.id().equals(Reconciliation.KEPT_OBJECT.id())) {
-      objects.checkMayUnlist(owner);
-    }
     int count = sagas.dismiss(owner, () -> refused.dismiss(owner, request.id())) ? 1 : 0;
     return Response.ok(new JsonObject().number("dismissed", count).toBytes());
   }

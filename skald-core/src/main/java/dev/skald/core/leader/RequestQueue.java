@@ -337,7 +337,7 @@ final class RequestQueue {
     if (!(group.requests.get(position) instanceof Request.Call call)) {
       run(group, position);
     } else if (objects.mustQueue(call)) {
-      objects.enqueue(call, () -> run(group, position), () -> refuse(group, position, call));
+      waitInLine(group, position, call);
     } else if (congestion.holdsUp(context.loop.millis() - group.arrivedAt)) {
       long began = context.loop.nanos();
       run(group, position);
@@ -345,6 +345,10 @@ final class RequestQueue {
     } else {
       run(group, position);
     }
+  }
+
+  private void waitInLine(Group group, int position, Request.Call call) {
+    objects.enqueue(call, () -> run(group, position), () -> refuse(group, position, call));
   }
 
   /** An object whose calls have lately taken most of the time for which others were held up. */
@@ -371,6 +375,12 @@ final class RequestQueue {
       dispatch(group, position, address);
     } catch (Failure failure) {
       ResultCode code = failure.code();
+      if (code == ResultCode.BUSY
+          && request instanceof Request.Call call
+          && objects.mustQueue(call)) {
+        waitInLine(group, position, call); // It has queued a slow firing, which must come first.
+        return;
+      }
       // Any copy of a group may be followed by another, in which this request gets through.
       boolean mayYetRun =
           code.isTransient() || (request.repeatable() && !request.isSettledBy(code));

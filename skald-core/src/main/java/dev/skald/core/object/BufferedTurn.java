@@ -42,7 +42,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,6 @@ final class BufferedTurn implements Turn<Object> {
   private final long now;
   private final boolean nowIsCertain;
   private final long offsetOfNow;
-  private final boolean keepsDraws;
   private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
@@ -73,7 +71,8 @@ final class BufferedTurn implements Turn<Object> {
 
   private long effectBytes;
   private boolean deletes;
-  private boolean storesResult;
+  private boolean isStep;
+  private boolean isUndo;
   private boolean holdsUpDeploy;
   private @Nullable TurnEntries entries;
 
@@ -85,21 +84,19 @@ final class BufferedTurn implements Turn<Object> {
 
   private @Nullable Instant dueAt;
   private boolean dueAtMayDiffer;
-  private Set<String> lateKept = Set.of();
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
   private final Leftovers leftovers = new Leftovers();
 
-  BufferedTurn(TurnContext context, ObjectRow object) {
+  BufferedTurn(TurnContext context, ObjectRow object, long now) {
     this.context = context;
     this.object = object;
     catalog = context.catalog;
-    now = context.now();
+    this.now = now;
     epoch = context.restores.epoch();
     latestEpoch = context.restores.latest();
     nowIsCertain = context.time.certain();
     offsetOfNow = context.time.offset();
-    keepsDraws = context.rows.format() >= Schedule.DRAWS_FORMAT;
   }
 
   void readShardThrough(SideJob.LoopAccess loop) {
@@ -143,37 +140,33 @@ final class BufferedTurn implements Turn<Object> {
     return dueAt != null;
   }
 
-  /** Occurrences before this time would have preceded the turn, had nothing been late. */
-  long actsFrom() {
-    return dueAt == null ? now + 1 : dueAt.toEpochMilli();
+  /** What {@link #now} gives, in milliseconds. */
+  long time() {
+    return now;
   }
 
-  /** Names the schedules that it sets again, and whose late occurrences will fire after it. */
-  void keepLate(Set<String> schedules) {
-    lateKept = schedules;
-  }
-
-  boolean keepsLate(String schedule) {
-    return lateKept.contains(schedule);
+  /** The time as of which it replaces schedules. A late firing acts as a punctual one would. */
+  long actsAt() {
+    return dueAt == null ? now : dueAt.toEpochMilli();
   }
 
   /** Marks the turn as a saga's step, whose result must be fit to read back. */
-  void storeResult() {
-    storesResult = true;
+  void takesStep() {
+    isStep = true;
   }
 
   /** Marks it as that step's undo. A deploy that waits for the undo must not make it wait. */
   void undoes(Handler step) {
+    isUndo = true;
     holdsUpDeploy = context.agreement().isLeaving(Parts.undo(step.owner(), step.name()));
   }
 
-  boolean storesResult() {
-    return storesResult;
+  boolean isStep() {
+    return isStep;
   }
 
-  /** Keeps the object, though the handler has asked to delete it. */
-  void withdrawDeletion() {
-    deletes = false;
+  boolean isUndo() {
+    return isUndo;
   }
 
   @Override
@@ -233,7 +226,8 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void schedule(String name, Instant at, Event<Object> event) {
     // Rounded up, so that it is never early.
-    schedule(name, null, null, Math.max(0, at.plusNanos(999_999).toEpochMilli()), event);
+    long time = Math.max(0, at.plusNanos(999_999).toEpochMilli());
+    add(new Effect.SetSchedule(name, withEpoch(newSchedule(name, null, time, event)), null), name);
   }
 
   @Override
@@ -241,35 +235,36 @@ final class BufferedTurn implements Turn<Object> {
     Recurrence recurrence =
         Occurrences.settled(
             given, (low, high) -> useShard(() -> context.loop.random().nextInt(low, high + 1)));
-    String drawnFrom =
-        keepsDraws && given instanceof Recurrence.Cron cron && !cron.equals(recurrence)
-            ? cron.expression()
+    long first = Occurrences.first(recurrence, now().toEpochMilli());
+    Schedule schedule = newSchedule(name, recurrence, first, event);
+    if (given instanceof Recurrence.Cron cron && !cron.equals(recurrence)) {
+      schedule = schedule.drawnFrom(cron.expression());
+    }
+    Schedule backdated =
+        isFiring()
+            ? withEpoch(
+                schedule.forOccurrence(recurrence, Occurrences.first(recurrence, actsAt()), now))
             : null;
-    schedule(
-        name, recurrence, drawnFrom, Occurrences.first(recurrence, now().toEpochMilli()), event);
+    add(new Effect.SetSchedule(name, withEpoch(schedule), backdated), name);
   }
 
-  private void schedule(
-      String name,
-      @Nullable Recurrence recurrence,
-      @Nullable String drawnFrom,
-      long at,
-      Event<Object> event) {
+  private Schedule newSchedule(
+      String name, @Nullable Recurrence recurrence, long first, Event<Object> event) {
     Address.checkKey("A schedule's name", name);
     Handler handler = ownHandler(event);
-    Schedule schedule = Schedule.of(handler.name(), encode(handler.codec(), event), recurrence, at);
-    if (drawnFrom != null) {
-      schedule = schedule.drawnFrom(drawnFrom);
-    }
-    // Its due time must tell nothing if a lost cluster may have set it sooner, or if it is past.
-    boolean inherits = epoch < latestEpoch || (at < now && epoch != 0);
-    add(new Effect.SetSchedule(name, inherits ? schedule.inEpoch(epoch) : schedule), name);
+    return Schedule.of(handler.name(), encode(handler.codec(), event), recurrence, first);
+  }
+
+  /** Its due time must tell nothing if a lost cluster may have set it sooner, or if it is past. */
+  private Schedule withEpoch(Schedule schedule) {
+    boolean inherits = epoch < latestEpoch || (schedule.occurrence() < now && epoch != 0);
+    return inherits ? schedule.inEpoch(epoch) : schedule;
   }
 
   @Override
   public void cancel(String name) {
     Address.checkKey("A schedule's name", name);
-    add(new Effect.SetSchedule(name, null), name);
+    add(new Effect.SetSchedule(name, null, null), name);
   }
 
   @Override
@@ -433,6 +428,12 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void delete() {
     guard.checkOpen();
+    if (isUndo) {
+      throw guard.fail(
+          new IllegalStateException(
+              "An undo may not delete its object. Have it reverse its step, cancel its schedules,"
+                  + " and send its object an event that deletes it if it is empty"));
+    }
     deletes = true;
   }
 

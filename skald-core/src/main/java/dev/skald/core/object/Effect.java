@@ -20,8 +20,13 @@ sealed interface Effect {
       int epoch)
       implements Effect {}
 
-  /** Sets a schedule, or with null cancels it. */
-  record SetSchedule(String name, @Nullable Schedule schedule) implements Effect {}
+  /**
+   * Sets a schedule, or with null cancels it.
+   *
+   * @param backdated a firing's recurrence, counted from its due time instead of the present
+   */
+  record SetSchedule(String name, @Nullable Schedule schedule, @Nullable Schedule backdated)
+      implements Effect {}
 
   /** Sets an entry of a collection, or with null removes it. */
   record SetEntry(String collection, String key, byte @Nullable [] value) implements Effect {}

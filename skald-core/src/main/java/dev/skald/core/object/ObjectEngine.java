@@ -33,7 +33,7 @@ public final class ObjectEngine {
   private final StepKeys stepKeys;
   private final Steps steps;
   private final Events events;
-  private final Alarms alarms;
+  private final Firings firings;
   private final ObjectReader reader;
   private final SlowTurns slow;
   private final StepWarmer warmer;
@@ -62,8 +62,8 @@ public final class ObjectEngine {
     clients = new ClientCalls(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
-    alarms = new Alarms(context, turns, outbox, schedules, order, slow, spacing);
-    turns.hastenThrough(alarms::hasten);
+    firings = new Firings(context, turns, outbox, schedules, order, slow, spacing);
+    turns.fireOwedThrough(new OwedFirings(context, order, firings, slow)::fireBefore);
   }
 
   public Response call(Address address, Request.Call request) throws Failure {
@@ -155,15 +155,6 @@ public final class ObjectEngine {
     steps.undo(undo);
   }
 
-  /** Fails if the entry of an object that was kept from deletion is still needed. */
-  public void checkMayUnlist(Address object) throws Failure {
-    steps.undos.checkMayUnlist(object);
-  }
-
-  public void markWaiting(Envelope.Waiting notice) {
-    steps.markWaiting(notice);
-  }
-
   public void freeKey(Envelope.FreeKey message) {
     steps.freeKey(message);
   }
@@ -198,11 +189,11 @@ public final class ObjectEngine {
   }
 
   public void fireSchedulesAside() {
-    alarms.runAside();
+    firings.runAside();
   }
 
   public void fireSchedules() {
-    alarms.run();
+    firings.run();
   }
 
   public boolean anyEventDue() {
@@ -236,7 +227,7 @@ public final class ObjectEngine {
   }
 
   public void retrySchedule(StalledWork.Item item) {
-    alarms.retry(item.owner(), item.name());
+    firings.retry(item.owner(), item.name());
   }
 
   public void retryEvents(StalledWork.Item item) {

@@ -1,7 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.StepKey;
-import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.object.StepRecord.StepId;
 import dev.skald.core.state.LinkedTable;
 import dev.skald.core.state.Resident;
 import dev.skald.model.wire.Input;
@@ -29,7 +29,7 @@ final class ResidentKeys extends Resident {
           .thenComparingInt(StepId::branch);
 
   /** One key. */
-  static final class Kept extends LinkedTable.Entry<Kept> {
+  static final class ResidentKey extends LinkedTable.Entry<ResidentKey> {
     // Its id, which as an object of its own would cost each search a miss of the processor's cache.
     private final int objectHash;
     private final long nonce;
@@ -38,16 +38,16 @@ final class ResidentKeys extends Resident {
     /** When this leader took it in, or 0 if an earlier one did. */
     final long since;
 
-    private byte[] taken;
+    private byte[] encoded;
     private boolean recorded;
     private boolean dropped;
 
-    private Kept(StepId id, byte[] taken, long since) {
+    private ResidentKey(StepId id, byte[] encoded, long since) {
       super(hash(id.nonce(), id.branch()));
       objectHash = id.objectHash();
       nonce = id.nonce();
       branch = id.branch();
-      this.taken = taken;
+      this.encoded = encoded;
       this.since = since;
     }
 
@@ -59,26 +59,26 @@ final class ResidentKeys extends Resident {
       return nonce == id.nonce() && branch == id.branch() && objectHash == id.objectHash();
     }
 
-    /** An encoded {@link Taken}, since few are ever read. */
-    byte[] taken() {
-      return taken;
+    /** An encoded {@link StepRecord}, since few are ever read. */
+    byte[] encoded() {
+      return encoded;
     }
   }
 
   /**
    * The open batch's new keys. One that it also frees, as on its saga's own shard, has no record.
    */
-  private final List<Kept> added = new ArrayList<>();
+  private final List<ResidentKey> added = new ArrayList<>();
 
-  private final LinkedTable<Kept> keys = new LinkedTable<>();
+  private final LinkedTable<ResidentKey> keys = new LinkedTable<>();
 
   /** Only deletions need it, so the first of them makes it. */
-  private @Nullable NavigableMap<StepId, Kept> byObject;
+  private @Nullable NavigableMap<StepId, ResidentKey> byObject;
 
   private int bytes;
 
-  @Nullable Kept find(StepId id) {
-    Kept key = keys.firstInBucket(hash(id.nonce(), id.branch()));
+  @Nullable ResidentKey find(StepId id) {
+    ResidentKey key = keys.firstInBucket(hash(id.nonce(), id.branch()));
     while (key != null && !key.has(id)) {
       key = key.nextInBucket();
     }
@@ -87,8 +87,8 @@ final class ResidentKeys extends Resident {
 
   /** Draws a key into the processor's cache, and gives a number that means nothing. */
   int warm(StepKey step) {
-    Kept key = keys.firstInBucket(hash(step.nonce(), step.branch()));
-    return key == null ? 0 : key.taken.length;
+    ResidentKey key = keys.firstInBucket(hash(step.nonce(), step.branch()));
+    return key == null ? 0 : key.encoded.length;
   }
 
   /** A nonce is random already. */
@@ -96,18 +96,18 @@ final class ResidentKeys extends Resident {
     return Long.hashCode(nonce) + branch;
   }
 
-  Iterable<Kept> all() {
+  Iterable<ResidentKey> all() {
     return keys;
   }
 
-  Kept oldest() {
+  ResidentKey oldest() {
     return keys.oldest();
   }
 
-  Collection<Kept> at(int objectHash) {
+  Collection<ResidentKey> at(int objectHash) {
     if (byObject == null) {
       byObject = new TreeMap<>(BY_OBJECT);
-      for (Kept key : keys) {
+      for (ResidentKey key : keys) {
         byObject.put(key.id(), key);
       }
     }
@@ -123,25 +123,25 @@ final class ResidentKeys extends Resident {
   }
 
   /** The key must be new. */
-  void add(StepId id, byte[] taken, long since) {
-    Kept key = new Kept(id, taken, since);
+  void add(StepId id, byte[] encoded, long since) {
+    ResidentKey key = new ResidentKey(id, encoded, since);
     keys.add(key);
     added.add(key);
-    defer(KEY_BYTES + taken.length);
-    bytes += KEY_BYTES + taken.length;
+    defer(KEY_BYTES + encoded.length);
+    bytes += KEY_BYTES + encoded.length;
     if (byObject != null) {
       byObject.put(id, key);
     }
   }
 
   /** Returns false if the key is not here. */
-  boolean change(StepId id, byte[] taken) {
-    Kept key = find(id);
+  boolean change(StepId id, byte[] encoded) {
+    ResidentKey key = find(id);
     if (key == null) {
       return false;
     }
-    bytes += taken.length - key.taken.length;
-    key.taken = taken;
+    bytes += encoded.length - key.encoded.length;
+    key.encoded = encoded;
     if (key.recorded) {
       write(CHANGED, key);
     }
@@ -150,7 +150,7 @@ final class ResidentKeys extends Resident {
 
   /** Returns false if the key is not here. */
   boolean drop(StepId id) {
-    Kept key = find(id);
+    ResidentKey key = find(id);
     if (key == null) {
       return false;
     }
@@ -159,7 +159,7 @@ final class ResidentKeys extends Resident {
     if (key.recorded) {
       id.writeTo(record(DROPPED));
     }
-    bytes -= KEY_BYTES + key.taken.length;
+    bytes -= KEY_BYTES + key.encoded.length;
     if (byObject != null) {
       byObject.remove(id);
       byObject = keys.isEmpty() ? null : byObject;
@@ -167,13 +167,13 @@ final class ResidentKeys extends Resident {
     return true;
   }
 
-  private void write(int tag, Kept key) {
-    key.id().writeTo(record(tag)).bytes(key.taken);
+  private void write(int tag, ResidentKey key) {
+    key.id().writeTo(record(tag)).bytes(key.encoded);
   }
 
   @Override
   protected void recordDeferred() {
-    for (Kept key : added) {
+    for (ResidentKey key : added) {
       key.recorded = true;
       if (!key.dropped) {
         write(ADDED, key);

@@ -9,23 +9,28 @@ import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which late occurrence must fire before a turn. An object's occurrences fire in the order of
- * their times, however late they are and for whatever reason. The one exception is an occurrence
- * whose handler has run and failed: a later turn may be what mends it.
+ * Says which occurrence must fire before a turn. There are two rules:
+ *
+ * <ul>
+ *   <li>An object's occurrences fire in the order of their times. Later ones pass only one whose
+ *       handler has run and failed, since they may be what mends it.
+ *   <li>An occurrence that is due is owed, and fires before any turn that sets its schedule again.
+ * </ul>
  */
 final class ScheduleOrder {
   /** Up to so many schedules of an object are all read for a firing. */
   private static final int MOST_READ = 32;
+
+  private static final int MOST_YIELDS = 4096;
 
   /** Why a schedule is listed as stalled. Its entry holds the position, unless that is 0. */
   enum Stall {
@@ -40,11 +45,14 @@ final class ScheduleOrder {
     }
   }
 
-  /** A schedule that a turn sets while the stored one is late. */
-  record Reset(Timer timer, Schedule given, long from) {}
-
   private final TurnContext context;
   private final ScheduleBook schedules;
+
+  /**
+   * The occurrences that have lately let one of the same time go first. Two that replace each other
+   * would otherwise both wait. If an entry is forgotten, they only change places again.
+   */
+  private final SequencedMap<Timer, Long> yields = new LinkedHashMap<>();
 
   ScheduleOrder(TurnContext context, ScheduleBook schedules) {
     this.context = context;
@@ -62,129 +70,94 @@ final class ScheduleOrder {
   /** As {@link #firstToFire}, for an occurrence that has not come to the head of the queue. */
   @Nullable Due firstOfItsObject(Due due) {
     List<Key> others = schedules.beside(due.timer(), MOST_READ);
-    return others.size() < MOST_READ
-        ? earliest(others.stream().map(schedules::at), due)
-        : schedules.earliestOfMany(due, this::isOwed);
-  }
-
-  /** The late schedules that a turn other than a firing sets, and has not cancelled first. */
-  List<Reset> resetsBy(ObjectRow object, BufferedTurn turn) {
-    if (object.life == 0 || turn.isFiring() || turn.deletes() || turn.effects().isEmpty()) {
-      return List.of();
+    if (others.size() == MOST_READ) {
+      return schedules.earliestOfMany(due, this::holdsLaterOnes);
     }
-    List<Reset> resets = new ArrayList<>(0);
-    Set<String> cancelled = new HashSet<>(0);
-    for (Effect effect : turn.effects()) {
-      if (effect instanceof Effect.SetSchedule set && !cancelled.contains(set.name())) {
-        if (set.schedule() == null) {
-          cancelled.add(set.name());
-          continue;
-        }
-        Timer timer = new Timer(object.address, object.life, set.name());
-        Reset reset = new Reset(timer, set.schedule(), turn.actsFrom());
-        if (lateOf(reset) != null) {
-          resets.add(reset);
-        }
-      }
-    }
-    return List.copyOf(resets);
-  }
-
-  private @Nullable Due lateOf(Reset reset) {
-    Schedule stored = schedules.get(reset.timer);
-    if (stored == null || stored.occurrence() >= reset.from || reset.given.repeats(stored)) {
-      return null;
-    }
-    // A short interval always has an occurrence that only the leader's clock has passed.
-    if (!stored.isCron() && stored.occurrence() > context.passed()) {
-      return null;
-    }
-    return new Due(reset.timer, stored);
-  }
-
-  /** Its next late occurrence, if that should fire before the turn. */
-  @Nullable Due toPrecede(Reset reset) {
-    Due late = lateOf(reset);
-    return late != null && holdsUpTurns(late) ? late : null;
+    return others.stream()
+        .map(schedules::at)
+        .filter(other -> other.occurrence() < due.occurrence() && holdsLaterOnes(other))
+        .min(Comparator.comparingLong(Due::occurrence))
+        .orElse(due);
   }
 
   /**
-   * Settles what becomes of the late occurrences that could not fire before a turn. An event that
-   * the turn replaces must never follow it, so the turn fails for now. One that it sets again may.
+   * The earliest occurrence that the turn would replace unfired, if any.
+   *
+   * @param firing the schedule that began the turn, if one did
    */
-  void settle(List<Reset> resets, BufferedTurn turn) throws Failure {
-    Set<String> kept = new HashSet<>();
-    for (Reset reset : resets) {
-      Due late = lateOf(reset);
-      if (late == null || isBehindDeletion(late)) {
-        continue;
-      }
-      if (late.schedule().canChangeTo(reset.given, context.rows.format())) {
-        kept.add(reset.timer.name());
-      } else if (late.schedule().isContinuedBy(reset.given, context.rows.format())
-          || (isOwed(late) && !onlyMoves(late, reset.given))) {
-        throw Failure.notNow(
-            "it replaces a schedule that is due, whose handler %s must run first, unless the turn cancels it before it sets it"
-                .formatted(late.schedule().handler()));
+  @Nullable Due firstOwed(ObjectRow object, BufferedTurn turn, @Nullable Timer firing) {
+    if (object.life == 0 || turn.deletes() || turn.effects().isEmpty()) {
+      return null;
+    }
+    Due first = null;
+    Set<String> cancelled = null;
+    for (Effect effect : turn.effects()) {
+      if (effect instanceof Effect.SetSchedule set && set.schedule() != null) {
+        Timer timer = new Timer(object.address, object.life, set.name());
+        Schedule stored = timer.equals(firing) ? null : schedules.get(timer);
+        if (stored != null
+            && stored.occurrence() <= turn.actsAt()
+            && (first == null || stored.occurrence() < first.occurrence())) {
+          cancelled = cancelled == null ? cancelledBy(turn) : cancelled;
+          Due due = new Due(timer, stored);
+          first = cancelled.contains(set.name()) || waitsFor(turn, due) ? first : due;
+        }
       }
     }
-    turn.keepLate(kept);
+    return first;
   }
 
-  /** One that waits for earlier occurrences may be their ending, so it stays until they fire. */
-  private boolean onlyMoves(Due late, Schedule given) {
-    if (!late.schedule().isSingle() || !given.isSingle() || !given.hasEventOf(late.schedule())) {
+  private static Set<String> cancelledBy(BufferedTurn turn) {
+    Set<String> names = new HashSet<>();
+    for (Effect effect : turn.effects()) {
+      if (effect instanceof Effect.SetSchedule set && set.schedule() == null) {
+        names.add(set.name());
+      }
+    }
+    return names;
+  }
+
+  /** Whether the occurrence may be waiting for that turn, which then can't wait for it. */
+  private boolean waitsFor(BufferedTurn turn, Due due) {
+    if (turn.isFiring()) {
+      return due.occurrence() == turn.actsAt()
+          && yields.getOrDefault(due.timer(), -1L) == due.occurrence();
+    }
+    if (!turn.isStep() && !turn.isUndo()) {
       return false;
     }
-    Due first = firstOfItsObject(late);
-    return first != null && first.timer().equals(late.timer());
+    Due first = firstOfItsObject(due);
+    return stallOf(due) == Stall.WAITS_TO_DELETE
+        || (first != null && stallOf(first) == Stall.WAITS_TO_DELETE);
   }
 
-  boolean holdsUpTurns(Due due) {
-    return isOwed(due) && !isBehindDeletion(due);
-  }
-
-  /** No turn waits for a deletion, or for what is behind one, since that may wait for the turn. */
-  private boolean isBehindDeletion(Due due) {
-    if (waitsToDelete(due)) {
-      return true;
+  /** Notes that a firing lets an occurrence go first, since it would replace that. */
+  void noteYield(Due due) {
+    yields.putLast(due.timer(), due.occurrence());
+    if (yields.size() > MOST_YIELDS) {
+      yields.pollFirstEntry();
     }
-    Due first = firstToFire(due);
-    return first != null && waitsToDelete(first);
   }
 
-  /** Whether it is a single time that waits for nothing but {@code first}, a put-off deletion. */
-  boolean waitsOnlyForDeletion(Due due, Due first) {
-    if (!due.schedule().isSingle() || !waitsToDelete(first)) {
-      return false;
+  boolean holdsLaterOnes(Due due) {
+    return stallOf(due) != Stall.FAILED;
+  }
+
+  /** Null unless the schedule is stalled. */
+  @Nullable Stall stallOf(Due due) {
+    if (due.schedule().failures() == 0) {
+      return null;
     }
-    List<Key> others = schedules.beside(due.timer(), MOST_READ);
-    Stream<Due> rest =
-        others.stream().map(schedules::at).filter(other -> !other.timer().equals(first.timer()));
-    return others.size() < MOST_READ && earliest(rest, due).timer().equals(due.timer());
-  }
-
-  private boolean waitsToDelete(Due due) {
-    return due.schedule().failures() > 0
-        && Arrays.equals(noteOf(due.timer()), Stall.WAITS_TO_DELETE.note());
-  }
-
-  /** Whether its handler has yet to be given a fair try. */
-  boolean isOwed(Due due) {
-    return due.schedule().failures() == 0 || noteOf(due.timer()).length > 0;
-  }
-
-  private byte[] noteOf(Timer timer) {
+    Timer timer = due.timer();
     StalledWork.Item item =
         context.stalledWork.find(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
-    return item == null ? Bytes.EMPTY : item.work();
+    return item == null || item.work().length == 0 ? Stall.FAILED : Stall.values()[item.work()[0]];
   }
 
-  private Due earliest(Stream<Due> others, Due before) {
-    return others
-        .filter(other -> other.schedule().occurrence() < before.schedule().occurrence())
-        .filter(this::isOwed)
-        .min(Comparator.comparingLong(other -> other.schedule().occurrence()))
-        .orElse(before);
+  /** The failure of a turn whose owed occurrence can't fire yet. */
+  static Failure mustFireFirst(Due owed, String obstacle) {
+    return Failure.notNow(
+        "it sets the schedule \"%s\" again, whose due occurrence must fire first, unless the turn cancels the schedule before it sets it; %s"
+            .formatted(owed.timer().name(), obstacle));
   }
 }

@@ -63,6 +63,9 @@ final class SlowTurns implements SideTurn.Listener {
     long sideBytes;
     int runsAside;
 
+    /** The last waiter that has let a turn go ahead of it. */
+    @Nullable Waiter yielded;
+
     Line(Address object) {
       this.object = object;
     }
@@ -149,6 +152,25 @@ final class SlowTurns implements SideTurn.Listener {
         () -> join(object, new Waiter(code, counted, null, context.loop.millis(), 0)));
     admitBacklog(usage);
     return true;
+  }
+
+  /**
+   * Queues a turn for which the present one must wait, if there is room. If the present one is at
+   * the head of the line, it is unwound and comes second. That happens only once, or a schedule
+   * that can't keep up would hold the line for ever.
+   */
+  void putAhead(Address object, CodeName code, Runnable attempt) {
+    Line line = isAttempting(object) ? attempting : null;
+    if (line == null) {
+      enqueue(object, code, 0, attempt, null);
+    } else if (!line.waiters.element().equals(line.yielded)) {
+      line.yielded = line.waiters.element();
+      line.runsAside = 0;
+      line.waiters.addFirst(new Waiter(code, attempt, null, context.loop.millis(), 0));
+      usage(code).waiting++;
+      ready.add(line);
+      throw new Suspended();
+    }
   }
 
   private static void admitBacklog(Usage usage) {

@@ -1,6 +1,6 @@
 package dev.skald.core.object;
 
-import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.object.StepRecord.StepId;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
@@ -12,7 +12,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ final class SpilledKeys {
   private static final Key FIRST = Key.of(Table.STEP_KEY.key());
   private static final int PAGE = 1024;
 
-  /** One turn reads no more pages than this in which nothing can be undone. */
+  /** One turn reads no more pages than this. */
   private static final int MOST_PAGES = 32;
 
   private static final int MOST_BOOKMARKS = 1024;
@@ -86,25 +85,25 @@ final class SpilledKeys {
     return !isCounted(id) || (counted > 0 && filter[placeOf(id)] > 0);
   }
 
-  @Nullable Taken find(StepId id) {
+  @Nullable StepRecord find(StepId id) {
     Row.Raw row = mayHave(id) ? rows.get(id.rowKey(), Row.Raw::read) : null;
-    return row == null ? null : Taken.read(row.bytes());
+    return row == null ? null : StepRecord.read(row.bytes());
   }
 
   /** The key must be new. */
-  void add(StepId id, byte[] taken) {
+  void add(StepId id, byte[] encoded) {
     Key key = id.rowKey();
-    rows.insert(key, new Row.Raw(taken));
+    rows.insert(key, new Row.Raw(encoded));
     count(id, 1);
-    Address object = bookmarks.isEmpty() ? null : Taken.read(taken).object();
+    Address object = bookmarks.isEmpty() ? null : StepRecord.read(encoded).object();
     if (object != null) {
       bookmarks.computeIfPresent(object, (unused, mark) -> key.compareTo(mark) < 0 ? key : mark);
     }
   }
 
   /** The key must be here. */
-  void replace(StepId id, byte[] taken) {
-    rows.put(id.rowKey(), new Row.Raw(taken));
+  void replace(StepId id, byte[] encoded) {
+    rows.put(id.rowKey(), new Row.Raw(encoded));
   }
 
   /** A saga also frees the key of a step that was handed back, and so left none. */
@@ -116,15 +115,14 @@ final class SpilledKeys {
   }
 
   /** As {@link StepKeys#anyUndoable}. */
-  boolean anyUndoable(Address object, BiPredicate<StepId, Taken> test) throws Failure {
+  boolean anyUndoable(Address object) throws Failure {
     if (uncounted == null && counted == 0) {
       return false;
     }
     Key first = Key.of(Table.STEP_KEY.key().i32(object.hash()));
-    boolean noneSoFar = true;
     int pages = 0;
     for (Key from = bookmarks.getOrDefault(object, first); from != null; ) {
-      if (noneSoFar && pages++ == MOST_PAGES) {
+      if (pages++ == MOST_PAGES) {
         bookmarks.putLast(object, from);
         if (bookmarks.size() > MOST_BOOKMARKS) {
           bookmarks.pollFirstEntry();
@@ -134,11 +132,9 @@ final class SpilledKeys {
       }
       KeyPage page = rows.page(from, first.endOfPrefix(), PAGE);
       for (Key key : page.keys()) {
-        Taken taken = Taken.read(rows.require(key, Row.Raw::read).bytes());
-        if (object.equals(taken.object()) && test.test(StepId.read(key.from(1)), taken)) {
+        if (object.equals(StepRecord.read(rows.require(key, Row.Raw::read).bytes()).object())) {
           return true;
         }
-        noneSoFar &= !object.equals(taken.object());
       }
       from = page.next();
     }

@@ -1,14 +1,13 @@
 package dev.skald.core.object;
 
 import dev.skald.core.context.BatchContext;
-import dev.skald.core.object.ResidentKeys.Kept;
-import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.object.ResidentKeys.ResidentKey;
+import dev.skald.core.object.StepRecord.StepId;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.Resident;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Output;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,27 +33,27 @@ final class StepKeys {
     context.beforeSplit(() -> spillDownTo(0));
   }
 
-  @Nullable Taken find(StepId id) {
-    Kept key = resident.find(id);
-    return key != null ? Taken.read(key.taken()) : spilled.find(id);
+  @Nullable StepRecord find(StepId id) {
+    ResidentKey key = resident.find(id);
+    return key != null ? StepRecord.read(key.encoded()) : spilled.find(id);
   }
 
   /** The key must be new. */
-  void add(StepId id, Taken taken) {
-    resident.add(id, encode(taken), context.passed());
+  void add(StepId id, StepRecord step) {
+    resident.add(id, encode(step), context.passed());
     spillDownTo(context.mostResidentBytes);
   }
 
   /** The key must have been found. */
-  void replace(StepId id, Taken taken) {
-    byte[] encoded = encode(taken);
+  void replace(StepId id, StepRecord step) {
+    byte[] encoded = encode(step);
     if (!resident.change(id, encoded)) {
       spilled.replace(id, encoded);
     }
   }
 
-  private byte[] encode(Taken taken) {
-    byte[] bytes = taken.writeTo(scratch.clear()).toBytes();
+  private byte[] encode(StepRecord step) {
+    byte[] bytes = step.writeTo(scratch.clear()).toBytes();
     scratch.release();
     return bytes;
   }
@@ -65,18 +64,14 @@ final class StepKeys {
     }
   }
 
-  /**
-   * Whether any step on {@code object} that may still be undone passes {@code test}. It fails if it
-   * can't yet tell.
-   */
-  boolean anyUndoable(Address object, BiPredicate<StepId, Taken> test) throws Failure {
-    for (Kept key : resident.at(object.hash())) {
-      Taken taken = Taken.read(key.taken());
-      if (object.equals(taken.object()) && test.test(key.id(), taken)) {
+  /** Whether any step on {@code object} may still be undone. It fails if it can't yet tell. */
+  boolean anyUndoable(Address object) throws Failure {
+    for (ResidentKey key : resident.at(object.hash())) {
+      if (object.equals(StepRecord.read(key.encoded()).object())) {
         return true;
       }
     }
-    return spilled.anyUndoable(object, test);
+    return spilled.anyUndoable(object);
   }
 
   void tick() {
@@ -99,8 +94,8 @@ final class StepKeys {
   }
 
   private void spillOldest() {
-    Kept oldest = resident.oldest();
+    ResidentKey oldest = resident.oldest();
     resident.drop(oldest.id());
-    spilled.add(oldest.id(), oldest.taken());
+    spilled.add(oldest.id(), oldest.encoded());
   }
 }

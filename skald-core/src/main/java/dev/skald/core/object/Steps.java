@@ -10,10 +10,11 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.object.StepRecord.StepId;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
@@ -27,16 +28,11 @@ import org.jspecify.annotations.Nullable;
  * undo reverses exactly what was applied, and a step that comes after its undo does nothing.
  */
 final class Steps {
-  /** Before this format, a saga's steps are parked in one queue with its callbacks. */
-  private static final int OWN_QUEUE_FORMAT = 5;
-
   private final TurnContext context;
-
   private final Turns turns;
   private final Outbox outbox;
   private final StepKeys keys;
   private final Parking parking;
-  final Undos undos;
 
   Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
     this.parking = parking;
@@ -44,7 +40,6 @@ final class Steps {
     this.turns = turns;
     this.outbox = outbox;
     this.keys = keys;
-    undos = new Undos(context, turns, keys);
   }
 
   void apply(Envelope.Step step) {
@@ -68,10 +63,8 @@ final class Steps {
   }
 
   /** Steps are parked apart from their saga's callbacks, which may fail for good. */
-  private Address queueName(Address saga) {
-    return context.rows.format() < OWN_QUEUE_FORMAT
-        ? saga
-        : new Address("steps of " + saga.type(), saga.key());
+  private static Address queueName(Address saga) {
+    return new Address("steps of " + saga.type(), saga.key());
   }
 
   private Parking.@Nullable Queue parkedSteps(ObjectRow object, Address saga) {
@@ -82,6 +75,7 @@ final class Steps {
     if (own != null) {
       return own;
     }
+    // Before format 5, steps were parked with their saga's callbacks.
     Parking.Queue shared = parking.find(object, saga);
     return shared != null && parking.holds(shared, Envelope.Step.class::isInstance) ? shared : null;
   }
@@ -106,20 +100,11 @@ final class Steps {
             ResultCode.FAILED,
             "no undo could bring back what it deletes; put it after pointOfNoReturn()");
       }
-      boolean numbered = step.undoable() && context.rows.format() >= Undos.FORMAT;
-      long number = numbered ? object.journal.number() + 1 : 0;
       keys.add(
           key,
           step.undoable()
-              ? new Taken(
-                  step.to(),
-                  step.handler(),
-                  step.body(),
-                  result,
-                  false,
-                  number,
-                  Taken.Deletion.NONE)
-              : Taken.CLOSED);
+              ? new StepRecord(step.to(), step.handler(), step.body(), result)
+              : StepRecord.CLOSED);
       turns.apply(
           object,
           done,
@@ -143,7 +128,7 @@ final class Steps {
         return;
       }
       byte[] reason = Failure.reasonOf(no);
-      keys.add(key, Taken.CLOSED);
+      keys.add(key, StepRecord.CLOSED);
       turns.record(
           object,
           entry(
@@ -192,7 +177,7 @@ final class Steps {
         step.body(),
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
-          turn.storeResult();
+          turn.takesStep();
           turn.inEpoch(step.epoch());
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);
@@ -206,22 +191,53 @@ final class Steps {
 
   void undo(Envelope.Undo undo) {
     StepId key = new StepId(undo.to().hash(), undo.key());
-    Taken taken = keys.find(key);
-    if (taken == null) {
+    StepRecord applied = keys.find(key);
+    if (applied == null) {
       withdrawIfParked(undo);
-      keys.add(key, Taken.CLOSED); // The step has not run, and this is its fence.
-    } else if (taken.object() != null) {
+      keys.add(key, StepRecord.CLOSED); // The step has not run, and this is its fence.
+    } else if (applied.object() != null) {
       try {
-        if (!undos.run(undo, key, taken)) {
-          putOff(undo, key, taken);
-          return;
-        }
+        reverse(undo, key, applied);
       } catch (Refusal | Failure failure) {
         reply(undo, Envelope.StepReply.Kind.UNDO_FAILED, Failure.reasonOf(failure));
         return;
       }
     }
     reply(undo, Envelope.StepReply.Kind.UNDONE, Bytes.EMPTY);
+  }
+
+  @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
+  private void reverse(Envelope.Undo undo, StepId key, StepRecord applied) throws Refusal, Failure {
+    ObjectRow object = ObjectRow.load(context.rows, undo.to());
+    Handler handler = turns.handler(object.address, applied.handler());
+    if (handler.kind() == Handler.Kind.STEP_WITH_RESULT) {
+      Turns.requireResult(handler, applied.result());
+    }
+    Turns.Done done =
+        turns.run(
+            object,
+            handler,
+            UserCode.inputOf("undo", applied.body(), applied.result()),
+            (state, turn) -> {
+              Object message = handler.codec().fromStore(applied.body());
+              turn.inEpoch(undo.epoch());
+              turn.undoes(handler);
+              return handler.kind() == Handler.Kind.STEP
+                  ? ((Step<Object>) message).undo(state, turn)
+                  : ((StepWithResult<Object, Object>) message)
+                      .undo(state, handler.resultCodec().fromStore(applied.result()), turn);
+            });
+    keys.replace(key, StepRecord.CLOSED);
+    turns.apply(
+        object,
+        done,
+        entry(
+            undo.saga(),
+            undo.key(),
+            applied.handler(),
+            applied.body(),
+            Entry.Verdict.UNDONE,
+            Bytes.EMPTY));
   }
 
   /**
@@ -239,26 +255,7 @@ final class Steps {
     outbox.post(new Envelope.StepReply(undo.saga(), undo.key(), kind, "", reason));
   }
 
-  /** Makes the undo wait. Only the first reply says so, since that has the saga mark its steps. */
-  private void putOff(Envelope.Undo undo, StepId key, Taken taken) {
-    Taken asked = context.rows.format() < Undos.FORMAT ? taken : taken.with(Taken.Deletion.ASKED);
-    keys.replace(key, asked.markedWaiting());
-    reply(
-        undo,
-        taken.waiting() ? Envelope.StepReply.Kind.UNDO_FAILED : Envelope.StepReply.Kind.UNDO_WAITS,
-        Failure.reasonOf(Turns.deletionMustWait()));
-  }
-
-  void markWaiting(Envelope.Waiting notice) {
-    StepId key = new StepId(notice.destination(), notice.key());
-    Taken taken = keys.find(key);
-    if (taken != null) {
-      keys.replace(key, taken.markedWaiting());
-    }
-  }
-
   void freeKey(Envelope.FreeKey message) {
-
     keys.remove(new StepId(message.destination(), message.key()));
   }
 

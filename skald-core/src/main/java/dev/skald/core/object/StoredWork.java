@@ -66,7 +66,7 @@ public final class StoredWork {
   }
 
   static void residentNeeds(ResidentKeys keys, Consumer<String> needed) {
-    keys.all().forEach(key -> keyNeeds(key.taken(), needed));
+    keys.all().forEach(key -> keyNeeds(key.encoded(), needed));
   }
 
   private static void callbackNeeds(@Nullable ReplyTo callback, Consumer<String> needed) {
@@ -76,9 +76,9 @@ public final class StoredWork {
   }
 
   private static void keyNeeds(byte[] encoded, Consumer<String> needed) {
-    Taken taken = Taken.read(encoded);
-    if (taken.object() != null) {
-      stepNeeds(taken.object().type(), taken.handler(), needed);
+    StepRecord step = StepRecord.read(encoded);
+    if (step.object() != null) {
+      stepNeeds(step.object().type(), step.handler(), needed);
     }
   }
 

@@ -8,7 +8,6 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
-import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
@@ -34,7 +33,6 @@ import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +44,17 @@ final class Turns {
   /** The messages of a turn that sends more than this are bulk work. */
   private static final int MOST_LIVE_MESSAGES = 32;
 
+  /** How often a handler is run for one message, if each run replaces a schedule that is due. */
+  private static final int MOST_RUNS = 4;
+
   /** Calls a handler. A {@link Reply} carries a result; anything else is the new state. */
   interface Invocation {
     Object invoke(Object state, BufferedTurn turn) throws Refusal, Failure;
+  }
+
+  /** See {@link OwedFirings#fireBefore}. */
+  interface Owed {
+    long fireBefore(ObjectRow object, BufferedTurn turn) throws Failure;
   }
 
   /** What a handler did. {@code result} is empty if it has none. */
@@ -66,7 +72,7 @@ final class Turns {
   private final StateSeals seals = new StateSeals();
   private final Postings postings;
   private final ScheduleOrder order;
-  private BiPredicate<ObjectRow, ScheduleBook.Due> hasten = (object, due) -> false;
+  private Owed owed = (object, turn) -> turn.time();
 
   Turns(
       TurnContext context,
@@ -91,9 +97,9 @@ final class Turns {
     this.stepKeys = stepKeys;
   }
 
-  /** Gives it {@link Alarms#hasten}. */
-  void hastenThrough(BiPredicate<ObjectRow, ScheduleBook.Due> alarms) {
-    hasten = alarms;
+  /** Closes the cycle: a turn may have to fire schedules, and each firing is a turn. */
+  void fireOwedThrough(Owed firings) {
+    owed = firings;
   }
 
   /** The handler of a stored message, which another build may have sent. */
@@ -131,93 +137,40 @@ final class Turns {
         });
   }
 
-  /** Runs a turn, and {@link #checkDeletion} unless it is a firing, whose caller does that. */
+  /**
+   * Runs a handler. If it replaces schedules that are due, those fire, and it runs again on what
+   * they have left. {@link Firings} makes its own checks of a firing.
+   */
   Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
-    Done done = runUnguarded(object, handler, body, invocation);
-    if (!done.turn().isFiring()) {
-      checkDeletion(object, done);
+    Done done = runAt(context.now(), object, handler, body, invocation);
+    if (done.turn().isFiring()) {
+      return done;
     }
+    ScheduleBook.Due replaced;
+    for (int runs = 1; (replaced = order.firstOwed(object, done.turn(), null)) != null; runs++) {
+      if (runs == MOST_RUNS) {
+        throw ScheduleOrder.mustFireFirst(replaced, "more keep falling due");
+      }
+      done = runAt(owed.fireBefore(object, done.turn()), object, handler, body, invocation);
+    }
+    checkDeletion(object, done);
     return done;
   }
 
   /** Fails a turn that would delete the object from under a saga's undo. */
   void checkDeletion(ObjectRow object, Done done) throws Failure {
-    if (done.turn().deletes() && stepKeys.anyUndoable(object.address, (step, taken) -> true)) {
-      throw deletionMustWait();
+    if (done.turn().deletes() && stepKeys.anyUndoable(object.address)) {
+      throw new Failure(
+          ResultCode.BUSY, "the object can't be deleted while a saga may undo a step on it");
     }
   }
 
-  /**
-   * Whether the turn signals or cancels sagas that may undo a step on its object, and sets nothing
-   * else going.
-   */
-  boolean onlyTellsItsSagas(ObjectRow object, Done done) throws Failure {
-    boolean tells = false;
-    for (Effect effect : done.turn().effects()) {
-      if (effect instanceof Effect.Post post
-          && (post.envelope() instanceof Envelope.Signal
-              || post.envelope() instanceof Envelope.Cancel)
-          && mayUndo(post.to(), object)) {
-        tells = true;
-      } else if (!(effect instanceof Effect.SetEntry
-          || (effect instanceof Effect.SetSchedule set && set.schedule() == null))) {
-        return false;
-      }
-    }
-    return tells && !done.turn().deletes();
-  }
-
-  /** A step's key does not name its saga, but its entry in the journal does. */
-  private boolean mayUndo(Address saga, ObjectRow object) throws Failure {
-    long entry = journal.lastNumberFrom(saga, object.address, object.journal);
-    return entry > 0
-        && stepKeys.anyUndoable(object.address, (step, taken) -> taken.entry() == entry);
-  }
-
-  static Failure deletionMustWait() {
-    return new Failure(
-        ResultCode.BUSY, "the object can't be deleted while a saga may undo a step on it");
-  }
-
-  /** As {@link #run}, but it is for the caller to say whether the turn may delete. */
-  Done runUnguarded(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
-      throws Refusal, Failure {
-    Done done = runOnce(object, handler, body, invocation);
-    List<ScheduleOrder.Reset> resets = order.resetsBy(object, done.turn());
-    if (resets.isEmpty()) {
-      return done;
-    }
-    Head before = object.journal;
-    boolean nearer = fireLate(object, resets);
-    if (nearer || !object.journal.equals(before)) { // The handler must see what any firing left.
-      done = runOnce(object, handler, body, invocation);
-      resets = order.resetsBy(object, done.turn());
-    }
-    order.settle(resets, done.turn());
-    return done;
-  }
-
-  /**
-   * Fires those schedules' late occurrences until one can't. Returns whether any is out of the way.
-   */
-  private boolean fireLate(ObjectRow object, List<ScheduleOrder.Reset> resets) {
-    boolean fired = false;
-    long life = object.life;
-    for (ScheduleOrder.Reset reset : resets) {
-      for (ScheduleBook.Due late; (late = order.toPrecede(reset)) != null; fired = true) {
-        if (object.life != life || (fired && !context.hasRoom()) || !hasten.test(object, late)) {
-          return fired;
-        }
-      }
-    }
-    return fired;
-  }
-
-  private Done runOnce(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
+  private Done runAt(
+      long time, ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     ObjectModel model = requireNonNull(context.catalog.object(handler.owner()));
-    BufferedTurn turn = new BufferedTurn(context, object);
+    BufferedTurn turn = new BufferedTurn(context, object, time);
     context.counters.turn(object.address);
     // Off the loop, the row may change under it.
     int version = object.version;
@@ -252,7 +205,7 @@ final class Turns {
 
   /** A step's result is read back by its undo or its saga. Any other only goes to a client. */
   private static byte[] encodeResult(Handler handler, Reply<?, ?> reply, BufferedTurn turn) {
-    return turn.storesResult()
+    return turn.isStep()
         ? handler.resultCodec().toStore(reply.result())
         : handler.resultCodec().write(reply.result());
   }
@@ -325,11 +278,10 @@ final class Turns {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
         Schedule stored = hadAny ? schedules.get(timer) : null;
-        if (turn.keepsLate(set.name())) {
-          schedules.setKeepingLate(timer, stored, set.schedule(), turn.actsFrom());
-        } else {
-          schedules.set(timer, stored, set.schedule(), turn.actsFrom());
-        }
+        // A late firing must not skip the times that lie between its own and the present.
+        boolean backdates =
+            set.backdated() != null && stored != null && stored.occurrence() <= turn.time();
+        schedules.set(timer, stored, backdates ? set.backdated() : set.schedule(), turn.actsAt());
       }
       case Effect.SetEntry set -> {
         beginLife(object);

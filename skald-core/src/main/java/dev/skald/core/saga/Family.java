@@ -109,27 +109,6 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
         new ChildOrder(key, child.address(), verb), urgent ? Lane.URGENT : Lane.STEPS, false);
   }
 
-  /** Tells the rest of the tree, once, that an undo in it waits. See {@link Envelope.Waiting}. */
-  void spreadWait(SagaRow saga) {
-    if (saga.waitIsSpread) {
-      return;
-    }
-    // Only a parent can hear it twice, and a parent is never resident.
-    saga.waitIsSpread = saga.hasChildren;
-    if (saga.status == SagaRow.Status.COMPENSATING) {
-      report(saga, ChildReport.News.UNDO_WAITS, Bytes.EMPTY);
-    }
-    for (int i = 0; i < saga.branches.size(); i++) {
-      Branch branch = saga.branches.get(i);
-      if (branch.kind == Branch.Kind.CHILDREN && branch.state == Branch.State.APPLIED) {
-        ChildRows children = childrenOf(saga, i);
-        for (int number = 0; number < children.count(); number++) {
-          order(saga, i, number, children.get(number), ChildOrder.Verb.UNDO_WAITS);
-        }
-      }
-    }
-  }
-
   /** A child that may take long makes way for its siblings, which it could be waiting for. */
   void reportIfHeldUp(SagaRow saga, boolean awaitsOperator) {
     ParentLink parent = saga.parent;

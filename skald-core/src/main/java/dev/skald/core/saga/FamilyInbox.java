@@ -62,7 +62,7 @@ record FamilyInbox(
     switch (order.verb()) {
       case FINISH -> machine.finishWithParent(saga);
       case UNDO -> machine.undoWithParent(saga);
-      case UNDO_WAITS -> machine.relativeWaits(saga);
+      case UNDO_WAITS -> machine.save(saga);
     }
   }
 
@@ -114,7 +114,7 @@ record FamilyInbox(
         String reason = new String(report.detail(), UTF_8);
         machine.decideToUndo(saga, step, child.address() + ": " + reason);
       }
-      case UNDO_WAITS -> machine.relativeWaits(saga);
+      case UNDO_WAITS -> {}
       case AWAITS_UPGRADE -> machine.awaitUpgrade(saga, index, new Input(report.detail()).i64());
       case ENDED -> {
         if (child.state() != State.ENDED && saga.status == SagaRow.Status.COMPENSATING) {

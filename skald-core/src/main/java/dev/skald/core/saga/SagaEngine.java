@@ -504,8 +504,8 @@ public final class SagaEngine {
             reason);
       }
       case UNDONE -> machine.undone(saga, index);
-      case UNDO_WAITS -> machine.undoWaits(saga, index, new String(reply.detail(), UTF_8));
-      case UNDO_FAILED -> machine.undoFailed(saga, index, new String(reply.detail(), UTF_8));
+      case UNDO_FAILED, UNDO_WAITS ->
+          machine.undoFailed(saga, index, new String(reply.detail(), UTF_8));
     }
   }
 

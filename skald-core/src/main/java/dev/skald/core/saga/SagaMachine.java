@@ -235,30 +235,6 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  /** An undo must wait to delete its object, and so must the undos that are due after it. */
-  void undoWaits(SagaRow saga, int index, String reason) {
-    markWaiting(saga);
-    undoFailed(saga, index, reason);
-  }
-
-  /** The same has happened to another saga of its tree. */
-  void relativeWaits(SagaRow saga) {
-    if (!saga.waitIsSpread) {
-      markWaiting(saga);
-    }
-    save(saga);
-  }
-
-  private void markWaiting(SagaRow saga) {
-    for (int i = 0; i < saga.branches.size(); i++) {
-      Branch branch = saga.branches.get(i);
-      if (branch.kind == Branch.Kind.OBJECT && branch.state == Branch.State.APPLIED) {
-        outbox.post(new Envelope.Waiting(branch.target.hash(), saga.keyOf(i)));
-      }
-    }
-    family.spreadWait(saga);
-  }
-
   void undoFailed(SagaRow saga, int index, String reason) {
     tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
     save(saga);

@@ -79,11 +79,10 @@ final class SagaRow implements Row {
 
   private static final int STATUS_BITS = 0x0F;
 
-  // The flags that end its rarities.
+  // The flags that end its rarities. Format 5 may also set 8, which means nothing now.
   private static final int HAS_DEFERRED = 1;
   private static final int HAS_PARENT = 2;
   private static final int HAS_CHILDREN = 4;
-  private static final int WAIT_IS_SPREAD = 8;
   private static final int HAS_PAGES = 16;
   private static final int HAS_STRAGGLERS = 32;
 
@@ -190,9 +189,6 @@ final class SagaRow implements Row {
 
   @Nullable ParentLink parent;
   boolean hasChildren;
-
-  /** See {@link Family#spreadWait}. */
-  boolean waitIsSpread;
 
   /** Null unless a final stage has been too wide for this row. */
   @Nullable FinalPages pages;
@@ -541,7 +537,6 @@ final class SagaRow implements Row {
     parent = (flags & HAS_PARENT) != 0 ? ParentLink.read(in) : null;
     pages = (flags & HAS_PAGES) != 0 ? FinalPages.read(in, (flags & HAS_STRAGGLERS) != 0) : null;
     hasChildren = (flags & HAS_CHILDREN) != 0;
-    waitIsSpread = (flags & WAIT_IS_SPREAD) != 0;
   }
 
   private void writeRarities(Output out) {
@@ -552,8 +547,7 @@ final class SagaRow implements Row {
             | (parent != null ? HAS_PARENT : 0)
             | (pages != null ? HAS_PAGES : 0)
             | (pages != null && !pages.stragglers().isEmpty() ? HAS_STRAGGLERS : 0)
-            | (hasChildren ? HAS_CHILDREN : 0)
-            | (waitIsSpread ? WAIT_IS_SPREAD : 0));
+            | (hasChildren ? HAS_CHILDREN : 0));
     if (deferred != null) {
       deferred.writeTo(out);
     }

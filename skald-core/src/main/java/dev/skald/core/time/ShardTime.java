@@ -44,6 +44,12 @@ public final class ShardTime {
   private long leastOffset = NONE;
 
   private long earliest;
+
+  /** The most that {@link #earliest} has lately been ahead of the monotonic clock, and when. */
+  private long floorOffset = Long.MIN_VALUE;
+
+  private long floorOffsetAt;
+  private long reached;
   private boolean certain = true;
   private long doubtedAt;
   private boolean warned;
@@ -65,6 +71,7 @@ public final class ShardTime {
     offset = now - loop.millis();
     leastOffset = Math.min(leastOffset, offset);
     earliest = Math.max(passed, time.earliest());
+    advanceFloor();
     if (certain && !time.certain()) {
       doubtedAt = loop.millis();
       warned = false;
@@ -74,6 +81,17 @@ public final class ShardTime {
       warned = true;
       LOG.warn("Handlers on shard {} can't read the time, because {}.", clock.shard, DOUBT);
     }
+  }
+
+  /** One frame that was slow to arrive lowers {@link #earliest}, so the best of late is kept. */
+  private void advanceFloor() {
+    long at = loop.millis();
+    if (earliest - at >= floorOffset || at - floorOffsetAt > PeerClock.KEEP_MILLIS) {
+      floorOffset = earliest - at;
+      floorOffsetAt = at;
+    }
+    // Counting in whole milliseconds can add one.
+    reached = Math.clamp(at + floorOffset - 1, passed, now);
   }
 
   /** False if {@link #now} may be a fast clock's. A wait may start from it, and is then long. */
@@ -148,6 +166,15 @@ public final class ShardTime {
   /** A time that two clocks have passed, by which work falls due. It never goes back. */
   public long passed() {
     return passed;
+  }
+
+  /**
+   * A time that has come, though one clock is wrong. It adds to the peers' readings what the
+   * monotonic clock has counted since, and leaves out a clock that is known to be slow. So it is
+   * about a round trip behind {@link #now}, where {@link #passed} waits for the next heartbeat.
+   */
+  public long reached() {
+    return reached;
   }
 
   /**

@@ -18,9 +18,6 @@ public record Reconciliation(String id) {
   /** A saga in doubt has refused a cancel or a signal that the lost cluster may have taken. */
   public static final Reconciliation LATE_REPEAT = new Reconciliation(PREFIX + "-repeat");
 
-  /** An undo's deletion could not be carried out safely. */
-  public static final Reconciliation KEPT_OBJECT = new Reconciliation(PREFIX + "-deletion");
-
   /** A shard has lost a saga whose steps others have applied. A repeat of it waits for this. */
   public static final Reconciliation LOST_SAGA = new Reconciliation(PREFIX + "-loss-saga");
 

@@ -63,7 +63,7 @@ class BufferedTurnTest {
     context.user.run(
         object.address,
         () ->
-            new BufferedTurn(context, object)
+            new BufferedTurn(context, object, context.now())
                 .run(
                     (state, turn) -> {
                       handler.accept(turn);

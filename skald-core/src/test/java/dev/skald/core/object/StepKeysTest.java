@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.LoneShard;
-import dev.skald.core.object.Taken.StepId;
+import dev.skald.core.object.StepRecord.StepId;
 import dev.skald.core.port.PartialStore;
 import dev.skald.core.port.Position;
 import dev.skald.core.request.ResultCode;
@@ -18,10 +18,13 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.testsupport.Cases;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StepKeysTest {
   private static final Address HOT = new Address("stock", "hot");
@@ -67,23 +70,33 @@ class StepKeysTest {
     return context.rows.keys(Table.STEP_KEY.key(), Integer.MAX_VALUE).size();
   }
 
+  /** Release 0.5.0 wrote these bytes. They end in its flag, journal number and mark. */
+  @ParameterizedTest
+  @CsvSource({"0007,true", "010701,true", "010702,false"})
+  void aStepOfFormatFiveIsOpenUnlessItsUndoWasAnsweredAsDone(String ending, boolean open) {
+    StepRecord step =
+        StepRecord.read(HexFormat.of().parseHex("01057075727365017003616464027b7d00" + ending));
+
+    assertThat(step.object()).isEqualTo(open ? new Address("purse", "p") : null);
+    assertThat(step.handler()).isEqualTo(open ? "add" : "");
+  }
+
   private boolean anyUndoable(Address object) throws Failure {
-    return keys.anyUndoable(object, (id, taken) -> true);
+    return keys.anyUndoable(object);
   }
 
   private static StepId id(int saga) {
     return new StepId(HOT.hash(), saga, 0);
   }
 
-  private static Taken undoable(Address object, int bytes) {
-    return new Taken(
-        object, "reserve", new byte[bytes], Bytes.EMPTY, false, 0, Taken.Deletion.NONE);
+  private static StepRecord undoable(Address object, int bytes) {
+    return new StepRecord(object, "reserve", new byte[bytes], Bytes.EMPTY);
   }
 
   @Test
   void aDeletionReadsVeryManyKeysOverSeveralTriesAndMissesNoNewStep() throws Failure {
     for (int saga = 1; saga <= 50_000; saga++) {
-      keys.add(id(saga), Taken.CLOSED);
+      keys.add(id(saga), StepRecord.CLOSED);
     }
     while (keys.resident.bytes() > 0) {
       tick(5000);
@@ -102,19 +115,19 @@ class StepKeysTest {
 
   @Test
   void freeingAKeyTwiceHidesNoLaterFence() {
-    keys.add(id(1), Taken.CLOSED);
+    keys.add(id(1), StepRecord.CLOSED);
     keys.remove(id(1));
 
     keys.remove(id(1));
     assertThat(keys.find(id(1))).isNull();
 
-    keys.add(id(1), Taken.CLOSED);
-    assertThat(keys.find(id(1))).isEqualTo(Taken.CLOSED);
+    keys.add(id(1), StepRecord.CLOSED);
+    assertThat(keys.find(id(1))).isEqualTo(StepRecord.CLOSED);
   }
 
   @Test
   void norDoesFreeingASpilledKeyTwice() {
-    keys.add(id(1), Taken.CLOSED);
+    keys.add(id(1), StepRecord.CLOSED);
     tick(5000);
     assertThat(rows()).isOne();
     keys.remove(id(1));
@@ -122,10 +135,10 @@ class StepKeysTest {
     keys.remove(id(1));
     assertThat(keys.find(id(1))).isNull();
 
-    keys.add(id(1), Taken.CLOSED);
+    keys.add(id(1), StepRecord.CLOSED);
     tick(5000);
     assertThat(rows()).isOne();
-    assertThat(keys.find(id(1))).isEqualTo(Taken.CLOSED);
+    assertThat(keys.find(id(1))).isEqualTo(StepRecord.CLOSED);
   }
 
   @Test
@@ -142,7 +155,9 @@ class StepKeysTest {
       keys.add(id(saga), undoable(HOT, context.mostResidentBytes / 4));
     }
 
-    assertThat(keys.resident.all()).map(ResidentKeys.Kept::id).containsExactly(id(7), id(8), id(9));
+    assertThat(keys.resident.all())
+        .map(ResidentKeys.ResidentKey::id)
+        .containsExactly(id(7), id(8), id(9));
     assertThat(rows()).isEqualTo(7);
   }
 
@@ -159,7 +174,7 @@ class StepKeysTest {
   @Test
   void spilledKeysDoNotSendNewStepsToTheStore() {
     for (int saga = 0; saga < 1500; saga++) {
-      keys.add(id(saga), Taken.CLOSED);
+      keys.add(id(saga), StepRecord.CLOSED);
     }
     tick(5000);
     tick(20);
@@ -194,19 +209,20 @@ class StepKeysTest {
   @Test
   void keysAreFoundWhereverSpillsAndTakeoversHaveLeftThem() throws Failure {
     Random random = new Random(Cases.firstSeed());
-    Map<StepId, Taken> model = new HashMap<>();
+    Map<StepId, StepRecord> model = new HashMap<>();
     for (int n = 0; n < 40_000; n++) {
       int saga = random.nextInt(4000);
       Address object = new Address("stock", "s" + saga);
       StepId id = new StepId(object.hash(), Bytes.mix(saga), saga % 200);
-      Taken known = model.get(id);
-      Taken found = keys.find(id);
+      StepRecord known = model.get(id);
+      StepRecord found = keys.find(id);
       assertThat(found == null ? null : found.body())
           .isEqualTo(known == null ? null : known.body());
       if (n % 16 == 0) {
         assertThat(anyUndoable(object)).isEqualTo(known != null && known.object() != null);
       }
-      Taken next = random.nextBoolean() ? Taken.CLOSED : undoable(object, 1 + random.nextInt(50));
+      StepRecord next =
+          random.nextBoolean() ? StepRecord.CLOSED : undoable(object, 1 + random.nextInt(50));
       if (random.nextInt(4) == 0) {
         model.remove(id);
         keys.remove(id);

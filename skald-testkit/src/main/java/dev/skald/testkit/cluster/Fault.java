@@ -36,7 +36,7 @@ public enum Fault {
   COLD_READS,
   /** A node erases its log of all that its stores hold, whatever its peers still lack. */
   LOG_ERASURE,
-  /** A clock steps forward or back, by up to a day. */
+  /** A clock steps forward or back, by up to a day. Often another node is killed meanwhile. */
   CLOCK_STEP,
   /** A node is told that a live peer's connection broke. */
   FALSE_ALARM,

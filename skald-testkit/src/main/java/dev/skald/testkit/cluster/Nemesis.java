@@ -484,6 +484,10 @@ public final class Nemesis {
             clockWrongUntilMicros.put(node, time.micros() + Network.LONGEST_DELAY_MILLIS * 1000);
           });
     }
+    Node other = anyNode();
+    if (faults.contains(Fault.CRASH) && !other.equals(node) && random.nextBoolean()) {
+      inject(Fault.CRASH, other); // No third clock can then outvote the wrong one.
+    }
     return true;
   }
 

@@ -12,8 +12,6 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param due when to try it, which is later after a failure or behind another occurrence
  * @param offset a cron's offset from UTC at that occurrence, from format 3 on
  * @param epoch that of its firings, or null if each goes by the time at which it was due
- * @param changes the recurrences that it was given while it was late, from format 5 on
+ * @param changes the recurrences that format 5 gave it while it was late. No turn adds one now.
  */
 public record Schedule(
     String handler,
@@ -71,14 +69,6 @@ public record Schedule(
 
   /** It stands for a list of changes, which the recurrence in force follows. */
   private static final int HAS_CHANGES = 5;
-
-  private static final int CHANGES_FORMAT = 5;
-
-  /** The row is written at each firing, so it must stay small. */
-  private static final int MOST_CHANGES = 256;
-
-  /** The first format that has {@link #drawnFrom}. */
-  public static final int DRAWS_FORMAT = 5;
 
   /** It comes before an epoch. No handler's name is empty, so no other row starts with it. */
   private static final int HAS_EPOCH = 0;
@@ -214,12 +204,8 @@ public record Schedule(
     return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch, changes);
   }
 
-  public boolean isCron() {
+  private boolean isCron() {
     return rule[0] == CRON || rule[0] == DRAWN_CRON;
-  }
-
-  public boolean isSingle() {
-    return rule[0] == ONCE;
   }
 
   /** The schedule as it was last set. */
@@ -228,7 +214,7 @@ public record Schedule(
   }
 
   /** Whether both were last set as crons, with the same expression and zone. */
-  boolean isSameCron(Schedule other) {
+  public boolean isSameCron(Schedule other) {
     Schedule one = latest();
     Schedule two = other.latest();
     return one.isCron() && two.isCron() && one.cronAsGiven().equals(two.cronAsGiven());
@@ -240,33 +226,6 @@ public record Schedule(
     String expression = in.string();
     String zone = in.string();
     return List.of(drawn ? in.string() : expression, zone);
-  }
-
-  /** Whether it is the same cron, with the same event. */
-  public boolean repeats(Schedule other) {
-    return isSameCron(other) && hasEventOf(other);
-  }
-
-  public boolean hasEventOf(Schedule other) {
-    return handler.equals(other.handler) && Arrays.equals(body, other.body);
-  }
-
-  /** Whether both recur with the same event, in a format that keeps changes. */
-  public boolean isContinuedBy(Schedule next, int format) {
-    return format >= CHANGES_FORMAT && !isSingle() && !next.isSingle() && hasEventOf(next);
-  }
-
-  /** Whether the other continues it, and its row has room for that change. */
-  public boolean canChangeTo(Schedule next, int format) {
-    return isContinuedBy(next, format) && changes.size() < MOST_CHANGES;
-  }
-
-  /** Its occurrences before {@code from}, and then those of {@code next}. */
-  Schedule changingTo(Schedule next, long from) {
-    List<Change> all = new ArrayList<>(changes);
-    long since = !all.isEmpty() && all.getLast().first >= from ? all.removeLast().from : from;
-    all.add(new Change(since, next.rule, next.occurrence, next.offset, next.epoch));
-    return new Schedule(handler, body, rule, occurrence, due, failures, offset, epoch, all);
   }
 
   private Schedule takingOver(int index, long passed) {

@@ -30,6 +30,10 @@ public final class ScheduleBook {
 
   /** A schedule, with its place. */
   public record Due(Timer timer, Schedule schedule) {
+    public long occurrence() {
+      return schedule.occurrence();
+    }
+
     public CodeName code() {
       return new CodeName(timer.object().type(), schedule.handler());
     }
@@ -149,31 +153,17 @@ public final class ScheduleBook {
   }
 
   /**
-   * Sets a schedule in place of {@code stored}. A cron with the same times goes on from where it
-   * is, unless its event changes while it has an occurrence before {@code from}.
+   * As {@link #replace}, but a cron with the same times goes on from where it is, with the new
+   * event, unless that is before {@code from}. So its random ranges are not drawn again.
    */
   public void set(Timer timer, @Nullable Schedule stored, @Nullable Schedule given, long from) {
-    if (stored == null || given == null || !given.isSameCron(stored)) {
-      replace(timer, stored, given);
-    } else if (stored.occurrence() >= from) {
+    if (stored != null
+        && given != null
+        && stored.occurrence() >= from
+        && given.isSameCron(stored)) {
       replace(timer, stored, given.continuing(stored));
-    } else if (!given.repeats(stored)) {
-      replace(timer, stored, given);
-    }
-  }
-
-  /** As {@link #set}, but the occurrences before {@code from} stay, if the row can hold them. */
-  public void setKeepingLate(
-      Timer timer, @Nullable Schedule stored, @Nullable Schedule given, long from) {
-    if (stored == null
-        || given == null
-        || stored.occurrence() >= from
-        || given.repeats(stored)
-        || !stored.canChangeTo(given, context.rows.format())) {
-      set(timer, stored, given, from);
     } else {
-      // It keeps its place, also in a slow handler's line.
-      context.rows.put(timerKey(timer, stored.due()), stored.changingTo(given, from));
+      replace(timer, stored, given);
     }
   }
 

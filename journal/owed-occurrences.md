@@ -1,0 +1,64 @@
+# A due occurrence fires before its schedule is set again
+
+## The problem
+
+Release 0.5.0 had six cases and three exceptions for a turn that sets a late schedule again. Each exception lost occurrences:
+
+- An interval or a single time counted as due only once two clocks had *reported* its time. We gave that window as 0.2 s. With a node down and a clock 10 s slow it was 10 s, and 85 of 132 bills never fired.
+- Occurrences behind a handler that threw were dropped if the event changed. Events were compared as bytes, so a map in another order counted as a change.
+- A single time with the same event "only moved".
+
+The simulation had not seen the first, since its alarm noted a replaced schedule that rang, but not one that should have rung.
+
+## The rule
+
+Only `cancel` and `delete` drop an occurrence that is due by `turn.now()`. It fires first, and the handler runs again. If it can't fire, the turn waits.
+
+The hard part is that `now` is a ceiling on the true time and `passed` a floor, a heartbeat apart. An occurrence between them is owed, and may not fire yet.
+A renewed time-out lands there all the time, and an interval shorter than the gap is never out of it.
+
+| option | verdict |
+| --- | --- |
+| Refuse the turn | Everyday renewals get 429, and a short interval can never be set again. |
+| Keep the occurrences in the row, and fire them after the turn, as 0.5.0 did for an equal event | It needs the comparison of events, a list of changes and its limit of 256. For a time-out it is wrong: the session expires after its renewal was acknowledged. |
+| Hold the turn until `passed` reaches its arrival, and date it then | Not built. Clients, events, steps and undos each wait in their own way, and undos have no queue at the object. Under a slow clock the wait is the clock's whole error. |
+| Fire by `now`, and hold the commit until two clocks confirm it | Not built. The handler would run early by the true time, and one renewal would delay its whole shard. |
+| **Fire by a tighter floor, and date the turn inside what is left** | Chosen. No turn waits on a healthy cluster. |
+
+`ShardTime.reached` is that floor. It ages the peers' readings by the monotonic clock, and leaves out a clock that the last agreed time shows to be slow. Both were already
+computed for `turn.now()`, and a monotonic clock that stands still only lowers them. It keeps the best of the last second, so that one late frame does not widen the gap.
+
+What is left between `reached` and `now` is about a round trip, in which nobody can know whether the occurrence is due. The turn is then dated 1 ms before the occurrence. That is within
+the error which `turn.now()` already had, though on the other side, so it can be that much before the time of the object's last turn. Beyond 250 ms, as with two live clocks that disagree by less than a second, the turn waits.
+Schedules that no turn awaits still fire by `passed`.
+
+## What else the rule needed
+
+| case | answer |
+| --- | --- |
+| The owed handler is slow | It must not run on the loop. Its firing joins the object's line, and a client's call waits behind it. A call yields only once, or an interval that can't keep up would hold the line. |
+| The time slice ends between two owed firings | 0.5.0 answered 429. A turn may now cause 16 firings, and more within 25 ms. |
+| A late firing sets its own interval again | It counted from the present, and so skipped what an outage had left. It counts from `dueAt()` if the schedule that it replaces is due. |
+| A firing replaces an occurrence of the same instant, or an earlier one that threw | It gives way. Of two that replace each other, the second goes ahead. |
+| A step or an undo sets a schedule whose deletion its saga puts off | **The one exception.** The deletion waits for the undo, so if the undo waited too the saga would never end. It replaces the deletion, and what that would have dropped. Clients and events wait. |
+| A signal that passed a put-off deletion | Deleted, with its trial run and its search of the journal. It could cancel the deletion, so that bills ran on. The saga now times out, and the wait is listed. |
+
+Rows with 0.5.0's lists of changes are still read and fired (`StoredChangesTest`, `ReleasedDepotTest`). No turn adds to such a list.
+
+**Wrong guesses.** We took the slow clock to need either the list of changes or a wait of 10 s, until we saw that the floor was already there. And a first draft let an undo's equal cron
+go on from its held occurrences, which billed three past periods at the new price.
+
+## Inverted tests and checks
+
+| before | now |
+| --- | --- |
+| `LateSchedulesTest`: an interval, a cron or a random cron that is set again while paused or throwing keeps its bills (5 cases), and `SchedulesTest.aCronThatIsSetAgain*` | The turn gets 429, and once the cause has gone the same bills come before it. |
+| `aCronWhoseEventFailsCanBeReplaced`, `aLateBillThatAClientPaysAndReplaces*` | The turn must cancel first. |
+| `aLateOccurrenceThatThrewFires*`, an open bug | It holds. |
+| `aTimeOutSlidesDuringAPause*` | `aPausedTimeOutFiresBeforeItIsRenewedWithAnyEvent` |
+| `aScheduleWhoseRowIsFull*`, `soDoesOneWhoseHandlerThrows`, `aCancelDropsWhatWasKept` | 300 refusals lose no bill, and a cancel drops what they waited for. |
+| `aCallSeesALateFiringThatSetsItsOwnTimeAgain` | All three payouts come before the call. Each is still made once. |
+| `aSignalPassesTheDeletion*` | A case of `norDoesASignal` |
+| The checks `paused-time-out-cannot-slide`, `lagging-interval-cannot-be-slowed`, `reordered-event-drops-late-bills`, `full-schedule-refuses-its-mending`, `many-changes-drop-failed-bills` | `owed-occurrence-holds-its-renewal` demands the 429 with its mend, and then every bill. |
+| `random-cron-drops-late-bill` | Exactly those that owe a bill get 429, and all are billed. |
+| `put-off-ending-holds-saga-signal`, `put-off-ending-holds-parents-signal` | The first demands the listing, the time-out and then the deletion. |

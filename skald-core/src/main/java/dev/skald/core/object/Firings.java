@@ -1,0 +1,331 @@
+package dev.skald.core.object;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skald.api.Recurrence;
+import dev.skald.api.Refusal;
+import dev.skald.core.channel.Lane;
+import dev.skald.core.channel.Outbox;
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.journal.Entry;
+import dev.skald.core.metrics.Counters;
+import dev.skald.core.object.ScheduleOrder.Stall;
+import dev.skald.core.object.schedule.Occurrences;
+import dev.skald.core.object.schedule.Schedule;
+import dev.skald.core.object.schedule.ScheduleBook;
+import dev.skald.core.object.schedule.ScheduleBook.Due;
+import dev.skald.core.object.schedule.ScheduleBook.Timer;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Rows;
+import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fires schedules. A firing consumes its occurrence in the same batch as its effects. */
+final class Firings {
+  /** Where a schedule gets its turn. */
+  private enum Place {
+    FIRST,
+    /**
+     * In place of the first in the queue. It can't pass that on, or a chain would fill the stack.
+     */
+    LENT,
+    OUTSIDE
+  }
+
+  /** What has come of running a schedule's handler. */
+  private sealed interface Result {
+    /** The occurrence has fired, or has a new place in the queue. */
+    record Over() implements Result {}
+
+    /** The turn would replace that occurrence, and so has been discarded. */
+    record Replaces(Due owed) implements Result {}
+
+    record Stalled(Failure failure, Stall stall) implements Result {}
+  }
+
+  private static final Result OVER = new Result.Over();
+
+  private final TurnContext context;
+  private final Turns turns;
+  private final Outbox outbox;
+  private final ScheduleBook schedules;
+  private final ScheduleOrder order;
+  private final SlowTurns slow;
+  private final Spacing spacing;
+
+  /** How many more firings have had their objects read. */
+  private int readAhead;
+
+  Firings(
+      TurnContext context,
+      Turns turns,
+      Outbox outbox,
+      ScheduleBook schedules,
+      ScheduleOrder order,
+      SlowTurns slow,
+      Spacing spacing) {
+    this.order = order;
+    this.slow = slow;
+    this.spacing = spacing;
+    this.context = context;
+    this.turns = turns;
+    this.outbox = outbox;
+    this.schedules = schedules;
+  }
+
+  void run() {
+    while (schedules.anyDue() && context.hasRoom()) {
+      if (schedules.aside().isFull()) {
+        fireOldestAside();
+      } else {
+        fireFirst();
+      }
+    }
+  }
+
+  /** Fires those that send to a slow receiver. */
+  void runAside() {
+    while (!schedules.aside().isEmpty() && context.hasRoom()) {
+      fireOldestAside();
+    }
+  }
+
+  private void fireFirst() {
+    if (readAhead-- <= 0) {
+      List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
+      ObjectRow.readAhead(context.rows, next);
+      readAhead = next.size() - 1;
+    }
+    Due due = schedules.firstDue();
+    if (schedules.aside().hasAnyOf(due.timer().object())) {
+      schedules.setAside(due.timer(), due.schedule()); // An object's schedules keep their order.
+    } else {
+      fire(due.timer(), due.schedule(), Place.FIRST);
+    }
+  }
+
+  private void fireOldestAside() {
+    Due due = schedules.release();
+    if (due != null) {
+      fire(due.timer(), due.schedule(), Place.OUTSIDE);
+    }
+  }
+
+  private void fire(Timer timer, Schedule schedule, Place place) {
+    ObjectRow object = ObjectRow.load(context.rows, timer.object());
+    if (object.life != timer.life()) {
+      schedules.replace(timer, schedule, null);
+      return;
+    }
+    Due due = new Due(timer, schedule);
+    Due first = order.firstToFire(due);
+    CodeName code = due.code();
+    if (first == null) {
+      schedules.replace(timer, schedule, schedule.dueAt(context.passed() + 1, schedule.failures()));
+    } else if (!first.timer().equals(timer)) {
+      giveWay(due, first, place);
+    } else if (slow.mustQueue(timer.object(), code)) {
+      Runnable attempt = () -> fireIfTaken(timer);
+      if (schedule.isRequeued()
+          ? slow.enqueueBacklog(timer.object(), code, attempt)
+          : slow.enqueue(timer.object(), code, 0, attempt, null)) {
+        schedules.take(timer, schedule);
+      } else {
+        putOff(timer, schedule, code, schedule.failures());
+      }
+    } else {
+      switch (runTurn(object, due, place)) {
+        case Result.Over over -> {}
+        case Result.Replaces(Due owed) -> giveWay(due, owed, place);
+        case Result.Stalled stalled -> stall(due, stalled);
+      }
+    }
+  }
+
+  /**
+   * Fires an occurrence whose time has come, though not its place in the queue. If that would
+   * replace another that is owed, it gives that one instead.
+   */
+  @Nullable Due fireNow(ObjectRow object, Due due) throws Failure {
+    return switch (runTurn(object, due, Place.OUTSIDE)) {
+      case Result.Over over -> null;
+      case Result.Replaces(Due owed) -> owed;
+      case Result.Stalled stalled -> {
+        // Many turns may wait for it, and their tries must not put its own off.
+        if (stalled.stall() != order.stallOf(due)) {
+          stall(due, stalled);
+        }
+        throw stalled.failure();
+      }
+    };
+  }
+
+  /** Fires such an occurrence from a slow handler's line, unless it has gone meanwhile. */
+  void fireIfUnchanged(Due due) {
+    Schedule schedule = schedules.get(due.timer());
+    if (schedule != null && schedule.occurrence() == due.occurrence()) {
+      fire(due.timer(), schedule, Place.OUTSIDE);
+    }
+  }
+
+  /** Whether a pause or a quarantine keeps its handler from running. */
+  private boolean isBarred(Due due) {
+    try {
+      context.user.check(due.timer().object(), due.code());
+      return false;
+    } catch (Failure barred) {
+      return true;
+    }
+  }
+
+  private Result runTurn(ObjectRow object, Due due, Place place) {
+    Timer timer = due.timer();
+    Schedule schedule = due.schedule();
+    Recurrence recurrence = null;
+    long occurrence = schedule.occurrence();
+    Stall stall = Stall.FAILED;
+    try {
+      recurrence = schedule.recurrence();
+      if (recurrence != null) {
+        occurrence = Occurrences.placedAgain(recurrence, occurrence, schedule.offset());
+        if (occurrence > Math.max(schedule.occurrence(), context.passed())) {
+          schedules.replace(
+              timer, schedule, schedule.forOccurrence(recurrence, occurrence, context.passed()));
+          return OVER;
+        }
+      }
+      Turns.Done done = runHandler(object, schedule, recurrence, occurrence);
+      Due owed = order.firstOwed(object, done.turn(), timer);
+      if (owed != null) {
+        order.noteYield(due);
+        return new Result.Replaces(owed);
+      }
+      stall = Stall.WAITS_TO_DELETE;
+      turns.checkDeletion(object, done);
+      if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
+        schedules.setAside(timer, schedule);
+        return OVER;
+      }
+      consume(timer, schedule, recurrence, occurrence);
+      turns.apply(object, done, entry(timer, schedule, Entry.Verdict.APPLIED, ""));
+    } catch (Refusal refusal) {
+      consume(timer, schedule, recurrence, occurrence);
+      turns.record(
+          object,
+          entry(timer, schedule, Entry.Verdict.REFUSED, Failure.shorten(refusal.getMessage())));
+    } catch (Failure failure) {
+      boolean untried =
+          (failure.code() == ResultCode.BUSY && failure.needsAnotherBuild()) || isBarred(due);
+      return new Result.Stalled(failure, untried ? Stall.UNTRIED : stall);
+    }
+    return OVER;
+  }
+
+  private void stall(Due due, Result.Stalled stalled) {
+    int failures = due.schedule().failures() + 1;
+    putOff(due.timer(), due.schedule(), due.code(), failures);
+    report(due.timer(), stalled.failure().reason(), failures, stalled.stall());
+  }
+
+  private Turns.Done runHandler(
+      ObjectRow object, Schedule schedule, @Nullable Recurrence recurrence, long dueAt)
+      throws Refusal, Failure {
+    int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
+    // Merely setting an interval again moves its times, and a lost cluster may have done so.
+    boolean setAnew =
+        (schedule.epoch() != null || recurrence instanceof Recurrence.Every)
+            && context.restores.doubts(epoch);
+    return turns.runEvent(
+        object,
+        turns.handler(object.address, schedule.handler()),
+        schedule.body(),
+        turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
+  }
+
+  private void report(Timer timer, String reason, int failures, Stall stall) {
+    context.stalledWork.report(
+        timer.object(), StalledWork.Kind.SCHEDULE, timer.name(), reason, failures, stall.note());
+  }
+
+  /**
+   * Puts a schedule behind an earlier one of its object, which gets its turn if it can take it. If
+   * that is stalled, this is listed too.
+   */
+  private void giveWay(Due due, Due earlier, Place place) {
+    if (schedules.getTaken(earlier.timer()) != null) {
+      schedules.follow(due, earlier.timer());
+      return;
+    }
+    Schedule schedule = due.schedule();
+    boolean stalls = earlier.schedule().failures() > 0 && order.holdsLaterOnes(due);
+    int failures = Math.max(schedule.failures(), stalls ? 1 : 0);
+    if (stalls) {
+      report(
+          due.timer(),
+          "it waits for the schedule " + earlier.timer().name(),
+          failures,
+          Stall.GAVE_WAY);
+    }
+    long passed = context.passed();
+    long next = Math.max(earlier.schedule().due(), passed);
+    boolean lends = place == Place.FIRST && next == passed;
+    schedules.replace(due.timer(), schedule, schedule.dueAt(lends ? next : next + 1, failures));
+    if (lends) {
+      fire(earlier.timer(), earlier.schedule(), Place.LENT);
+    }
+  }
+
+  private boolean sendsToSlowReceiver(Turns.Done done) {
+    for (Effect effect : done.turn().effects()) {
+      if (effect instanceof Effect.Post post && outbox.isSlow(post.to(), Lane.EVENTS)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void fireIfTaken(Timer timer) {
+    Schedule schedule = schedules.getTaken(timer);
+    if (schedule != null) {
+      fire(timer, schedule, Place.OUTSIDE);
+    }
+  }
+
+  private void putOff(Timer timer, Schedule schedule, CodeName code, int failures) {
+    long due = spacing.next(code, context.passed(), context.time.retryTime(Math.max(1, failures)));
+    schedules.replace(timer, schedule, schedule.dueAt(due, failures));
+  }
+
+  private void consume(
+      Timer timer, Schedule schedule, @Nullable Recurrence recurrence, long occurrence) {
+    schedules.replace(
+        timer,
+        schedule,
+        recurrence == null ? null : schedule.after(recurrence, occurrence, context.passed()));
+    context.count(Counters.Count.SCHEDULES_FIRED);
+  }
+
+  private static Entry entry(Timer timer, Schedule schedule, Entry.Verdict verdict, String reason) {
+    return new Entry(
+        "schedule",
+        schedule.handler(),
+        timer.name(),
+        schedule.body(),
+        verdict,
+        reason.getBytes(UTF_8));
+  }
+
+  /** Makes a failing schedule due now. */
+  void retry(Address object, String name) {
+    Timer timer = new Timer(object, ObjectRow.load(context.rows, object).life, name);
+    Schedule schedule = schedules.get(timer);
+    if (schedule != null && schedule.failures() > 0) {
+      schedules.replace(timer, schedule, schedule.dueAt(context.passed(), schedule.failures()));
+    }
+  }
+}

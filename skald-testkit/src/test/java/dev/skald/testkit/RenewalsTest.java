@@ -1,0 +1,236 @@
+package dev.skald.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Recurrence;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Costs;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A renewal that lands as its schedule falls due is not refused, and drops nothing. */
+class RenewalsTest {
+  private static final int MILLIS = 50;
+
+  /**
+   * @param due the next occurrence, or 0 if there is none
+   * @param faults the occurrences that were dropped, or fired out of turn
+   */
+  record Session(long due, int renewals, int firings, int faults) {
+    @Exposed
+    record Renew(int millis, boolean recurs) implements Event<Session> {
+      @Override
+      public Session apply(Session session, Turn<Session> turn) {
+        int number = session.renewals + 1;
+        if (recurs) {
+          turn.schedule("s", Recurrence.every(Duration.ofMillis(millis)), new Fire(number, millis));
+        } else {
+          turn.schedule("s", turn.now().plusMillis(millis), new Fire(number, 0));
+        }
+        long now = turn.now().toEpochMilli();
+        int dropped = session.due != 0 && session.due <= now ? 1 : 0;
+        return new Session(now + millis, number, session.firings, session.faults + dropped);
+      }
+    }
+
+    record Fire(int renewal, int period) implements Event<Session> {
+      @Override
+      public Session apply(Session session, Turn<Session> turn) {
+        boolean sound = renewal == session.renewals && turn.dueAt().toEpochMilli() == session.due;
+        return new Session(
+            period == 0 ? 0 : session.due + period,
+            session.renewals,
+            session.firings + 1,
+            session.faults + (sound ? 0 : 1));
+      }
+    }
+
+    @Exposed
+    record Relay() implements Event<Session> {
+      @Override
+      public Session apply(Session session, Turn<Session> turn) {
+        turn.send(new Renew(MILLIS, false), "s");
+        return session;
+      }
+    }
+
+    record Visit(boolean inUndo) implements Step<Session> {
+      @Override
+      public Session apply(Session session, Turn<Session> turn) {
+        return inUndo ? session : new Renew(MILLIS, false).apply(session, turn);
+      }
+
+      @Override
+      public Session undo(Session session, Turn<Session> turn) {
+        return new Renew(MILLIS, false).apply(session, turn);
+      }
+    }
+  }
+
+  private static final Saga<Boolean, Void> VISIT =
+      Saga.of(
+          "visit",
+          Boolean.class,
+          plan -> {
+            var visit = plan.step("visit", (undone, done) -> new Session.Visit(undone).to("s"));
+            plan.require("stays", (undone, done) -> !undone, "it must be undone");
+            return visit;
+          });
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("sessions").object("session", new Session(0, 0, 0, 0)).saga(VISIT),
+          new Layout(3, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Response> answers = new ArrayList<>();
+
+  @BeforeEach
+  void start() {
+    assertThat(cluster.time().runUntil(cluster::healthy, 60_000)).isTrue();
+    cluster.time().runFor(5000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "call,200", "batch,200", "event,200", "step,200", "undo,200",
+    "call,80000", "batch,80000", "event,80000", "step,80000", "undo,80000"
+  })
+  void noSenderIsRefusedOrStalled(String sender, int roundTripMicros) {
+    cluster.network().setRoundTripMicros(roundTripMicros);
+    cluster.node(1).setClockError(7);
+    cluster.node(2).setClockError(-7);
+    cluster.time().runFor(3000);
+    for (int i = 0; i < 300; i++) {
+      submit(
+          switch (sender) {
+            case "call" -> List.of(renewal(MILLIS, false));
+            case "batch" -> Collections.nCopies(3, renewal(MILLIS, false));
+            case "event" ->
+                List.of(Request.call("session", "r", "relay", Json.write(new Session.Relay()), ""));
+            default ->
+                List.of(Request.start("visit", "v" + i, Json.write(sender.equals("undo")), 5000));
+          });
+      cluster.node(0).submit(List.of(new Request.ListStalled(0, "", 10)), this::assertNoneStalled);
+      cluster.time().runFor(MILLIS + random.nextInt(-5, 6));
+    }
+
+    Session session = settled();
+    assertThat(session.renewals).isEqualTo(answers.size());
+    assertThat(session.firings).as("time-outs that were due").isBetween(1, 299);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,200", "7,200", "1,80000"})
+  void anIntervalShorterThanARoundTripCanBeSetAgain(int period, int roundTripMicros) {
+    cluster.network().setRoundTripMicros(roundTripMicros);
+    for (int i = 0; i < 200; i++) {
+      submit(List.of(renewal(period, true)));
+      cluster.time().runFor(random.nextInt(150));
+    }
+
+    assertThat(settled().renewals).isEqualTo(200);
+  }
+
+  @Test
+  void aCallWaitsInLineForATimeOutWhoseHandlerIsSlow() {
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(15_000, 0, 0, 0)));
+    for (int i = 0; i < 100; i++) {
+      submit(List.of(renewal(300, false)));
+      cluster.time().runFor(300 + random.nextInt(-50, 100));
+    }
+
+    assertThat(settled().firings).isBetween(20, 99);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,2", "1,0", "1,2", "2,0", "2,1"})
+  void aSlowClockBesideADeadNodeDropsNothing(int slow, int dead) {
+    Node through = cluster.node(slow);
+    through.setClockError(-10_000);
+    cluster.time().runFor(4000);
+    assertThat(cluster.ask(through, renewal(1000, true)).status()).isEqualTo(200);
+    cluster.node(dead).crash();
+    cluster.time().runFor(8500);
+
+    assertThat(cluster.ask(through, renewal(60_000, true)).status()).isEqualTo(200);
+
+    cluster.node(dead).start();
+    assertThat(settled().firings).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1,900", "1,0,900", "0,1,10000", "1,0,10000", "2,0,10000"})
+  void aFastClockBesideADeadNodeFiresNothingEarly(int fast, int dead, int error) {
+    Node through = cluster.node(fast);
+    cluster.node(dead).crash();
+    cluster.time().runFor(5000);
+    long start = cluster.time().trueMillis();
+    assertThat(cluster.ask(through, renewal(5000, false)).status()).isEqualTo(200);
+    through.setClockError(error);
+    cluster.time().runFor(start + 4500 - cluster.time().trueMillis());
+
+    Response answer = cluster.ask(through, renewal(60_000, false));
+
+    Session session = state(through);
+    assertThat(session.firings).isZero();
+    assertThat(session.faults).isZero();
+    if (error < 1000) { // Either clock may be the wrong one, so the time-out may be due.
+      assertThat(answer.status()).isEqualTo(429);
+      assertThat(new String(answer.body(), UTF_8)).contains("check their clocks");
+    } else {
+      assertThat(answer.status()).isEqualTo(200);
+    }
+  }
+
+  private static Request renewal(int millis, boolean recurs) {
+    return Request.call("session", "s", "renew", Json.write(new Session.Renew(millis, recurs)), "");
+  }
+
+  private void submit(List<Request> requests) {
+    cluster.node(0).submit(requests, answers::addAll);
+  }
+
+  private void assertNoneStalled(List<Response> page) {
+    assertThat(Json.tree(page.getFirst().body()).path("stalled")).isEmpty();
+  }
+
+  /** The session, once every call has been answered with 200 and no occurrence has gone astray. */
+  private Session settled() {
+    cluster.time().runFor(3000);
+    assertThat(answers)
+        .allSatisfy(
+            answer ->
+                assertThat(answer.status()).as(new String(answer.body(), UTF_8)).isEqualTo(200));
+    Session session = state(cluster.node(0));
+    assertThat(session.faults).isZero();
+    return session;
+  }
+
+  private Session state(Node through) {
+    Response read = cluster.ask(through, Request.read("session", "s"));
+    return Json.mapper().treeToValue(Json.tree(read.body()).path("state"), Session.class);
+  }
+}
