@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 
-/** A step goes on from a library's thread, reads a price in harmless blocking work, and charges it. */
+/** A step goes on from a library's thread, reads a price in a blocking look-up, and charges it. */
 public class Orders {
   public record Billing(URI api) {
     public record Pay(int gapMillis) implements ExternalStep<Billing, String> {
@@ -14,7 +14,7 @@ public class Orders {
         return CompletableFuture.completedFuture("token")
             .thenComposeAsync(
                 token -> {
-                  CompletionStage<Integer> price = attempt.blocking(() -> 10);
+                  CompletionStage<Integer> price = attempt.fetch(() -> 10);
                   LockSupport.parkNanos(gapMillis * 1_000_000L);
                   return attempt.harmless(price);
                 },

@@ -1,4 +1,4 @@
-"""A step begins blocking work from another thread, and declares it harmless 100 ms later, as if that thread had been
+"""A step begins a blocking look-up from another thread, and declares it harmless 100 ms later, as if that thread had been
 preempted. Its charge gets 500, and is then declined for good. The saga must end compensated, since nothing stands.
 With CONTROL=1 there is no other thread, and no gap."""
 from harness import BASE, CONTROL, Cluster, javac, need, serve, until, verdict

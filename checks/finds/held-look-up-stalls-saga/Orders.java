@@ -4,18 +4,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.*;
 
-/** A card terminal answers a charge only once the till has looked up its prompt, and confirmed it. */
+/** A card terminal answers a charge only once the till has looked up its prompt, and then its confirmation. */
 public class Orders {
   public record Billing(URI api) {
     public record Pay(boolean control) implements ExternalStep<Billing, String> {
       public CompletionStage<String> run(Billing billing, Attempt attempt) {
-        Http.Request confirm =
-            Http.post(billing.api.resolve("/confirm"), this)
-                .header("Idempotency-Key", attempt.idempotencyKey() + "-confirm");
+        Http.Request confirm = Http.post(billing.api.resolve("/confirm"), this);
         CompletionStage<String> charge = attempt.http(Http.post(billing.api.resolve("/charges"), this), this::read);
         CompletionStage<?> prompt = attempt.fetch(Http.post(billing.api.resolve("/prompt"), this));
-        CompletionStage<String> confirmed =
-            control ? attempt.http(confirm, this::read) : prompt.thenCompose(shown -> attempt.http(confirm, this::read));
+        CompletionStage<?> confirmed = control ? attempt.fetch(confirm) : prompt.thenCompose(shown -> attempt.fetch(confirm));
         return charge.thenCombine(confirmed, (paid, unused) -> paid);
       }
 

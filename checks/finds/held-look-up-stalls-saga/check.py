@@ -1,4 +1,4 @@
-"""A terminal keeps a charge's POST open until it is confirmed. The action sends the charge, looks up the prompt, confirms, and waits
+"""A terminal keeps a charge's POST open until its confirmation is read. The action sends the charge, looks up the prompt and then that, and waits
 for all three. It sends the same requests every time, and there is no fault. The saga must complete, as on 0.4.0, under one key.
 With CONTROL=1 the confirmation does not wait for the look-up."""
 import threading

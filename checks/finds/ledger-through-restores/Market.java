@@ -42,12 +42,11 @@ public class Market {
       }
     }
 
-    /** Two requests, under keys of their own. */
+    /** A request under a key of its own. */
     public record Pair(String ref) implements ExternalStep<Pay, String> {
       public CompletionStage<String> run(Pay pay, Attempt attempt) {
-        var note = Http.post(pay.api().resolve("/note"), this).header("Idempotency-Key", attempt.idempotencyKey() + "-note");
         var charge = pay.charge(ref).header("Idempotency-Key", attempt.idempotencyKey() + "-charge");
-        return attempt.http(note, Pay::idOf).thenCompose(noted -> attempt.http(charge, Pay::idOf));
+        return attempt.http(charge, Pay::idOf);
       }
 
       public CompletionStage<?> undo(Pay pay, String charge, Attempt attempt) {

@@ -11,7 +11,7 @@ public class Orders {
       public CompletionStage<String> run(Billing billing, Attempt attempt) {
         CompletableFuture<String> charge =
             attempt.http(Http.post(billing.api.resolve("/charges"), this), this::read).toCompletableFuture();
-        return attempt.blocking(
+        return attempt.fetch(
             () -> {
               while (true) {
                 try {

@@ -4,12 +4,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.*;
 
-/** Two bookings at once, each of which is sent again with a new token after a 401. */
+/** A booking that is sent again with a new token after a 401. */
 public class Orders {
   public record Travel(URI api) {
     public record Book() implements ExternalStep<Travel, String> {
       public CompletionStage<String> run(Travel travel, Attempt attempt) {
-        return book(travel, attempt, "/room").thenCombine(book(travel, attempt, "/flight"), String::concat);
+        return book(travel, attempt, "/room");
       }
 
       CompletionStage<String> book(Travel travel, Attempt attempt, String path) {

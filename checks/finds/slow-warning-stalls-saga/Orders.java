@@ -12,7 +12,7 @@ public class Orders {
         CompletableFuture<String> charge =
             attempt.http(Http.post(billing.api.resolve("/charges"), this), this::read).toCompletableFuture();
         return attempt
-            .blocking(
+            .fetch(
                 () -> {
                   try {
                     charge.get(control ? 5000 : 100, TimeUnit.MILLISECONDS);

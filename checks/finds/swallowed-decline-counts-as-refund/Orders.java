@@ -4,7 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.*;
 
-/** An order that is undone. Its undo accepts a 202, sends the refund again, and only logs a failure of that. */
+/** An order that is undone. Its undo gets a 202, sends the refund again, and only logs a failure of that. */
 public class Orders {
   public record Billing(URI api) {
     public record Pay() implements ExternalStep<Billing, String> {
@@ -17,12 +17,12 @@ public class Orders {
             Http.post(billing.api.resolve("/refunds"), this).header("Idempotency-Key", attempt.idempotencyKey());
         return attempt
             .http(refund, this::read)
-            .thenCompose(taken -> attempt.http(refund, this::read).exceptionally(thrown -> "unconfirmed"));
+            .exceptionallyCompose(taken -> attempt.http(refund, this::read).exceptionally(thrown -> "unconfirmed"));
       }
 
       String read(Http.Response answer) throws Refusal {
         if (answer.status() == 402) throw Refusal.keyChecked("it was declined");
-        if (answer.status() / 100 != 2) throw answer.retryLater();
+        if (answer.status() != 200) throw answer.retryLater();
         return "taken";
       }
     }

@@ -54,14 +54,9 @@ class BystanderCallsTest {
     record PayInTwo() implements Action<Bank, Integer> {
       @Override
       public CompletionStage<Integer> run(Bank bank, Attempt attempt) {
-        return pay(attempt, "-deposit").thenCompose(paid -> pay(attempt, "-rest"));
-      }
-
-      private CompletionStage<Integer> pay(Attempt attempt, String part) {
-        return attempt.http(
-            Http.post(URI.create("http://bank.test/payouts"), this)
-                .header("Idempotency-Key", attempt.idempotencyKey() + part),
-            Http.Response::status);
+        return attempt
+            .http(Http.post(URI.create("http://bank.test/deposits"), this))
+            .thenCompose(paid -> attempt.then(new PayOnce()));
       }
 
       @Override

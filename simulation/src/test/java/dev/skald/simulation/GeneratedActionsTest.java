@@ -71,7 +71,7 @@ class GeneratedActionsTest {
     starts.reversed().forEach(client::askOk);
     // A hand-over is listed, since it may have gone another way. These don't, so all may be sent.
     ledger.mishapEvery = 0;
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 6; round++) {
       cluster.time().runFor(20_000);
       cluster.topology().shards().forEach(shard -> repeatListedCalls(client, shard.id()));
     }

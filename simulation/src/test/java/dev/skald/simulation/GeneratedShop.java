@@ -17,12 +17,9 @@ import dev.skald.model.json.Json;
 import dev.skald.simulation.EffectLedger.Order;
 import dev.skald.simulation.load.Client;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -36,13 +33,13 @@ record GeneratedShop(long build, boolean careless, Random random) {
   private static final String CHARGE = "charge";
   private static final String REFUND = "refund";
 
-  /** The ways to share a purchase's effects among actions. It is the same in every build. */
-  private static final List<List<List<String>>> CHAINS =
+  /** The effects of a purchase, each of which has an action. It is the same in every build. */
+  private static final List<List<String>> CHAINS =
       List.of(
-          List.of(List.of("register", CHARGE, "receipt")),
-          List.of(List.of("register"), List.of(CHARGE, "receipt")),
-          List.of(List.of("register", "coupon"), List.of(CHARGE), List.of("receipt")),
-          List.of(List.of(CHARGE)));
+          List.of("register", CHARGE, "receipt"),
+          List.of(CHARGE, "receipt"),
+          List.of("register", "coupon", CHARGE, "receipt"),
+          List.of(CHARGE));
 
   /** A purchase that is not kept is undone after its payment. */
   record Purchase(int chain, boolean firstCardDeclined, boolean kept) {}
@@ -50,13 +47,13 @@ record GeneratedShop(long build, boolean careless, Random random) {
   private enum Keys {
     NAMED,
     RENAMED,
-    NUMBERED,
     RANDOM,
     DATED
   }
 
   private enum OnFailure {
     STOP,
+    SEND_AGAIN,
     GO_ON,
     OTHER_CARD
   }
@@ -67,8 +64,8 @@ record GeneratedShop(long build, boolean careless, Random random) {
       OnFailure onFailure,
       boolean skipsWhatIsDone,
       boolean variesBody,
-      boolean reversed,
-      boolean parallel,
+      boolean chargesToo,
+      boolean logsIn,
       boolean onePath) {}
 
   record Pay(String id, Purchase purchase) implements ExternalStep<GeneratedShop, String> {
@@ -94,11 +91,10 @@ record GeneratedShop(long build, boolean careless, Random random) {
 
     @Override
     public CompletionStage<String> run(GeneratedShop shop, Attempt attempt) {
-      List<List<String>> chain = CHAINS.get(purchase.chain);
-      List<String> effects = chain.get(place);
+      String effect = CHAINS.get(purchase.chain).get(place);
       CompletionStage<String> done =
-          shop.send(attempt, id, effects, purchase.firstCardDeclined && !secondCard);
-      if (effects.equals(List.of(CHARGE)) && !secondCard) {
+          shop.send(attempt, id, effect, purchase.firstCardDeclined && !secondCard);
+      if (effect.equals(CHARGE) && purchase.chain > 1 && !secondCard) {
         return done.handle((paid, failure) -> failure == null)
             .thenCompose(
                 paid -> paid ? next(attempt) : attempt.then(new Link(id, purchase, place, true)));
@@ -116,7 +112,7 @@ record GeneratedShop(long build, boolean careless, Random random) {
   record Refund(String id) implements Action<GeneratedShop, String> {
     @Override
     public CompletionStage<String> run(GeneratedShop shop, Attempt attempt) {
-      return shop.send(attempt, id, List.of(REFUND), false);
+      return shop.send(attempt, id, REFUND, false);
     }
   }
 
@@ -145,60 +141,41 @@ record GeneratedShop(long build, boolean careless, Random random) {
     return Request.start("buy", "p" + number, Json.write(purchase(number)), 0);
   }
 
-  private Style styleOf(String id, List<String> effects) {
-    // A careful author keeps an action's requests as they are from build to build.
-    Random dice = new Random((careless ? build : 0) * 31 + (id + effects).hashCode());
+  private Style styleOf(String id, String effect) {
+    // A careful author keeps an action's request as it is from build to build.
+    Random dice = new Random((careless ? build : 0) * 31 + (id + effect).hashCode());
     dice.nextInt(); // The first draws of neighbouring seeds are alike.
-    boolean parallel = dice.nextInt(3) == 0;
+    boolean logsIn = dice.nextInt(3) == 0;
     boolean onePath = dice.nextBoolean();
-    return !careless
-        ? new Style(Keys.NAMED, OnFailure.STOP, false, false, false, parallel, onePath)
-        : new Style(
-            dice.nextBoolean() ? Keys.NAMED : Keys.values()[dice.nextInt(Keys.values().length)],
-            OnFailure.values()[dice.nextInt(OnFailure.values().length)],
-            dice.nextInt(3) == 0,
-            dice.nextInt(8) == 0,
-            dice.nextInt(4) == 0,
-            parallel,
-            onePath);
+    if (!careless) {
+      OnFailure onFailure = dice.nextBoolean() ? OnFailure.STOP : OnFailure.SEND_AGAIN;
+      return new Style(Keys.NAMED, onFailure, false, false, false, logsIn, onePath);
+    }
+    return new Style(
+        dice.nextBoolean() ? Keys.NAMED : Keys.values()[dice.nextInt(Keys.values().length)],
+        OnFailure.values()[dice.nextInt(OnFailure.values().length)],
+        dice.nextInt(3) == 0,
+        dice.nextInt(8) == 0,
+        dice.nextInt(8) == 0,
+        logsIn,
+        onePath);
   }
 
   private CompletionStage<String> send(
-      Attempt attempt, String id, List<String> effects, boolean declined) {
-    Style style = styleOf(id, effects);
-    List<String> order = new ArrayList<>(effects);
-    if (style.reversed) {
-      Collections.reverse(order);
-    }
-    AtomicInteger sent = new AtomicInteger();
-    CompletionStage<String> all = completedStage("");
-    for (String effect : order) {
-      Order body =
-          new Order(
-              id,
-              effect,
-              declined && effect.equals(CHARGE),
-              style.variesBody ? "attempt " + attempt.number() : "");
-      CompletionStage<String> before = all;
-      if (style.parallel) {
-        all = before.thenCombine(sendUnlessDone(attempt, style, body, sent), String::concat);
-      } else if (style.onFailure == OnFailure.GO_ON) {
-        all =
-            before
-                .exceptionally(failure -> "")
-                .thenCompose(any -> sendUnlessDone(attempt, style, body, sent))
-                .thenCompose(done -> before);
-      } else {
-        all = before.thenCompose(done -> sendUnlessDone(attempt, style, body, sent));
-      }
-    }
-    return all;
+      Attempt attempt, String id, String effect, boolean declined) {
+    Style style = styleOf(id, effect);
+    String note = style.variesBody ? "attempt " + attempt.number() : "";
+    CompletionStage<String> sent =
+        sendUnlessDone(
+            attempt, style, new Order(id, effect, declined && effect.equals(CHARGE), note));
+    return style.chargesToo
+        ? sent.thenCompose(done -> post(attempt, style, new Order(id, CHARGE, false, ""), "-too"))
+        : sent;
   }
 
-  private CompletionStage<String> sendUnlessDone(
-      Attempt attempt, Style style, Order order, AtomicInteger sent) {
+  private CompletionStage<String> sendUnlessDone(Attempt attempt, Style style, Order order) {
     if (!style.skipsWhatIsDone) {
-      return sendOrFallBack(attempt, style, order, sent);
+      return sendOrFallBack(attempt, style, order);
     }
     return attempt
         .fetch(Http.get(EffectLedger.ADDRESS.resolve(order.purchase() + "/" + order.effect())))
@@ -206,41 +183,46 @@ record GeneratedShop(long build, boolean careless, Random random) {
             found ->
                 switch (found.status()) {
                   case 200 -> completedStage("");
-                  case 404 -> sendOrFallBack(attempt, style, order, sent);
+                  case 404 -> sendOrFallBack(attempt, style, order);
                   default -> failedStage(found.retryLater());
                 });
   }
 
-  private CompletionStage<String> sendOrFallBack(
-      Attempt attempt, Style style, Order order, AtomicInteger sent) {
-    CompletionStage<String> first = post(attempt, style, order, "", sent);
+  private CompletionStage<String> sendOrFallBack(Attempt attempt, Style style, Order order) {
+    CompletionStage<String> first = post(attempt, style, order, "");
     Order other = new Order(order.purchase(), order.effect(), false, "other card");
-    return style.onFailure == OnFailure.OTHER_CARD && order.effect().equals(CHARGE)
-        ? first.exceptionallyCompose(failure -> post(attempt, style, other, "-other", sent))
-        : first;
+    return switch (style.onFailure) {
+      case STOP -> first;
+      case SEND_AGAIN -> first.exceptionallyCompose(failure -> post(attempt, style, order, ""));
+      case GO_ON -> order.effect().equals(REFUND) ? first.exceptionally(failure -> "") : first;
+      case OTHER_CARD ->
+          first.exceptionallyCompose(failure -> post(attempt, style, other, "-other"));
+    };
   }
 
-  private CompletionStage<String> post(
-      Attempt attempt, Style style, Order order, String variant, AtomicInteger sent) {
+  private CompletionStage<String> post(Attempt attempt, Style style, Order order, String variant) {
     String name =
         switch (style.keys) {
           case NAMED -> order.effect();
           case RENAMED -> order.effect() + "-v2";
-          case NUMBERED -> "" + sent.incrementAndGet();
           case RANDOM -> "" + random.nextLong();
           case DATED -> order.effect() + "-day" + attempt.number() / 3;
         };
+    Http.Request request =
+        Http.post(EffectLedger.ADDRESS.resolve(style.onePath ? "graphql" : order.effect()), order)
+            .header("Idempotency-Key", attempt.idempotencyKey() + "-" + name + variant);
+    Attempt.Reader<String> reader =
+        answer ->
+            switch (answer.status()) {
+              case 200 -> "";
+              case 402 -> throw Refusal.keyChecked("declined");
+              default -> throw answer.retryLater();
+            };
     CompletionStage<String> answered =
-        attempt.http(
-            Http.post(
-                    EffectLedger.ADDRESS.resolve(style.onePath ? "graphql" : order.effect()), order)
-                .header("Idempotency-Key", attempt.idempotencyKey() + "-" + name + variant),
-            answer ->
-                switch (answer.status()) {
-                  case 200 -> "";
-                  case 402 -> throw Refusal.keyChecked("declined");
-                  default -> throw answer.retryLater();
-                });
+        style.logsIn
+            ? attempt.http(
+                attempt.fetch(Http.get(EffectLedger.ADDRESS)).thenApply(token -> request), reader)
+            : attempt.http(request, reader);
     // Only these could be left by a decline, and they need no undo.
     boolean movesMoney = order.effect().equals(CHARGE) || order.effect().equals(REFUND);
     return movesMoney ? answered : attempt.harmless(answered);
@@ -253,8 +235,7 @@ record GeneratedShop(long build, boolean careless, Random random) {
   static boolean audit(Client client, EffectLedger ledger, int number) {
     String id = "p" + number;
     JsonNode saga = client.askOk(Request.inspect("buy", id));
-    List<String> effects =
-        CHAINS.get(purchase(number).chain).stream().flatMap(List::stream).toList();
+    List<String> effects = CHAINS.get(purchase(number).chain);
     assertThat(ledger.reusedKeys).isEmpty();
     assertThat(effects).as("%s", saga).allMatch(effect -> ledger.count(id, effect) < 2);
     int refunds = ledger.count(id, REFUND);

@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
@@ -66,17 +67,21 @@ class LedgerTest {
 
     record Refund(String charge) {}
 
+    record Receipt(String charge) implements Action<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        return attempt.http(Http.post(URI.create("http://mail.test/"), charge), sent -> charge);
+      }
+    }
+
     record Charge(String reference) implements ExternalStep<Till, String> {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         Http.Request charge =
             Http.post(at("/v1/charges"), new Payments.Charge(reference, 5, "ok"))
                 .header("Idempotency-Key", attempt.idempotencyKey() + till.suffix);
-        Http.Request receipt =
-            Http.post(URI.create("http://mail.test/"), reference)
-                .header("Idempotency-Key", attempt.idempotencyKey() + "-receipt");
         CompletionStage<String> charged = attempt.http(charge, Till::read);
-        return till.mails ? charged.thenCompose(id -> attempt.http(receipt, sent -> id)) : charged;
+        return till.mails ? charged.thenCompose(id -> attempt.then(new Receipt(id))) : charged;
       }
 
       @Override
@@ -382,7 +387,7 @@ class LedgerTest {
             assertThat(standing).as("%s", saga).containsExactly(saga.path("result").asString());
         case "compensated" -> assertThat(standing).as("%s", saga).isEmpty();
         default -> {
-          assertThat(saga.path("stalled").asString("")).contains("could be applied twice");
+          assertThat(saga.path("stalled").asString("")).contains("has one effect");
           continue;
         }
       }

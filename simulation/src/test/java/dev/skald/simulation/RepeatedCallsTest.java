@@ -371,7 +371,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(seen).hasSize(1);
-    assertThat(stalled().toString()).contains("could be applied twice");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -383,7 +383,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(keys()).containsOnly(keys().getFirst());
-    assertThat(stalled().toString()).contains("differs from that of the one saved");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -396,19 +396,6 @@ class RepeatedCallsTest {
     assertThat(keys()).containsOnly(keys().getFirst());
   }
 
-  @Test
-  void aLaterRequestWhoseKeyIsMadeAfreshIsNeverSentTwice() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/customers", "-customer")
-                .thenCompose(id -> post(attempt, "/charges", "-" + attempt.number()));
-    answers(200, LOST, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(seen).filteredOn(sent -> sent.path().equals("/charges")).hasSize(1);
-  }
-
   /** The first attempt registers a customer, and the next finds that done. */
   @ParameterizedTest
   @CsvSource({"/customers, 200", "/customers, " + LOST, "/charges, 200"})
@@ -419,7 +406,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(seen).filteredOn(sent -> sent.method().equals("POST")).hasSize(1);
-    assertThat(stalled().toString()).contains("differs from that of the one saved");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   /** The registration's answer is lost, and the charge then comes under its key. */
@@ -440,26 +427,7 @@ class RepeatedCallsTest {
     sell(false);
     pass(5);
 
-    assertThat(stalled().toString()).contains("differs from that of the one saved");
-  }
-
-  @Test
-  void norIfAnotherRequestStillFollowsTheOneThatHasTakenItsNumber() {
-    bank.run =
-        (unused, attempt) -> {
-          List<String> paths = List.of("/customers", "/charges", "/receipts");
-          List<String> needed = paths.subList(attempt.number() == 1 ? 0 : 1, 3);
-          CompletionStage<String> all = attempt.http(Http.get(CHARGES), Bank::read);
-          for (String path : needed) {
-            all = all.thenCompose(done -> post(attempt, path, "-" + needed.indexOf(path)));
-          }
-          return all;
-        };
-    answers(200, LOST, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(stalled()).hasSize(1);
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @ParameterizedTest
@@ -479,7 +447,7 @@ class RepeatedCallsTest {
                 ? post(attempt, "/graphql", "").thenCompose(CompletableFuture::completedStage)
                 : post(attempt, "/graphql", "").thenApply(String::strip));
 
-    assertThat(stalled().toString()).contains("differs from that of the one saved");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -509,138 +477,30 @@ class RepeatedCallsTest {
 
   @Test
   void anUnchangedActionGoesOnAfterADeploy() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/graphql", "").thenCompose(id -> post(attempt, "/graphql", "-charge"));
-    answers(200, 503);
+    bank.run = (unused, attempt) -> post(attempt, "/graphql", "-charge");
+    answers(503);
     sell(false);
     pass(0.05);
     deploy(bank.run);
 
-    assertThat(seen).hasSize(2);
+    assertThat(seen).hasSize(1);
     assertThat(stalled()).isEmpty();
   }
 
   @Test
-  void noOtherChargeIsMadeInPlaceOfOneThatNeedsAFailedRequest() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/coupons", "-coupon")
-                .handle((done, failure) -> failure == null ? "-reduced" : "-full")
-                .thenCompose(price -> post(attempt, "/charges", price));
-    answers(503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(posts()).filteredOn(sent -> sent.path().equals("/charges")).hasSize(1);
-    assertThat(keys()).noneMatch(key -> key.endsWith("-full"));
-    assertThat(stalled()).isEmpty();
-  }
-
-  @Test
-  void norIsOneThatWasAnsweredIfSomethingLaterFails() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/coupons", "-coupon")
-                .handle((done, failure) -> failure == null ? "-reduced" : "-full")
-                .thenCompose(price -> post(attempt, "/charges", price))
-                .thenCompose(id -> attempt.http(Http.get(CHARGES), Bank::read));
-    answers(503, 200, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(
-            posts().stream()
-                .filter(sent -> sent.path().equals("/charges"))
-                .map(sent -> sent.header("Idempotency-Key").orElseThrow())
-                .distinct())
-        .hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anActionMayEndWithTheResultOfAnEarlierRequest(boolean thenLooksUp) {
+  void anActionMayLookUpAfterItsRequestAndEndWithThatRequestsResult() {
     bank.run =
         (unused, attempt) -> {
           CompletionStage<String> charge = post(attempt, "/charges", "-charge");
           return charge
-              .thenCompose(
-                  id ->
-                      thenLooksUp
-                          ? attempt.http(Http.get(CHARGES), Bank::read)
-                          : post(attempt, "/mail", "-receipt"))
-              .thenCompose(sent -> charge);
+              .thenCompose(id -> attempt.http(Http.get(CHARGES), Bank::read))
+              .thenCompose(found -> charge);
         };
     answers(200, 503, 200);
     sell(false);
     pass(5);
 
     assertThat(seen).hasSize(4);
-    assertThat(stalled()).isEmpty();
-  }
-
-  @Test
-  void orLeaveOutTheReceiptThatFollowedIt() {
-    bank.run =
-        (unused, attempt) ->
-            attempt
-                .fetch(Http.get(CHARGES))
-                .thenCompose(
-                    mailed -> {
-                      CompletionStage<String> charge = post(attempt, "/charges", "-charge");
-                      return attempt.number() > 1
-                          ? charge
-                          : charge.thenCompose(id -> post(attempt, "/mail", "-receipt"));
-                    });
-    answers(200, 200, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(posts()).hasSize(3);
-    assertThat(stalled()).isEmpty();
-  }
-
-  @Test
-  void aRandomKeyIsNotSentAgainBesideAnotherRequest() {
-    bank.run =
-        (unused, attempt) ->
-            attempt
-                .fetch(Http.get(CHARGES))
-                .thenCompose(
-                    token ->
-                        post(attempt, "/refunds", "-" + attempt.number())
-                            .thenCombine(post(attempt, "/mail", "-notice"), String::concat));
-    cluster
-        .outside()
-        .serve(
-            "bank.test",
-            request -> {
-              answers(request.uri().getPath().equals("/mail") ? 503 : 200);
-              return answer(request);
-            });
-    sell(false);
-    pass(5);
-
-    assertThat(posts()).filteredOn(sent -> sent.path().equals("/refunds")).hasSize(1);
-    assertThat(stalled().toString()).contains("has not asked for a saved request");
-  }
-
-  @Test
-  void anAlertAboutAFailedAttemptDoesNotHoldUpTheReceipt() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/charges", "-charge")
-                .exceptionallyCompose(
-                    failure ->
-                        post(attempt, "/mail", "-alert")
-                            .thenCompose(told -> CompletableFuture.failedStage(failure)))
-                .thenCompose(id -> post(attempt, "/mail", "-receipt"));
-    answers(503, 503, 200);
-    sell(false);
-    pass(5);
-
-    assertThat(keys()).noneMatch(key -> key.endsWith("-alert"));
-    assertThat(keys().getLast()).endsWith("-receipt");
     assertThat(stalled()).isEmpty();
   }
 
@@ -661,7 +521,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).hasSize(1);
-    assertThat(stalled().toString()).contains("could be applied twice");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @ParameterizedTest
@@ -681,7 +541,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).hasSize(1);
-    assertThat(stalled().toString()).contains("could be applied twice");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -704,7 +564,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).filteredOn(sent -> sent.path().equals("/refunds")).hasSize(1);
-    assertThat(stalled().toString()).contains("has not asked for a saved request");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @ParameterizedTest
@@ -722,7 +582,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).hasSize(1);
-    assertThat(stalled().toString()).contains("has not asked for a saved request");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -769,7 +629,7 @@ class RepeatedCallsTest {
     pass(5);
 
     assertThat(posts()).hasSize(1);
-    assertThat(stalled().toString()).contains("has not asked for a saved request");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -796,7 +656,7 @@ class RepeatedCallsTest {
     deploy((unused, attempt) -> post(attempt, "/charges", first));
 
     assertThat(seen).isEmpty();
-    assertThat(stalled().toString()).contains("method or path differs");
+    assertThat(stalled().toString()).contains("has one effect");
   }
 
   @Test
@@ -876,19 +736,14 @@ class RepeatedCallsTest {
   }
 
   @Test
-  void aStalledCallIsListedWithTheKeysThatItsServiceSaw() {
-    bank.run =
-        (unused, attempt) ->
-            post(attempt, "/charges", "-charge")
-                .thenCompose(id -> post(attempt, "/receipts", "-receipt"));
-    answers(200, 500);
+  void aStalledCallIsListedWithTheKeyThatItsServiceSaw() {
+    bank.run = (unused, attempt) -> post(attempt, "/charges", "-charge");
+    answers(500);
     sell(false);
     pass(5);
     client.askOk(Request.retry("sale", "s"));
 
-    assertThat(stalled().findValue("reason").asString())
-        .containsOnlyOnce(keys().get(0))
-        .containsOnlyOnce(keys().get(1));
+    assertThat(stalled().findValue("reason").asString()).containsOnlyOnce(keys().getFirst());
   }
 
   private static CompletionStage<String> post(Attempt attempt, String path, String suffix) {
@@ -1093,9 +948,11 @@ class RepeatedCallsTest {
   void anActionThatMayHaveUsedAnotherClientStaysInDoubt() {
     bank.run =
         (unused, attempt) ->
-            CompletableFuture.completedFuture("charged by its own client")
-                .thenCompose(charged -> attempt.http(Http.post(CHARGES, 5), Bank::read));
-    answers(UNREACHABLE);
+            attempt
+                .fetch(Http.get(CHARGES))
+                .thenApply(token -> "charged by its own client")
+                .thenCompose(charged -> attempt.http(Http.get(CHARGES), Bank::read));
+    answers(200, UNREACHABLE);
     sell(false);
     pass(5);
     client.askOk(Request.cancel("sale", "s"));
@@ -1289,14 +1146,17 @@ class RepeatedCallsTest {
   }
 
   @Test
-  void aRefusedActionWithNoCallbackIsListedForTheRetentionAtMost() {
+  void evenAfterTheRetention() {
     answers(400);
     tell(0, false);
     pass(1);
-    cluster.time().skip(Duration.ofHours(25).toMillis());
+    cluster.time().skip(Duration.ofDays(30).toMillis());
     pass(5);
 
+    assertThat(client.askOk(Request.retry("clerk", "c")).toString()).contains("refused for good");
     assertThat(seen).hasSize(1);
+    assertThat(stalled().toString()).contains("notify", "bad request");
+    assertThat(resolve("clerk", "c", Map.of("applied", false)).status()).isEqualTo(200);
     assertThat(stalled()).isEmpty();
   }
 

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 public non-sealed interface Action<P, R> extends FinalWork<R> {
   /**
-   * Starts one attempt, without blocking: use {@link Attempt#http} or {@link Attempt#blocking}. A
-   * result means applied, and a {@link Refusal} means that this attempt was refused. Any other
-   * failure, or a time-out, leaves the outcome unknown and leads to another attempt.
+   * Starts one attempt, without blocking: make its one effect with {@link Attempt#http} or {@link
+   * Attempt#blocking}. A result means applied, and a {@link Refusal} means that this attempt was
+   * refused. Any other failure, or a time-out, leaves the outcome unknown and leads to another
+   * attempt.
    */
   CompletionStage<R> run(P service, Attempt attempt);
 

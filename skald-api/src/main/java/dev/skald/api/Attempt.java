@@ -3,7 +3,12 @@ package dev.skald.api;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 
-/** One try at an {@link Action}. */
+/**
+ * One try at an {@link Action}. An action has one effect: it may {@link #fetch} anything, make one
+ * changing {@linkplain #http request} or one {@link #blocking} call, and hand over with {@link
+ * #then}. A second effect never leaves, and nor does another than an earlier attempt saved. The
+ * attempt then fails even if the action catches that, and the call is listed as stalled.
+ */
 public interface Attempt {
   /** The same for every attempt at this action, on any node. The service must be given it. */
   String idempotencyKey();
@@ -14,17 +19,14 @@ public interface Attempt {
   /**
    * Sends a request on the node's pooled HTTP client. It fails if no answer comes in time.
    *
-   * <p>A request other than a GET or HEAD is taken to change something. If it has no key in the
-   * service's {@linkplain KeyPolicy#header header}, it is given this action's. Its method, path and
-   * body are saved before it leaves. The values in its headers and query are never saved, so
-   * credentials belong there: see {@link KeyPolicy#withCredentialParameters}.
+   * <p>A request other than a GET or HEAD is the action's effect. If it has no key in the service's
+   * {@linkplain KeyPolicy#header header}, it is given this action's. Its method, path and body are
+   * saved before it leaves. The values in its headers and query are never saved, so credentials
+   * belong there: see {@link KeyPolicy#withCredentialParameters}.
    *
-   * <p>Unless the answer is a 2xx, the request has failed, and the action's result is not accepted.
-   * To accept another answer, pass a reader.
-   *
-   * @throws IllegalStateException if it could repeat an effect: it differs from the request that
-   *     was saved under its key, or its key is new, and a saved request has failed, been abandoned
-   *     or not been asked for in this attempt. The attempt then fails, even if this is caught.
+   * <p>A 2xx answer means that it was applied, and with any other the action's result is not
+   * accepted. To judge the answer otherwise, pass a reader. A request that has failed may be sent
+   * again, as with a new token after a 401.
    */
   CompletionStage<Http.Response> http(Http.Request request);
 
@@ -35,9 +37,15 @@ public interface Attempt {
 
   /**
    * Sends a request, and gives what {@code reader} makes of the response, or what it throws. A
-   * result says that the request has done its job, which a 5xx, 408 or 429 never shows.
+   * result says that the request has done its job, which a 401, 408, 429 or 5xx never shows.
    */
   <T> CompletionStage<T> http(Http.Request request, Reader<T> reader);
+
+  /**
+   * Sends the action's effect once its request is ready, as when that needs an access token. If
+   * {@code request} fails, Skald knows that this attempt has sent nothing.
+   */
+  <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader);
 
   /**
    * Sends a request that changes nothing, such as a search or a POST for an access token. It gets
@@ -45,19 +53,25 @@ public interface Attempt {
    */
   CompletionStage<Http.Response> fetch(Http.Request request);
 
+  /** Runs blocking code that changes nothing, such as a query, on a thread of its own. */
+  <T> CompletionStage<T> fetch(Callable<T> work);
+
   /**
    * The request as {@link #http} will send it, with its key and with its body as a {@code byte[]}.
    * To sign a body, sign this one, add the signature to it, and send it.
    */
   Http.Request asSent(Http.Request request);
 
-  /** Runs code that blocks on a thread of its own, which is interrupted at the time-out. */
+  /**
+   * Runs the action's effect on a thread of its own, which is interrupted at the time-out. It was
+   * applied if {@code work} returns, and refused if that throws a {@link Refusal}.
+   */
   <T> CompletionStage<T> blocking(Callable<T> work);
 
   /**
-   * Declares that the call's outcome does not depend on a request or on blocking work: it needs no
-   * undo if the call is then refused, and the action may succeed without it. Examples are a read
-   * from a database, the registration of a customer, and an optional receipt.
+   * Declares that the call's outcome does not depend on the action's effect: it needs no undo if
+   * the call is then refused, and the action may succeed without it. Examples are the registration
+   * of a customer, and an optional receipt.
    *
    * @param stage the very one that {@link #http} or {@link #blocking} has returned
    * @return {@code stage}
@@ -75,8 +89,9 @@ public interface Attempt {
    * is {@link #harmless}; otherwise the call is listed as stalled. A call may be handed over to one
    * action several times only if each has another {@link Action#callName}.
    *
-   * @throws IllegalStateException unless this attempt has settled every request that the action has
-   *     ever sent, and its own blocking work. The attempt then fails, even if this is caught.
+   * @throws IllegalStateException if the action has begun an effect, unless this attempt has had it
+   *     refused, or has had it applied and calls this from that stage's {@code thenCompose}. The
+   *     attempt then fails, even if this is caught.
    */
   <R> CompletionStage<R> then(Action<?, R> next);
 }

@@ -40,14 +40,17 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** A call's outcome agrees with what became of its requests, whatever its action returns. */
+/** A call's outcome agrees with what became of its effect, whatever its action returns. */
 class CallOutcomesTest {
   private static final URI BANK = URI.create("http://bank.test/");
   private static final Address SALE = new Address("sale", "s");
@@ -77,6 +80,13 @@ class CallOutcomesTest {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
         return attempt.then(new Last());
+      }
+    }
+
+    record Receipt(String charge) implements Action<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return attempt.harmless(post(attempt, "/receipt")).exceptionally(failure -> charge);
       }
     }
 
@@ -126,6 +136,9 @@ class CallOutcomesTest {
   /** The path of every request that was applied, by its key. */
   private final Map<String, String> applied = new LinkedHashMap<>();
 
+  /** The path of every request that arrived. */
+  private final List<String> seen = new ArrayList<>();
+
   @BeforeEach
   void open() {
     cluster.outside().serve("bank.test", request -> answer(new FakeRequest(request)));
@@ -133,6 +146,7 @@ class CallOutcomesTest {
   }
 
   private CompletionStage<Http.Response> answer(FakeRequest request) {
+    seen.add(request.path());
     List<Integer> script = scripts.getOrDefault(request.path(), List.of(200));
     int status = script.size() > 1 ? script.removeFirst() : script.getFirst();
     if (status == 200 || status == SLOW) {
@@ -192,24 +206,175 @@ class CallOutcomesTest {
   void anActionMaySucceedWithoutAHarmlessRequest() {
     answers("/receipt", 503);
     bank.run =
-        attempt ->
-            post(attempt, "/charge")
-                .thenCompose(
-                    id -> attempt.harmless(post(attempt, "/receipt")).exceptionally(failure -> id));
+        attempt -> post(attempt, "/charge").thenCompose(id -> attempt.then(new Bank.Receipt(id)));
 
     assertThat(sell(true)).isEqualTo("completed");
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "successor,400",
-    "successor,402",
-    "third,402",
-    "second request,400",
-    "second request,402",
-    "parallel,402",
-    "blocking,402"
-  })
+  @ValueSource(
+      strings = {
+        "request",
+        "same request",
+        "blocking call",
+        "after blocking",
+        "two blocking calls",
+        "after harmless",
+        "after a decline",
+        "after a failure",
+        "at once",
+        "while open",
+        "built later",
+        "caught"
+      })
+  void aSecondEffectNeverLeavesAndItsCallIsListedWithTheFirst(String style) {
+    List<String> made = new ArrayList<>();
+    answers(
+        "/charge",
+        style.equals("after a decline") ? 402 : style.equals("after a failure") ? 503 : SLOW);
+    bank.run = attempt -> twoEffects(attempt, style, made);
+    sell(true);
+    restart();
+
+    boolean blocks = style.equals("after blocking") || style.equals("two blocking calls");
+    assertThat(status()).isEqualTo("running");
+    assertThat(seen).isSubsetOf("/charge");
+    assertThat(made).isSubsetOf("first");
+    assertThat(blocks ? made : seen).isNotEmpty();
+    assertThat(stalled().toString())
+        .contains("has one effect", "attempt.then(next)")
+        .contains(blocks ? "The first is a blocking call" : "The first is POST /charge under");
+  }
+
+  private CompletionStage<String> twoEffects(Attempt attempt, String style, List<String> made) {
+    Function<String, CompletionStage<String>> block =
+        name -> attempt.blocking(() -> "" + made.add(name));
+    Function<String, CompletionStage<String>> spare = any -> post(attempt, "/spare");
+    if (style.equals("after blocking") || style.equals("two blocking calls")) {
+      return block
+          .apply("first")
+          .thenCompose(style.equals("after blocking") ? spare : any -> block.apply("second"));
+    }
+    CompletionStage<String> first = post(attempt, "/charge");
+    return switch (style) {
+      case "request" -> first.thenCompose(spare);
+      case "same request" -> first.thenCompose(any -> post(attempt, "/charge"));
+      case "blocking call" -> first.thenCompose(any -> block.apply("second"));
+      case "after harmless" -> attempt.harmless(first).thenCompose(spare);
+      case "at once" -> first.thenCombine(spare.apply(""), String::concat);
+      case "while open" -> first.thenCombine(after(500).thenCompose(spare), String::concat);
+      case "built later" ->
+          first.thenCompose(
+              any -> attempt.http(completedStage(request(attempt, "/spare")), answer -> "done"));
+      case "caught" -> first.thenCompose(spare).exceptionally(failure -> "done");
+      default -> first.exceptionallyCompose(failure -> spare.apply(""));
+    };
+  }
+
+  @Test
+  void itGoesOnUnderItsKeyOnceADeployHasMadeAChainOfIt() {
+    bank.run = attempt -> post(attempt, "/charge").thenCompose(id -> post(attempt, "/last"));
+    assertThat(sell(true)).isEqualTo("running");
+    bank.run = attempt -> post(attempt, "/charge").thenCompose(id -> attempt.then(new Bank.Last()));
+    restart();
+
+    assertThat(status()).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge", "/last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherAttemptMayNotMakeTheOtherKindOfEffect(boolean requestFirst) {
+    List<String> made = new ArrayList<>();
+    answers("/charge", 500);
+    bank.run =
+        attempt ->
+            (attempt.number() == 1) == requestFirst
+                ? post(attempt, "/charge")
+                : attempt.blocking(
+                    () -> {
+                      made.add("work");
+                      throw new IOException("reset");
+                    });
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(seen.size() + made.size()).isOne();
+    assertThat(stalled().toString()).contains("has one effect");
+  }
+
+  @Test
+  void lookUpsOfEitherKindMayComeBeforeBesideAndAfterTheEffect() {
+    answers("/charge", SLOW);
+    bank.run =
+        attempt ->
+            attempt
+                .fetch(() -> "price")
+                .thenCompose(
+                    price ->
+                        post(attempt, "/charge")
+                            .thenCombine(attempt.fetch(Http.get(BANK)), (id, found) -> id))
+                .thenCompose(id -> attempt.fetch(() -> "stock"))
+                .thenCompose(stock -> attempt.then(new Bank.Last()));
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge", "/last");
+  }
+
+  @Test
+  void aLookUpIsHeardWhileTheRequestIsOpen() {
+    answers("/charge", SLOW);
+    List<Boolean> answered = new ArrayList<>();
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          return attempt
+              .fetch(Http.get(BANK))
+              .thenApply(found -> answered.add(charge.isDone()))
+              .thenCompose(heard -> charge);
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(answered).containsExactly(false);
+  }
+
+  /** An action that has not asked for its effect may be making it with a client of its own. */
+  @ParameterizedTest
+  @CsvSource({"true,compensated", "false,running"})
+  void aFailedLoginPutsNothingInDoubtOnceTheEffectHasBeenAskedFor(boolean asks, String status) {
+    answers("/token", 503, 200);
+    answers("/charge", 400);
+    bank.run =
+        attempt -> {
+          CompletionStage<Http.Request> charge =
+              attempt
+                  .http(Http.get(BANK.resolve("/token")), CallOutcomesTest::outcome)
+                  .thenApply(token -> request(attempt, "/charge"));
+          return asks
+              ? attempt.http(charge, CallOutcomesTest::outcome).thenApply(String::strip)
+              : charge.thenCompose(built -> attempt.http(built, CallOutcomesTest::outcome));
+        };
+
+    assertThat(sell(true)).isEqualTo(status);
+  }
+
+  @Test
+  void norDoesItClearAnEarlierAttemptsDoubt() {
+    answers("/token", 200, 503, 200);
+    answers("/charge", 500, 400);
+    bank.run =
+        attempt ->
+            attempt.http(
+                attempt
+                    .http(Http.get(BANK.resolve("/token")), CallOutcomesTest::outcome)
+                    .thenApply(token -> request(attempt, "/charge")),
+                CallOutcomesTest::outcome);
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("an earlier attempt may have been applied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"successor,400", "successor,402", "third,402", "blocking,402"})
   void aCallIsNotRefusedWhileAPartOfItStands(String style, int refusal) {
     answers("/last", refusal);
     bank.run =
@@ -221,8 +386,6 @@ class CallOutcomesTest {
                   : post(attempt, "/charge");
           return switch (style) {
             case "third" -> charged.thenCompose(id -> attempt.then(new Bank.PassOn()));
-            case "second request" -> charged.thenCompose(id -> post(attempt, "/last"));
-            case "parallel" -> charged.thenCombine(post(attempt, "/last"), String::concat);
             default -> charged.thenCompose(id -> attempt.then(new Bank.Last()));
           };
         };
@@ -235,17 +398,6 @@ class CallOutcomesTest {
     ask(new Request.Retry(SALE));
     assertThat(status()).isEqualTo("compensated");
     assertThat(applied.values()).containsExactly("/charge", "/last", "/refund");
-  }
-
-  @Test
-  void aRefusalOfOneKeySaysNothingOfAnother() {
-    answers("/charge", 500);
-    answers("/last", 402);
-    bank.run =
-        attempt -> post(attempt, "/last").thenCombine(post(attempt, "/charge"), String::concat);
-
-    assertThat(sell(true)).isEqualTo("running");
-    assertThat(stalled().toString()).contains("another request");
   }
 
   @ParameterizedTest
@@ -272,57 +424,33 @@ class CallOutcomesTest {
     assertThat(stalled()).isEmpty();
   }
 
-  @Test
-  void anActionWithNoReaderMayFindADeclineInA200() {
-    bank.run =
-        attempt ->
-            attempt
-                .http(request(attempt, "/charge"))
-                .thenCompose(answer -> failedStage(new Refusal("declined")));
-
-    assertThat(sell(true)).isEqualTo("compensated");
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"request", "look-up", "blocking"})
-  void butNotIfTheRefusalMayHaveComeFromSomethingElseThatWasOpen(String other) {
-    answers("/other", 402);
+  @CsvSource({"false,200", "true,200", "true,303", "true,404"})
+  void anActionMayNotRefuseOnceItsRequestHasSucceeded(boolean reader, int answer) {
+    answers("/charge", answer);
     bank.run =
         attempt -> {
-          CompletionStage<?> first =
-              switch (other) {
-                case "request" -> attempt.http(request(attempt, "/other"));
-                case "look-up" -> attempt.fetch(request(attempt, "/other"));
-                default -> attempt.harmless(attempt.blocking(() -> "fraud"));
-              };
-          return first
-              .thenCombine(attempt.http(request(attempt, "/charge")), (one, two) -> "declined")
-              .thenCompose(reason -> failedStage(new Refusal(reason)));
+          Http.Request charge = request(attempt, "/charge");
+          return (reader ? attempt.http(charge, any -> any) : attempt.http(charge))
+              .thenCompose(any -> failedStage(Refusal.keyChecked("declined")));
         };
 
     assertThat(sell(true)).isEqualTo("running");
-    assertThat(stalled().toString()).contains("undo that part by hand");
-    assertThat(applied.values()).containsExactly("/charge");
+    assertThat(stalled().toString()).contains("has been applied", "decline from the reader");
   }
 
   @Test
-  void aDeclineThatIsFoundInA200SaysNothingOfAnotherKey() {
-    answers("/charge", 200, 401);
-    answers("/last", 503, 200);
+  void norWhileItIsOpen() {
+    answers("/charge", SLOW);
     bank.run =
         attempt ->
-            attempt
-                .http(request(attempt, "/charge"))
-                .thenCompose(first -> attempt.http(request(attempt, "/last")))
-                .thenCompose(
-                    last ->
-                        failedStage(
-                            last.status() == 200
-                                ? Refusal.keyChecked("declined")
-                                : last.retryLater()));
+            post(attempt, "/charge")
+                .applyToEither(
+                    after(500).thenCompose(late -> failedStage(Refusal.keyChecked("too slow"))),
+                    id -> id);
 
     assertThat(sell(true)).isEqualTo("running");
-    assertThat(stalled().toString()).contains("another request");
+    assertThat(stalled().toString()).contains("still open");
   }
 
   @Test
@@ -397,21 +525,40 @@ class CallOutcomesTest {
     assertThat(status()).isEqualTo("completed");
   }
 
+  /** The fallback comes while the charge is open or, after a pause, once it has been applied. */
   @ParameterizedTest
-  @ValueSource(strings = {"own", "derived", "cancelled", "enclosing", "timer", "look-up"})
-  void aSpareCardIsNotChargedBesideARequestThatTheActionGaveUpOn(String style) {
+  @MethodSource("waysToGiveUp")
+  void aSpareCardIsNotChargedBesideARequestThatTheActionGaveUpOn(
+      String style, long pause, boolean handsOver) {
     answers("/charge", SLOW, 200);
     bank.run =
-        attempt ->
-            impatient(attempt, post(attempt, "/charge").toCompletableFuture(), style)
-                .exceptionallyCompose(
-                    late ->
-                        attempt
-                            .fetch(Http.get(BANK))
-                            .thenCompose(token -> post(attempt, "/spare")));
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          return (attempt.number() > 1 ? charge : impatient(attempt, charge, style))
+              .exceptionallyCompose(
+                  late ->
+                      after(pause)
+                          .thenCompose(over -> attempt.fetch(Http.get(BANK)))
+                          .thenCompose(
+                              token ->
+                                  handsOver
+                                      ? attempt.then(new Bank.Last())
+                                      : post(attempt, "/spare")));
+        };
 
     assertThat(sell(true)).isEqualTo("completed");
     assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  static Stream<Arguments> waysToGiveUp() {
+    return Stream.of("own", "derived", "cancelled", "enclosing", "timer", "look-up")
+        .flatMap(
+            style ->
+                Stream.of(
+                    Arguments.of(style, 1, false),
+                    Arguments.of(style, 1, true),
+                    Arguments.of(style, 4000, false),
+                    Arguments.of(style, 4000, true)));
   }
 
   /** Fails unless {@code charge} is prompt. */
@@ -466,58 +613,27 @@ class CallOutcomesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "false,true,completed",
-    "true,true,completed",
-    "false,false,running",
-    "true,false,running"
-  })
-  void aRequestThatWasPolledCountsOnceTheActionHasReadItsStage(
-      boolean derived, boolean reads, String status) {
-    bank.run =
-        attempt -> {
-          CompletableFuture<String> own = post(attempt, "/charge").toCompletableFuture();
-          CompletableFuture<String> charge = derived ? own.thenApply(String::strip) : own;
-          String early = poll(charge);
-          return after(500).thenApply(later -> reads ? poll(charge) : early);
-        };
-
-    assertThat(sell(true)).isEqualTo(status);
-    assertThat(applied.values()).containsExactly("/charge");
-  }
-
-  @Test
-  void nothingNewBeginsWhileAPolledStageIsUnread() {
-    bank.run =
-        attempt -> {
-          poll(post(attempt, "/charge").toCompletableFuture());
-          return after(500).thenCompose(later -> post(attempt, "/spare"));
-        };
-
-    assertThat(sell(true)).isEqualTo("running");
-    assertThat(applied.values()).containsExactly("/charge");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"composed", "derived", "getNow", "resultNow"})
-  void aRequestCountsIfTheActionGoesOnWithItsStageAfterATimedWait(String style) {
+  @ValueSource(strings = {"composed", "combined", "composedAsync", "callback"})
+  void aRequestCountsHoweverTheActionTakesItsAnswerAfterATimedWait(String style) {
     answers("/charge", SLOW);
     bank.run =
         attempt -> {
           CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
-          CompletionStage<String> warned = attempt.blocking(() -> poll(charge));
-          CompletionStage<String> paid =
-              switch (style) {
-                case "derived" -> warned.thenCompose(slow -> charge.thenApply(String::strip));
-                case "getNow" -> warned.thenApply(slow -> charge.getNow(slow));
-                case "resultNow" -> warned.thenApply(slow -> charge.resultNow());
-                default -> warned.thenCompose(slow -> charge);
-              };
-          return paid.thenCompose(id -> post(attempt, "/receipt"));
+          CompletionStage<String> warned = attempt.fetch(() -> poll(charge));
+          return switch (style) {
+            case "combined" -> warned.thenCombine(charge, (slow, paid) -> paid);
+            case "composedAsync" -> warned.thenComposeAsync(slow -> charge, Runnable::run);
+            case "callback" -> {
+              CompletableFuture<String> own = new CompletableFuture<>();
+              var unused = charge.thenAccept(own::complete);
+              yield own;
+            }
+            default -> warned.thenCompose(slow -> charge);
+          };
         };
 
     assertThat(sell(true)).isEqualTo("completed");
-    assertThat(applied.values()).containsExactly("/charge", "/receipt");
+    assertThat(seen).containsExactly("/charge");
   }
 
   @ParameterizedTest
@@ -536,33 +652,6 @@ class CallOutcomesTest {
     assertThat(sell(true)).isEqualTo(status);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"logged", "getNow", "raced", "cancelled"})
-  void butNotIfItOnlyGlancesAtThatStage(String style) {
-    answers("/charge", SLOW);
-    bank.run =
-        attempt -> {
-          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
-          poll(charge);
-          String early = charge.getNow("not charged");
-          CompletionStage<String> raced = charge.applyToEither(completedStage(early), id -> id);
-          return attempt
-              .fetch(Http.get(BANK))
-              .thenCompose(
-                  token ->
-                      switch (style) {
-                        case "logged" -> completedStage(charge.thenApply(String::strip));
-                        case "raced" -> raced.thenApply(id -> (Object) id);
-                        case "cancelled" -> completedStage(charge.cancel(false));
-                        default -> completedStage((Object) early);
-                      })
-              .thenCompose(unpaid -> post(attempt, "/spare"));
-        };
-
-    assertThat(sell(true)).isEqualTo("running");
-    assertThat(applied.values()).containsExactly("/charge");
-  }
-
   private static String poll(CompletableFuture<String> stage) {
     try {
       return stage.get(0, TimeUnit.SECONDS);
@@ -571,23 +660,6 @@ class CallOutcomesTest {
     } catch (InterruptedException | ExecutionException failed) {
       throw new IllegalStateException(failed);
     }
-  }
-
-  @Test
-  void chainsOfRequestsRunSideBySide() {
-    answers("/slow", SLOW);
-    bank.run =
-        attempt ->
-            after(10)
-                .thenCompose(
-                    token ->
-                        post(attempt, "/first")
-                            .thenCompose(id -> attempt.fetch(Http.get(BANK)))
-                            .thenCompose(found -> post(attempt, "/second"))
-                            .thenCombine(post(attempt, "/slow"), String::concat));
-
-    assertThat(sell(true)).isEqualTo("completed");
-    assertThat(applied.values()).containsExactlyInAnyOrder("/first", "/second", "/slow");
   }
 
   @ParameterizedTest
@@ -660,40 +732,15 @@ class CallOutcomesTest {
   }
 
   @Test
-  void aCallIsNotRefusedWhileARequestStandsThatItsReaderAccepted() {
-    answers("/room", 303);
-    answers("/flight", 402);
-    bank.run =
-        attempt ->
-            attempt
-                .http(request(attempt, "/room"), answer -> "booked")
-                .thenCombine(post(attempt, "/flight"), String::concat);
-
-    assertThat(sell(true)).isEqualTo("running");
-    assertThat(stalled().toString()).contains("has been applied");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"202,running", "409,running", "429,compensated"})
-  void norWhileAnotherIsStillBeingProcessed(int answer, String status) {
-    answers("/room", answer);
-    answers("/flight", 402);
-    bank.run =
-        attempt -> post(attempt, "/flight").thenCombine(post(attempt, "/room"), String::concat);
-
-    assertThat(sell(true)).isEqualTo(status);
-  }
-
-  @Test
-  void aDeclineMayFollowTheReaderOfTheLastRequest() {
+  void anActionWithNoReaderMayFindADeclineInAnAnswerThatIsNoSuccess() {
     answers("/charge", 503, 402);
     bank.run =
         attempt ->
             attempt
-                .http(request(attempt, "/charge"), answer -> answer)
+                .http(request(attempt, "/charge"))
                 .thenCompose(
                     answer ->
-                        CompletableFuture.failedStage(
+                        failedStage(
                             answer.status() == 402
                                 ? Refusal.keyChecked("declined")
                                 : answer.retryLater()));
@@ -703,91 +750,48 @@ class CallOutcomesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "request,true,running",
-    "blocking,true,running",
+    "result,true,completed",
+    "result,false,running",
     "successor,true,running",
-    "request,false,compensated",
-    "blocking,false,compensated",
-    "successor,false,compensated"
+    "refusal,true,running"
   })
-  void blockingWorkThatALookUpHasSkippedStillStands(String style, boolean spends, String status) {
-    answers("/charge", 402);
-    answers("/last", 402);
-    List<String> spent = new ArrayList<>();
-    Function<Attempt, CompletionStage<String>> charge =
+  void anAttemptThatSkipsTheEffectCanOnlyReportWhatALookUpHasFound(
+      String outcome, boolean looksUp, String status) {
+    bank.run =
         attempt -> {
-          if (style.equals("blocking")) {
-            return attempt.blocking(
-                () -> {
-                  throw attempt.number() == 1 ? new IOException() : Refusal.keyChecked("declined");
-                });
-          } else if (attempt.number() == 1) {
-            return CompletableFuture.failedStage(new IOException());
+          if (attempt.number() == 1) {
+            return failingWork(attempt);
           }
-          return style.equals("request") ? post(attempt, "/charge") : attempt.then(new Bank.Last());
+          return (looksUp ? attempt.fetch(() -> "spent") : completedStage("spent"))
+              .thenCompose(
+                  spent ->
+                      switch (outcome) {
+                        case "result" -> completedStage(spent);
+                        case "successor" -> attempt.then(new Bank.Last());
+                        default -> failedStage(new Refusal("it is spent"));
+                      });
         };
+
+    assertThat(sell(true)).isEqualTo(status);
+    assertThat(seen).isEmpty();
+  }
+
+  /** A reader may also throw because it can't read a success. */
+  @ParameterizedTest
+  @CsvSource({"402,compensated", "200,running"})
+  void anActionMayMakeARefusalOfItsReadersOwnExceptionAtA4xx(int answer, String status) {
+    answers("/charge", answer);
     bank.run =
         attempt ->
             attempt
-                .harmless(attempt.blocking(() -> spends && spent.isEmpty()))
-                .thenCompose(
-                    due ->
-                        due ? attempt.blocking(() -> spent.add("voucher")) : completedStage(true))
-                .thenCompose(unused -> charge.apply(attempt));
-
-    assertThat(sell(true)).isEqualTo(status);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true,running", "false,completed"})
-  void aResultMaySkipBlockingWorkUnlessThatWasAFallback(boolean fallback, String status) {
-    answers("/charge", fallback ? 400 : 503, 200);
-    bank.run =
-        attempt ->
-            fallback
-                ? post(attempt, "/charge").exceptionallyCompose(refused -> failingWork(attempt))
-                : (attempt.number() == 1
-                        ? attempt.blocking(() -> "token")
-                        : completedStage("token"))
-                    .thenCompose(token -> post(attempt, "/charge"));
-
-    assertThat(sell(true)).isEqualTo(status);
-  }
-
-  @Test
-  void workThatWasDeclaredHarmlessOnlyOnceItHadBegunBarsNoRefusal() {
-    answers("/charge", 503, 402);
-    bank.run =
-        attempt -> {
-          CompletionStage<String> token = attempt.blocking(() -> "token");
-          return after(100)
-              .thenCompose(late -> attempt.harmless(token))
-              .thenCompose(unused -> post(attempt, "/charge"));
-        };
-
-    assertThat(sell(true)).isEqualTo("compensated");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"200,1", "402,1", "402,2"})
-  void anActionMayMakeARefusalOfItsReadersOwnException(int status, int cards) {
-    bank.run =
-        attempt -> {
-          CompletionStage<String> all = completedStage("");
-          for (int card = 0; card < cards; card++) {
-            answers("/card" + card, status);
-            CompletionStage<String> declined =
-                attempt.http(
-                    request(attempt, "/card" + card),
-                    answer -> {
+                .<String>http(
+                    request(attempt, "/charge"),
+                    any -> {
                       throw new IllegalStateException("declined");
-                    });
-            all = all.thenCombine(declined, String::concat);
-          }
-          return all.exceptionallyCompose(no -> CompletableFuture.failedStage(new Refusal("no")));
-        };
+                    })
+                .exceptionallyCompose(no -> failedStage(new Refusal("no")));
 
-    assertThat(sell(true)).isEqualTo("compensated");
+    assertThat(sell(true)).isEqualTo(status);
   }
 
   @Test
@@ -802,17 +806,19 @@ class CallOutcomesTest {
   }
 
   @Test
-  void aDeclineOfItsKeyOverrulesAnAnswerThatWasAcceptedBefore() {
+  void aRequestMayBeDeclinedWhenItIsSentAgainAfterA401() {
     answers("/charge", 401, 402);
     bank.run =
         attempt ->
             attempt
-                .http(request(attempt, "/charge"), answer -> "expired")
+                .http(
+                    request(attempt, "/charge"),
+                    got -> got.status() == 401 ? "expired" : outcome(got))
                 .thenCompose(expired -> post(attempt, "/charge"))
                 .exceptionallyCompose(
                     no ->
                         attempt
-                            .harmless(attempt.blocking(() -> "logged"))
+                            .fetch(() -> "logged")
                             .thenCompose(logged -> CompletableFuture.failedStage(no)));
 
     assertThat(sell(true)).isEqualTo("compensated");
@@ -833,25 +839,10 @@ class CallOutcomesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "402,true,compensating",
-    "402,false,compensating",
-    "400,true,compensating",
-    "200,true,compensated",
-    "200,false,compensated"
-  })
-  void anUndoThatSendsItsRequestAgainMustSucceedAgain(int last, boolean reader, String status) {
+  @CsvSource({"402,compensating", "400,compensating", "200,compensated"})
+  void anUndoThatSendsItsRequestAgainMustSucceedInTheEnd(int last, String status) {
     answers("/refund", 202, last);
-    bank.undo =
-        attempt ->
-            attempt
-                .http(request(attempt, "/refund"), answer -> "taken")
-                .thenCompose(
-                    taken ->
-                        reader
-                            ? post(attempt, "/refund")
-                            : attempt.http(request(attempt, "/refund")).thenApply(any -> "done"))
-                .exceptionally(failure -> "done");
+    bank.undo = attempt -> sendTwice(attempt, "/refund", "retries").exceptionally(no -> "done");
 
     assertThat(sell(false)).isEqualTo(status);
   }
@@ -865,16 +856,15 @@ class CallOutcomesTest {
     "no reader,202,400,running",
     "no reader,202,409,running",
     "retries,422,400,running",
-    "accepts,409,402,compensated",
-    "accepts,202,402,compensated",
-    "no reader,202,402,compensated",
-    "no reader,202,201,compensated",
-    "no reader,409,409,compensated",
-    "no reader,400,400,compensated",
+    "retries,409,402,compensated",
+    "retries,202,402,compensated",
+    "no reader,409,402,compensated",
+    "no reader,202,201,running",
+    "no reader,409,409,running",
     "accepts,422,403,running",
     "accepts,423,403,running",
     "no reader,422,403,running",
-    "accepts,412,400,compensated",
+    "accepts,412,400,running",
     "accepts,401,400,compensated",
     "retries,401,400,compensated",
     "retries,403,400,compensated",
@@ -889,32 +879,10 @@ class CallOutcomesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "accepts,401,compensated",
-    "accepts,403,compensated",
-    "retries,401,compensated",
-    "no reader,401,compensated",
-    "accepts,409,running",
-    "retries,409,running",
-    "no reader,409,running"
-  })
-  void requestsThatWereTurnedAwayMayAllBeDeclinedWhenSentAgain(
-      String style, int first, String status) {
-    answers("/room", first, 400);
-    answers("/flight", first, 400);
-    bank.run =
-        attempt ->
-            sendTwice(attempt, "/room", style)
-                .thenCombine(sendTwice(attempt, "/flight", style), String::concat);
-
-    assertThat(sell(true)).isEqualTo(status);
-  }
-
-  @ParameterizedTest
   @CsvSource({"401,completed", "429,completed", "409,running", "503,running"})
   void anActionMayMakeAResultOfSuchADecline(int first, String status) {
     answers("/charge", first, 400);
-    bank.run = attempt -> sendTwice(attempt, "/charge", "accepts").exceptionally(no -> "declined");
+    bank.run = attempt -> sendTwice(attempt, "/charge", "retries").exceptionally(no -> "declined");
 
     assertThat(sell(true)).isEqualTo(status);
   }
@@ -925,7 +893,7 @@ class CallOutcomesTest {
     "request,400,running,0",
     "successor,400,running,0",
     "result,402,completed,0",
-    "request,402,completed,1",
+    "request,402,running,0",
     "successor,402,completed,1"
   })
   void nothingTakesThePlaceOfARequestThatWasTakenUntilItsKeyIsDeclined(
@@ -933,7 +901,7 @@ class CallOutcomesTest {
     answers("/charge", 202, last);
     bank.run =
         attempt ->
-            sendTwice(attempt, "/charge", "accepts")
+            sendTwice(attempt, "/charge", "retries")
                 .exceptionallyCompose(
                     no ->
                         switch (fallback) {
@@ -944,18 +912,6 @@ class CallOutcomesTest {
 
     assertThat(sell(true)).isEqualTo(status);
     assertThat(applied).hasSize(spares);
-  }
-
-  @Test
-  void aRequestThatSucceedsAfterItsKeyWasDeclinedStands() {
-    answers("/room", 402, 200);
-    answers("/flight", 402);
-    bank.run =
-        attempt ->
-            sendTwice(attempt, "/room", "retries")
-                .thenCombine(post(attempt, "/flight"), String::concat);
-
-    assertThat(sell(true)).isEqualTo("running");
   }
 
   /** The style says how the first answer is read. With no reader, the second is a decline. */

@@ -86,6 +86,6 @@ class DefaultKeyTest {
     sim.advance(Duration.ofMinutes(1));
 
     assertThat(keys).isNotEmpty().containsOnly(keys.getFirst());
-    assertThat(sim.stalled()).singleElement().asString().contains("its own Idempotency-Key");
+    assertThat(sim.stalled()).singleElement().asString().contains("has one effect");
   }
 }

@@ -44,8 +44,7 @@ class EndedAttemptTest {
             attempt
                 .http(Http.post(URI.create("http://bank.test/"), this), answer -> "ok")
                 .toCompletableFuture();
-        // So that the tests may begin blocking work while it is open.
-        bank.stages.add(attempt.harmless(stage).toCompletableFuture());
+        bank.stages.add(stage);
         bank.attempts.add(attempt);
         return stage;
       }
@@ -136,7 +135,7 @@ class EndedAttemptTest {
     List<ResultCode> answers = new ArrayList<>();
     attempts
         .getLast()
-        .blocking(
+        .fetch(
             () -> {
               // The cluster goes on while this does not return.
               cluster.time().runFor(15_000);
@@ -197,7 +196,7 @@ class EndedAttemptTest {
     List<ResultCode> answers = new ArrayList<>();
     attempts
         .getLast()
-        .blocking(
+        .fetch(
             () -> {
               leader.pause();
               cluster.time().runFor(5000);

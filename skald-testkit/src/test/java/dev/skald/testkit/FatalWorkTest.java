@@ -83,7 +83,7 @@ class FatalWorkTest {
       public CompletionStage<String> run(Printer printer, Attempt attempt) {
 
         return attempt
-            .blocking(() -> "spread")
+            .fetch(() -> "spread")
             .thenCompose(spread -> attempt.blocking(() -> render(blocking)))
             .thenApply(pressed -> render(!blocking));
       }

@@ -298,7 +298,7 @@ class HandOverTest {
                     })
                 .exceptionallyCompose(failure -> attempt.then(new Bank.Post("/second-card")));
 
-    assertThat(stall()).contains("blocking work", "timed out");
+    assertThat(stall()).contains("until its effect is settled", "timed out");
     assertThat(posts).isEmpty();
   }
 
@@ -313,7 +313,7 @@ class HandOverTest {
                       throw new IOException("timed out");
                     });
 
-    assertThat(stall()).contains("skipped blocking work");
+    assertThat(stall()).contains("skipped an effect");
     assertThat(posts).isEmpty();
   }
 

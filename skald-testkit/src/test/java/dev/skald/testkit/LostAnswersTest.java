@@ -90,7 +90,7 @@ class LostAnswersTest {
     sim.start(SEND, "s", false);
     sim.advance(Duration.ofSeconds(5));
 
-    assertThat(sim.stalled()).singleElement().asString().contains("could be applied twice");
+    assertThat(sim.stalled()).singleElement().asString().contains("has one effect");
   }
 
   @Test

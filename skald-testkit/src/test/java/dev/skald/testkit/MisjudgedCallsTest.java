@@ -24,8 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -72,82 +70,6 @@ class MisjudgedCallsTest {
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
-
-  @Test
-  void aFallbackIsNotSentAfterAChargeThatTheActionStoppedWaitingFor() {
-    answerAfterASecond();
-    action =
-        attempt -> {
-          CompletableFuture<String> all =
-              CompletableFuture.allOf(post(attempt, "/card").toCompletableFuture())
-                  .thenApply(none -> "paid");
-          cluster.time().afterMillis(500, () -> all.completeExceptionally(new TimeoutException()));
-          return all.exceptionallyCompose(
-              late -> after(1000).thenCompose(over -> post(attempt, "/spare")));
-        };
-
-    sell();
-    cluster.time().runFor(10_000);
-
-    OpenBug.expect(
-        "a time-out on a stage of the action's own making goes unseen",
-        () -> assertThat(applied).containsExactly("/card"),
-        () -> assertThat(applied).containsExactly("/card", "/spare"));
-  }
-
-  /** Skald sees the same from this action as from the one above. */
-  @Test
-  void anActionMayPauseBetweenItsRequests() {
-    answerAfterASecond();
-    action =
-        attempt ->
-            CompletableFuture.allOf(post(attempt, "/card").toCompletableFuture())
-                .thenCompose(paid -> after(500))
-                .thenCompose(over -> post(attempt, "/receipt"));
-
-    sell();
-
-    assertThat(statusLater()).isEqualTo("completed");
-    assertThat(applied).containsExactly("/card", "/receipt");
-  }
-
-  @Test
-  void aChargeCountsIfItsStageIsCombinedWithATimedWaitForIt() {
-    answerAfterASecond();
-    action =
-        attempt -> {
-          CompletableFuture<String> charge = post(attempt, "/card").toCompletableFuture();
-          return attempt
-              .blocking(
-                  () -> {
-                    try {
-                      return charge.get(0, TimeUnit.SECONDS);
-                    } catch (TimeoutException slow) {
-                      return "slow";
-                    }
-                  })
-              .thenCombine(charge, (watched, paid) -> paid);
-        };
-
-    sell();
-
-    String status = statusLater();
-    OpenBug.expect(
-        "a stage that is only combined or has a callback counts as unread",
-        () -> assertThat(status).isEqualTo("completed"),
-        () -> assertThat(status).isEqualTo("running"));
-  }
-
-  private void answerAfterASecond() {
-    cluster
-        .outside()
-        .serve(
-            "bank.test",
-            request -> {
-              applied.add(request.uri().getPath());
-              return after(1000).thenApply(over -> FakeResponse.status(200));
-            });
-  }
 
   @Test
   void aCallInDoubtIsNotRepeatedAtAnotherAccount() {

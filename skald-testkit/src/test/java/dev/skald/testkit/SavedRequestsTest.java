@@ -3,6 +3,7 @@ package dev.skald.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedStage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Action;
 import dev.skald.api.App;
@@ -63,25 +64,18 @@ class SavedRequestsTest {
 
   private KeyPolicy keys = KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3));
 
-  @Test
-  void theKeyGoesInTheHeaderThatTheServiceDeclares() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theKeyGoesInTheHeaderThatTheServiceDeclares(boolean ownKey) {
     keys = KeyPolicy.PAYPAL;
-    Sim sim =
-        start(
-            running(
-                attempt ->
-                    send(attempt, Http.post(EAST, "order"))
-                        .thenCompose(
-                            id ->
-                                send(
-                                    attempt,
-                                    Http.post(EAST, "capture")
-                                        .header("paypal-request-id", "own")))));
+    Http.Request order = Http.post(EAST, "order");
+    Http.Request request = ownKey ? order.header("paypal-request-id", "own") : order;
+    Sim sim = start(running(attempt -> send(attempt, request)));
 
     assertThat(sim.stalled()).isEmpty();
-    assertThat(seen).hasSize(3).allMatch(sent -> sent.header("Idempotency-Key").isEmpty());
-    assertThat(headers("PayPal-Request-Id")).endsWith("own");
-    assertThat(headers("PayPal-Request-Id").get(1)).isEqualTo(headers("PayPal-Request-Id").get(0));
+    assertThat(seen).hasSize(2).allMatch(sent -> sent.header("Idempotency-Key").isEmpty());
+    assertThat(headers("PayPal-Request-Id"))
+        .containsOnly(ownKey ? "own" : headers("PayPal-Request-Id").getFirst());
   }
 
   @Test
@@ -185,41 +179,34 @@ class SavedRequestsTest {
   }
 
   @Test
-  void anHttpActionIsNotGivenTheAnswerToTheFirstOfSeveralRequests() {
+  void anHttpActionIsNotGivenTheAnswerToAnotherBuildsRequest() {
     failures = Integer.MAX_VALUE;
-    Sim sim =
-        start(
-            running(
-                attempt ->
-                    send(attempt, Http.post(EAST, "register"))
-                        .thenCompose(id -> post(attempt, "charge"))));
+    Sim sim = start(running(attempt -> send(attempt, Http.post(EAST, "register"))));
     upgrade(sim, plain(attempt -> Http.post(EAST, "charge")));
 
     assertThat(sim.stalled()).singleElement().asString().contains("body differs");
   }
 
   @Test
-  void aRequestMayBeSentAgainInItsAttemptAndThenBeFollowed() {
+  void aRequestThatHasFailedMayBeSentAgainInItsAttemptWithANewToken() {
+    Http.Request charge = Http.post(EAST, "charge");
     Sim sim =
         start(
             running(
                 attempt ->
-                    post(attempt, "charge")
-                        .exceptionallyCompose(expired -> post(attempt, "charge"))
-                        .thenCompose(id -> post(attempt, "receipt"))
+                    send(attempt, charge.header("Authorization", "old"))
+                        .exceptionallyCompose(
+                            expired -> send(attempt, charge.header("Authorization", "new")))
                         .thenApply(id -> "attempt " + attempt.number())));
 
     assertThat(sim.saga(sale(new Bank.Pay()), "s").result(String.class)).isEqualTo("attempt 1");
-    assertThat(bodies()).containsExactly("\"charge\"", "\"charge\"", "\"receipt\"");
+    assertThat(headers("Authorization")).containsExactly("old", "new");
+    assertThat(headers("Idempotency-Key")).containsOnly(headers("Idempotency-Key").getFirst());
   }
 
   @Test
-  void aRequestThatIsHeldBackAfterAFailureKeepsTheWaitThatTheServiceAskedFor() {
-    Sim sim =
-        Sim.of(
-            running(
-                attempt ->
-                    post(attempt, "charge").exceptionallyCompose(busy -> post(attempt, "alert"))));
+  void aResultThatIsHeldBackAfterAFailureKeepsTheWaitThatTheServiceAskedFor() {
+    Sim sim = Sim.of(running(attempt -> post(attempt, "charge").exceptionally(busy -> "ok")));
     List<Instant> times = new ArrayList<>();
     sim.serve(
         "east.test",
@@ -233,39 +220,32 @@ class SavedRequestsTest {
 
     assertThat(bodies()).containsExactly("\"charge\"", "\"charge\"");
     assertThat(Duration.between(times.get(0), times.get(1)).toSeconds()).isGreaterThanOrEqualTo(20);
-    assertThat(sim.stalled())
-        .singleElement()
-        .asString()
-        .contains("after another has failed", "429");
+    assertThat(sim.stalled()).singleElement().asString().contains("has not succeeded", "429");
   }
 
   @Test
-  void requestsThatAreAskedForTogetherAreAllRepeated() {
-    Sim sim =
-        start(
-            running(
-                attempt ->
-                    post(attempt, "a")
-                        .thenCombine(post(attempt, "b"), String::concat)
-                        .thenCompose(both -> post(attempt, "c"))));
+  void aTestThatAwaitsAnActionWithTwoEffectsFailsWithTheMend() {
+    failures = 0;
+    Sim sim = Sim.of(running(attempt -> post(attempt, "a").thenCompose(id -> post(attempt, "b"))));
+    SagaRun<String> sale =
+        sim.serve("east.test", this::answer).start(sale(new Bank.Pay()), "s", true);
 
-    assertThat(bodies()).containsExactlyInAnyOrder("\"a\"", "\"a\"", "\"b\"", "\"b\"", "\"c\"");
-    assertThat(sim.stalled()).isEmpty();
+    assertThatThrownBy(sale::await).hasMessageContainingAll("has one effect", "attempt.then(next)");
+    assertThat(bodies()).containsOnly("\"a\"");
   }
 
   @Test
-  void aWorkerThatTakesANewItemBeforeTheSavedOneStalls() {
+  void aWorkerThatTakesANewItemInPlaceOfTheSavedOneStalls() {
     Sim sim =
         start(
             running(
                 attempt ->
                     attempt
-                        .blocking(() -> attempt.number() == 1 ? "a" : "b")
-                        .thenCompose(item -> post(attempt, item))
-                        .thenCompose(done -> post(attempt, "a"))));
+                        .fetch(() -> attempt.number() == 1 ? "a" : "b")
+                        .thenCompose(item -> post(attempt, item))));
 
     assertThat(bodies()).containsExactly("\"a\"");
-    assertThat(sim.stalled()).singleElement().asString().contains("one call for each");
+    assertThat(sim.stalled()).singleElement().asString().contains("has one effect");
   }
 
   @Test
@@ -278,7 +258,7 @@ class SavedRequestsTest {
                         .thenCompose(noted -> post(attempt, "refund" + attempt.number()))));
 
     assertThat(bodies()).containsExactly("\"refund1\"");
-    assertThat(sim.stalled()).singleElement().asString().contains("could be applied twice");
+    assertThat(sim.stalled()).singleElement().asString().contains("has one effect");
   }
 
   private static Http.Request failingOver(Attempt attempt) {

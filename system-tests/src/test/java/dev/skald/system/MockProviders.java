@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +34,10 @@ import tools.jackson.databind.JsonNode;
  *   <li>{@code DECLINED}: the card is declined.
  *   <li>{@code LOST}: each request's answer is lost, and its first repeat finds it in progress.
  *   <li>{@code BROKEN}: Stripe stores a 500.
- *   <li>{@code PENDING}: PayPal's capture, or Stripe's refund, is pending at first.
+ *   <li>{@code PENDING}: PayPal's capture or Stripe's refund is pending at first, and Adyen's
+ *       payment in every answer.
+ *   <li>{@code PART}: Adyen authorises only a part.
+ *   <li>{@code THREE}: PayPal's order has a third unit, which is captured.
  *   <li>{@code ERROR}: Adyen's result is an error, or PayPal's payer must act.
  *   <li>{@code GONE}: PayPal has no such order.
  *   <li>{@code TWO}: PayPal's order has a second unit, which is captured.
@@ -66,6 +70,11 @@ final class MockProviders implements AutoCloseable {
 
   /** The payments whose reversals Adyen has accepted, and not yet carried out. */
   final BlockingQueue<String> reversals = new LinkedBlockingQueue<>();
+
+  /** A payment, each time that Adyen has answered that it is pending or partly authorised. */
+  final BlockingQueue<String> undecided = new LinkedBlockingQueue<>();
+
+  final AtomicBoolean nextLoginFails = new AtomicBoolean();
 
   private final Map<String, Stored> byKey = new HashMap<>();
   private final Set<String> lookedUp = new HashSet<>();
@@ -166,6 +175,11 @@ final class MockProviders implements AutoCloseable {
   private Answer stripe(String path, Headers headers, String body) {
     assertThat(headers.getFirst("Authorization")).isEqualTo("Bearer sk_test");
     Map<String, String> form = form(headers, body);
+    String version = headers.getFirst("Stripe-Version");
+    assertThat(version).as("the pinned version").isNotNull();
+    // Accounts' default versions have no payment_method_types, and older ones lack its successor.
+    assertThat(version).isGreaterThanOrEqualTo("2026-07-29");
+    assertThat(form).doesNotContainKey("payment_method_types[0]");
     return once(
         headers.getFirst("Idempotency-Key"),
         path + body,
@@ -237,6 +251,12 @@ final class MockProviders implements AutoCloseable {
           String id = "psp_" + request.path("reference").asString();
           if (id.contains("ERROR")) {
             return () -> new Answer(200, Map.of("resultCode", "Error"));
+          } else if (id.contains("PENDING") || id.contains("PART")) {
+            String code = id.contains("PART") ? "PartiallyAuthorised" : "Pending";
+            return () -> {
+              undecided.add(id);
+              return new Answer(200, Map.of("resultCode", code, "pspReference", id));
+            };
           }
           return id.contains("DECLINED")
               ? () -> new Answer(200, Map.of("resultCode", "Refused", "refusalReason", "Refused"))
@@ -249,6 +269,9 @@ final class MockProviders implements AutoCloseable {
   /** It reads a header of its own, and gives a repeat the latest status. */
   private Answer paypal(String path, Headers headers, String body) {
     if (path.equals("/v1/oauth2/token")) {
+      if (nextLoginFails.getAndSet(false)) {
+        return new Answer(503, Map.of());
+      }
       assertThat(headers.getFirst("Authorization")).isEqualTo("Basic Y2xpZW50OnNlY3JldA==");
       assertThat(form(headers, body)).isEqualTo(Map.of("grant_type", "client_credentials"));
       return new Answer(200, Map.of("access_token", "A21", "expires_in", 32400));
@@ -279,6 +302,9 @@ final class MockProviders implements AutoCloseable {
           Map<String, Boolean> paid = new TreeMap<>(Map.of(id, !id.contains("FAILED")));
           if (id.contains("TWO") || id.contains("HALF")) {
             paid.put(id + "2", id.contains("TWO"));
+          }
+          if (id.contains("THREE")) {
+            paid.put(id + "3", true);
           }
           paid.keySet().stream().filter(paid::get).forEach(capture -> ledger.add("+" + capture));
           int[] asked = {0};

@@ -12,11 +12,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -51,7 +55,7 @@ public final class Recipes {
   }
 
   private void run() throws Exception {
-    providers.forward("/v1/objects/reversal/", this::read);
+    providers.forward("/v1/objects/", this::read);
     for (String provider : PREFIXES.keySet()) {
       sell(provider, "PLAIN", "completed", "+");
       sell(provider, "LOST", "completed", "+");
@@ -69,6 +73,14 @@ public final class Recipes {
     sell("paypal", "ERROR", "compensated");
     sell("paypal", "GONE", "compensated");
     sell("stripe", "PENDINGUNDONE", "compensated", "+", "-");
+    providers.nextLoginFails.set(true);
+    sell("paypal", "DECLINEDAFTERLOGIN", "compensated");
+    endPendingPayment("PENDINGPAID", true);
+    sell("adyen", "PENDINGPAID", "completed", "+");
+    endPendingPayment("PENDINGUNPAID", false);
+    sell("adyen", "PENDINGUNPAID", "compensated");
+    aPartialPaymentIsListed();
+    aRefundThatComesBackIsListed();
     stripeCompletesAChargeAfterItsStored500();
     aFailedReversalWaitsForAnOperator();
     assertThat(providers.ledger).containsExactlyElementsOf(expected);
@@ -76,6 +88,7 @@ public final class Recipes {
     sellTwoUnits("LOSTTWOUNDONE", "compensated", "+%s", "+%s2", "-%s", "-%s2");
     sellTwoUnits("FAILEDTWO", "compensated", "+%s2", "-%s2");
     sellTwoUnits("LOSTHALF", "compensated", "+%s", "-%s");
+    sellTwoUnits("LOSTHALFTHREE", "compensated", "+%s", "+%s3", "-%s", "-%s3");
   }
 
   /** Each movement has {@code %s} for the first unit's capture. Refunds come in any order. */
@@ -98,11 +111,7 @@ public final class Recipes {
   private void stripeCompletesAChargeAfterItsStored500() throws Exception {
     String saga = "stripe/BROKENUNDONE";
     ask("PUT", "sagas/" + saga, "{}", 0);
-    JsonNode stalled;
-    do {
-      Thread.sleep(50);
-      stalled = ask("GET", "admin/calls/" + saga, "", 0).path("stalled");
-    } while (stalled.isEmpty());
+    JsonNode stalled = awaitListing(saga, "500");
     String call = saga + "/" + stalled.at("/0/call").asString();
 
     assertThat(ask("GET", "admin/calls/" + call, "", 0).path("choices"))
@@ -128,12 +137,78 @@ public final class Recipes {
     if (success) {
       providers.ledger.add("-" + payment);
     }
+    notify("CANCEL_OR_REFUND", "r" + payment, success);
+  }
+
+  /** Starts a sale whose payment is pending, and has Adyen tell how that has ended. */
+  private void endPendingPayment(String order, boolean success) throws Exception {
+    ask("PUT", "sagas/adyen/" + order, "{}", 0);
+    String payment = providers.undecided.take();
+    awaitListing("adyen/" + order, payment + " is pending");
+    assertThat(providers.undecided).as("repeats of the payment").isEmpty();
+    if (success) {
+      providers.ledger.add("+" + payment);
+    }
+    notify("AUTHORISATION", payment, success);
+  }
+
+  private void aPartialPaymentIsListed() throws Exception {
+    ask("PUT", "sagas/adyen/PART", "{}", 0);
+    awaitListing("adyen/PART", "PartiallyAuthorised: settle it by hand");
+    assertThat(providers.undecided).containsExactly("psp_PART");
+  }
+
+  private void aRefundThatComesBackIsListed() throws Exception {
+    long now = Instant.now().getEpochSecond();
+    String event =
+        """
+        {"type": "refund.failed", "created": %d,
+         "data": {"object": {"id": "re_1", "payment_intent": "pi_1", "amount": 1500}}}"""
+            .formatted(now);
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec("whsec_test".getBytes(UTF_8), "HmacSHA256"));
+    String signature = HexFormat.of().formatHex(mac.doFinal((now + "." + event).getBytes(UTF_8)));
+    HttpRequest request =
+        HttpRequest.newBuilder(node.resolve("/v1/webhooks/stripe-refunds"))
+            .header("Stripe-Signature", "t=" + now + ",v1=" + signature)
+            .POST(HttpRequest.BodyPublishers.ofString(event))
+            .build();
+
+    assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+        .isEqualTo(200);
+    assertThat(failedRefunds()).containsExactly("pi_1");
+    ask("POST", "objects/failed-refund/re_1/settle", "{}", 0);
+    assertThat(failedRefunds()).isEmpty();
+  }
+
+  private List<String> failedRefunds() {
+    List<String> payments = new ArrayList<>();
+    String next = "";
+    do {
+      JsonNode page = read("/v1/objects/failed-refund?state=true&cursor=" + next);
+      payments.addAll(page.path("objects").findValuesAsString("payment"));
+      next = page.path("next").asString("");
+    } while (!next.isEmpty());
+    return payments;
+  }
+
+  private JsonNode awaitListing(String saga, String reason) throws Exception {
+    JsonNode stalled;
+    do {
+      Thread.sleep(50);
+      assertThat(providers.mistakes).isEmpty();
+      stalled = ask("GET", "admin/calls/" + saga, "", 0).path("stalled");
+    } while (!stalled.toString().contains(reason));
+    return stalled;
+  }
+
+  private void notify(String event, String reference, boolean success) throws Exception {
     String notice =
         """
         {"live": "false", "notificationItems": [{"NotificationRequestItem": {
-          "eventCode": "CANCEL_OR_REFUND", "pspReference": "r%s", "success": "%s",
+          "eventCode": "%s", "pspReference": "%s", "success": "%s",
           "eventDate": "2026-01-01T01:00:00+01:00"}}]}"""
-            .formatted(payment, success);
+            .formatted(event, reference, success);
     assertThat(postNotice("adyen:wrong", notice)).isEqualTo(401);
     assertThat(postNotice("adyen:secret", notice)).isEqualTo(200);
   }
@@ -152,11 +227,7 @@ public final class Recipes {
   private void aFailedReversalWaitsForAnOperator() throws Exception {
     String saga = "adyen/KEPTUNDONE";
     endReversal("KEPTUNDONE", false);
-    JsonNode stalled;
-    do {
-      Thread.sleep(50);
-      stalled = ask("GET", "admin/calls/" + saga, "", 0).path("stalled");
-    } while (!stalled.toString().contains("KEPTUNDONE has failed"));
+    JsonNode stalled = awaitListing(saga, "KEPTUNDONE has failed");
     assertThat(read("/v1/sagas/" + saga).path("status").asString()).isEqualTo("compensating");
 
     providers.ledger.add("-psp_KEPTUNDONE");

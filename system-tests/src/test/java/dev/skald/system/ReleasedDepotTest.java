@@ -109,6 +109,12 @@ class ReleasedDepotTest {
     retryUntil(cluster, "bin/" + layer + "-billed", bin(0, 1, 0, false));
     assertThat(bill(cluster, layer)).as("the first answer").isEqualTo(bin(0, 0, 0, false));
     assertThat(stalled(cluster, layer + "-billed").toString()).contains("declined");
+    // Release 0.5.0 saved both requests of one call.
+    assertThat(stalled(cluster, layer + "-billed"))
+        .map(work -> work.path("reason").asString())
+        .anyMatch(
+            reason ->
+                reason.matches("twoCharges \\(sent under (\\S+), \\1-2\\).*several effects.*"));
   }
 
   /** A retry makes the work due, even if this clock is behind the one that wrote the data. */

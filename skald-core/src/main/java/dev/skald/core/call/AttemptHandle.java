@@ -6,97 +6,86 @@ import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
-import dev.skald.core.call.outgoing.Fate;
+import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.Outgoing;
-import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.Repeats;
+import dev.skald.core.call.outgoing.SavedRequest;
+import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.port.NotSentException;
-import java.util.ArrayList;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.usercode.Failure;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an action sees of its {@link CodeAttempt}. It notes what became of each thing that the
- * action sent, so that the runtime can tell what may have reached the service. Any thread may use
- * it.
+ * What an action sees of its {@link CodeAttempt}. It lets any look-ups through, and one {@link
+ * Effect}. Any thread may use it.
  */
 final class AttemptHandle implements Attempt {
   static final String NOTHING_FOLLOWS =
       "Nothing may follow attempt.then: return its stage as it is, and do the rest in the successor";
 
-  /** Tells threads apart. */
-  private static final ThreadLocal<Object> THREAD = ThreadLocal.withInitial(Object::new);
+  private static final String SKIPPED =
+      "%s, since this attempt has skipped an effect that an earlier one began. Ask for it in every attempt: look up in one action, and hand over to one that always makes it";
 
   private final CodeAttempt flight;
-  private final Requests requests;
+  private final Effect effect;
   private final int number;
   private final String trace;
-  private volatile boolean opened;
+
+  /** Its trail has the effect from the moment that this attempt asks for it. */
+  private Repeats repeats;
+
+  private boolean opened;
   private boolean closed;
+
+  /** The stage of the effect's latest send. */
+  private @Nullable CompletionStage<?> effectStage;
+
+  private boolean askedLookUp;
+
+  /** Whether a look-up has had an answer that could show an earlier attempt's effect. */
+  private boolean found;
+
+  private boolean overload;
+
+  /**
+   * Above 0 while the action begins, hears of its effect, or hears of a look-up that it asked for
+   * on hearing of that. Code that runs at any other time may have stopped waiting for the effect.
+   */
+  private int hearing;
 
   /** The action to which the call is handed over if the attempt ends well. */
   private @Nullable Action<?, ?> next;
 
-  // The requests and blocking calls that can change something, and what became of them.
-  private int changes;
-  private int answered;
-  private int unsent;
+  /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
+  private @Nullable Exception objection;
 
-  private boolean overload;
-
-  /** The stage of the last such change, and whether it is all that the action waits for. */
-  private @Nullable CompletionStage<?> lastChange;
-
-  private boolean returnedLastChange;
-
-  /** The stage that the action has returned. */
-  private volatile @Nullable CompletionStage<?> ownStage;
-
-  /** Whether a look-up, or blocking work that may be one, has had an answer. */
-  private boolean lookedUp;
-
-  /**
-   * The last thing that the action asked for, if that is a request, and the action had heard of all
-   * else by then. What follows its answer is then its reader in all but name.
-   */
-  private @Nullable Fate unread;
-
-  /** Whether that request has a reader after all, whose word on a 2xx is final. */
-  private boolean hasReader;
-
-  /** The requests, look-ups and blocking calls whose ends the action has yet to hear of. */
-  private int unheard;
-
-  /** The threads on which the runtime is now running the action or its continuations. */
-  private final List<Object> entered = new ArrayList<>(1);
-
-  /** The thread that asked for the last request, unless it was one of {@link #entered}. */
-  private @Nullable Object lastOutsider;
-
-  /**
-   * The ends of look-ups and blocking work that wait for the open requests' answers. If they came
-   * first, the action could race them against a request, and go on without it unnoticed.
-   */
-  private final List<Runnable> heldBack = new ArrayList<>(0);
-
-  AttemptHandle(CodeAttempt flight, Requests requests, Call call) {
+  AttemptHandle(CodeAttempt flight, Call call) {
     this.flight = flight;
-    this.requests = requests;
+    repeats = flight.repeats();
+    effect = new Effect(flight.earlierInDoubt());
     number = call.history().attempts();
     trace = call.trace();
   }
 
-  /** Lets the action have effects, now that the call's mark is durable. */
+  /** Lets the action begin, now that the call's mark is durable. {@link #heard} must follow. */
   synchronized void open() throws NotSentException {
     requireInTime();
     opened = true;
+    hearing++;
   }
 
-  boolean opened() {
+  /** The action's code has returned to the runtime. */
+  synchronized void heard() {
+    hearing--;
+  }
+
+  synchronized boolean opened() {
     return opened;
   }
 
@@ -105,56 +94,53 @@ final class AttemptHandle implements Attempt {
     closed = true;
   }
 
-  private synchronized void requireInTime() throws NotSentException {
+  /** The effect is about to leave, unless this throws. */
+  synchronized void leave() throws NotSentException {
+    requireInTime();
+    effect.left();
+  }
+
+  private void requireInTime() throws NotSentException {
     if (closed || flight.tooLate()) {
       throw InFlightCall.heldUp();
     }
   }
 
-  /** The runtime is about to run the action's code on this thread, until {@link #leave}. */
-  synchronized void enter() {
-    entered.add(THREAD.get());
-  }
-
-  synchronized void leave() {
-    entered.remove(THREAD.get());
-  }
-
-  /** The action's stage has completed normally. */
+  /** The action's stage has completed normally. This objects unless its effect agrees. */
   synchronized void gaveResult(boolean ofUndo) {
-    if (next == null && !closed) {
-      requests.checkResult(ofUndo, lookedUp);
+    if (next != null || closed || objection != null) {
+      return;
+    }
+    if (effect.state() == EffectState.NONE) {
+      if (repeats.trail().hasEffect() && !found) {
+        objection = failure(SKIPPED.formatted("The action's result is not accepted"));
+      }
+    } else if (!effect.allowsResult(ofUndo)) {
+      objection =
+          effect.retryFor(
+              "The action returned a result, but its request or blocking call has not succeeded. Wait for it, and pass attempt.http a reader to accept an answer such as 404");
     }
   }
 
-  synchronized @Nullable Fate unread() {
-    return hasReader && unread != null && unread.isApplied() ? null : unread;
+  /** The failure with which the attempt ends, whatever its action gave, or null. */
+  synchronized @Nullable Exception objection() {
+    return objection;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  synchronized void returned(CompletionStage<?> stage) {
-    returnedLastChange = stage == lastChange;
-    ownStage = stage;
+  synchronized @Nullable Action<?, ?> next() {
+    return next;
   }
 
-  /** The action's stage has ended, and the runtime has read it on the action's behalf. */
-  void stageEnded() {
-    if (ownStage instanceof WatchedStage<?> watched) {
-      watched.noteRead();
-    }
-  }
-
-  /**
-   * Whether the action never ran, or was one change that never left. An action that waits for
-   * anything else may be using a client of its own, of which nothing is known.
-   */
   synchronized boolean sentNothing() {
-    return !opened || (returnedLastChange && unsent == changes);
+    return !opened || effect.neverLeft();
   }
 
-  /** Whether a change has left, and had no answer that says what became of it. */
-  synchronized boolean leftInDoubt() {
-    return answered + unsent < changes || requests.anyPending(unread());
+  synchronized boolean effectStands() {
+    return effect.stands();
+  }
+
+  synchronized @Nullable String against(Refusal refusal) {
+    return effect.against(refusal);
   }
 
   synchronized boolean metOverload() {
@@ -162,8 +148,8 @@ final class AttemptHandle implements Attempt {
   }
 
   @Override
-  public String idempotencyKey() {
-    return requests.actionKey();
+  public synchronized String idempotencyKey() {
+    return repeats.actionKey();
   }
 
   @Override
@@ -173,7 +159,11 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public Http.Request asSent(Http.Request request) {
-    return Outgoing.changesNothing(request) ? unsaved(request) : requests.preview(request, false);
+    return Outgoing.changesNothing(request) ? unsaved(request) : repeats().preview(request, false);
+  }
+
+  private synchronized Repeats repeats() {
+    return repeats;
   }
 
   /** A request that changes nothing, as it is sent. */
@@ -182,73 +172,118 @@ final class AttemptHandle implements Attempt {
   }
 
   @Override
+  public CompletionStage<Http.Response> fetch(Http.Request request) {
+    return lookUp(request, answer -> answer);
+  }
+
+  @Override
+  public <T> CompletionStage<T> fetch(Callable<T> work) {
+    boolean followsEffect = beginLookUp();
+    return watchLookUp(flight.beginBlocking(work), followsEffect, result -> result);
+  }
+
+  private <T> CompletionStage<T> lookUp(Http.Request request, Reader<T> reader) {
+    boolean followsEffect = beginLookUp();
+    return watchLookUp(flight.fetch(unsaved(request)), followsEffect, reader::read);
+  }
+
+  /** Says whether the action asks for it on hearing that its effect was applied. */
+  private synchronized boolean beginLookUp() {
+    requireOpen();
+    askedLookUp = true;
+    return hearing > 0 && effect.state() == EffectState.APPLIED;
+  }
+
+  @Override
   public CompletionStage<Http.Response> http(Http.Request request) {
-    return send(request, response -> response, false);
+    return http(request, answer -> answer, false);
   }
 
   @Override
   public <T> CompletionStage<T> http(Http.Request request, Reader<T> reader) {
-    return send(request, reader, true);
+    return http(request, reader, true);
   }
 
-  private <T> CompletionStage<T> send(Http.Request request, Reader<T> reader, boolean ownReader) {
-    goOn();
+  private <T> CompletionStage<T> http(Http.Request request, Reader<T> reader, boolean ownReader) {
     if (Outgoing.changesNothing(request)) {
-      requests.lookUp();
-      return watch(flight.fetch(unsaved(request)), null, reader::read);
+      return lookUp(request, reader);
     }
-    Requests.Asked asked = requests.ask(request, false);
-    Fate fate = asked.fate();
+    SavedRequest fresh = repeats().describe(request, false);
+    return askForEffect(
+        fresh.summary(), true, () -> watchRequest(send(request, fresh), reader, ownReader));
+  }
+
+  @Override
+  public <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader) {
+    return askForEffect(
+        "a request", true, () -> watchRequest(request.thenCompose(this::send), reader, true));
+  }
+
+  private CompletionStage<Http.Response> send(Http.Request request) {
+    return send(request, repeats().describe(request, false));
+  }
+
+  private CompletionStage<Http.Response> send(Http.Request request, SavedRequest fresh) {
+    SavedRequest saved;
     synchronized (this) {
-      unread = unheard > 0 ? null : fate;
-      hasReader = ownReader;
-      lastOutsider = entered.contains(THREAD.get()) ? null : THREAD.get();
+      try {
+        saved = repeats.admit(fresh, askedLookUp);
+      } catch (Failure barred) {
+        throw object(barred);
+      }
+      repeats = repeats.with(repeats.trail().sending(List.of(saved)));
     }
-    return watch(
-        flight.sendOnceSaved(Outgoing.traced(asked.request(), trace)),
-        new Change(fate, true, NotSentException.class::isInstance),
-        answer -> {
-          T result = reader.read(answer);
-          if (ownReader) {
-            fate.read(answer.status());
-          }
-          return result;
-        });
-  }
-
-  @Override
-  public CompletionStage<Http.Response> fetch(Http.Request request) {
-    goOn();
-    requests.lookUp();
-    return watch(flight.fetch(unsaved(request)), null, response -> response);
-  }
-
-  @Override
-  public <T> CompletionStage<T> harmless(CompletionStage<T> stage) {
-    if (!(stage instanceof WatchedStage<T> watched && watched.declareHarmless())) {
-      throw requests.mistake(
-          "attempt.harmless takes the very stage that attempt.http or attempt.blocking has returned");
-    }
-    return stage;
+    return flight.sendOnceSaved(saved, Outgoing.traced(saved.rebuild(request, fresh), trace));
   }
 
   @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
-    goOn();
-    // What the work throws says nothing of its effects, even if it comes from an unsent request.
-    AtomicBoolean began = new AtomicBoolean();
-    Callable<T> noted =
-        () -> {
-          requireInTime();
-          began.set(true);
-          return work.call();
-        };
-    Change change =
-        new Change(
-            requests.beginWork(),
-            false,
-            cause -> cause instanceof NotSentException && !began.get());
-    return watch(flight.block(noted), change, result -> result);
+    return askForEffect("a blocking call", false, () -> block(work));
+  }
+
+  private <T> CompletionStage<T> block(Callable<T> work) {
+    synchronized (this) {
+      try {
+        repeats.admitBlocking();
+      } catch (Failure barred) {
+        throw object(barred);
+      }
+      repeats = repeats.with(repeats.trail().blocking(BlockingWork.ONE));
+    }
+    return watchEffect(
+        flight.blockOnceSaved(work),
+        result -> result,
+        (result, thrown) -> EffectState.ofBlockingCall(thrown));
+  }
+
+  /**
+   * Only a request that has failed may be asked for again, and {@link #send} compares the two. Any
+   * other second effect gets a failed stage, so that the action can still wait for its first.
+   */
+  private <T> CompletionStage<T> askForEffect(
+      String summary, boolean isRequest, Supplier<CompletionStage<T>> begin) {
+    synchronized (this) {
+      requireOpen();
+      EffectState state = effect.state();
+      if (state != EffectState.NONE && !(isRequest && state.mayBeSentAgain())) {
+        return CompletableFuture.failedFuture(object(failure(repeats.secondEffect(summary))));
+      }
+      effect.asked();
+    }
+    return begin.get();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public synchronized <T> CompletionStage<T> harmless(CompletionStage<T> stage) {
+    if (stage == effectStage) {
+      effect.declareHarmless();
+    } else if (!(stage instanceof LookUp)) {
+      throw object(
+          failure(
+              "attempt.harmless takes the very stage that attempt.http or attempt.blocking has returned"));
+    }
+    return stage;
   }
 
   @Override
@@ -256,131 +291,160 @@ final class AttemptHandle implements Attempt {
   public synchronized <R> CompletionStage<R> then(Action<?, R> successor) {
     requireNonNull(successor, "successor");
     requireOpen();
-    requests.requireAllSettled();
+    Trail trail = repeats.trail();
+    boolean asked = effect.state() != EffectState.NONE;
+    // Format 5 could save blocking work beside a request, which is all that this attempt repeats.
+    if ((!asked && trail.hasEffect()) || (trail.blocked() && trail.request() != null)) {
+      throw object(failure(SKIPPED.formatted("The action can't hand over")));
+    } else if (asked && !effect.isSettled()) {
+      throw object(
+          effect.retryFor(
+              "An action can't hand over until its effect is settled. Its reader or blocking code must return, or throw a Refusal: Refusal.keyChecked if it may have been applied"));
+    } else if (effect.stands() && hearing == 0) {
+      throw object(
+          effect.retryFor(
+              "An action whose effect has been applied hands over from that effect's stage, with thenCompose. It may not do so from a timer or another thread, which may have given up on the effect"));
+    }
     next = successor;
     return CompletableFuture.completedFuture(null);
   }
 
-  /** The action that {@link #then} was given, or null. */
-  synchronized @Nullable Action<?, ?> next() {
-    return next;
-  }
-
-  /**
-   * The action asks for something more. Requests are open together only if the code that asked for
-   * one goes on to ask for the next, or an answer leads to it. Code that anything else has woken,
-   * such as a timer, may have given up on those that are open.
-   */
-  private synchronized void goOn() {
-    requireOpen();
-    unread = null;
-    Object asker = THREAD.get();
-    if (!entered.contains(asker) && !asker.equals(lastOutsider)) {
-      requests.passOpen();
-    }
-  }
-
   /** It throws at once, or an action that tries again at each failure would never stop. */
-  private synchronized void requireOpen() {
+  private void requireOpen() {
     if (closed || flight.timeIsUp()) {
       throw new IllegalStateException("The attempt has ended, so nothing more of it may begin");
+    } else if (objection != null) {
+      throw new IllegalStateException(objection.getMessage());
+    } else if (next != null) {
+      throw object(failure(NOTHING_FOLLOWS));
     }
-    if (next != null) {
-      throw requests.mistake(NOTHING_FOLLOWS);
-    }
+  }
+
+  private IllegalStateException object(Exception reason) {
+    objection = objection != null ? objection : reason;
+    return new IllegalStateException(reason.getMessage());
+  }
+
+  /** An objection that only a change to the action, or an operator, can mend. */
+  private static Failure failure(String reason) {
+    return new Failure(ResultCode.FAILED, reason);
   }
 
   private interface Converter<A, T> {
     T convert(A answer) throws Refusal;
   }
 
-  /**
-   * A request or some blocking work that may have an effect.
-   *
-   * @param neverLeft tells the failures by which it had none
-   */
-  private record Change(Fate fate, boolean isRequest, Predicate<Throwable> neverLeft) {}
+  /** Says what became of an effect that has left. {@code answer} is null if it had none. */
+  private interface Judge<A> {
+    EffectState judge(@Nullable A answer, @Nullable Throwable thrown);
+  }
 
-  /** Gives the action a stage whose continuations run in a turn. */
-  private <A, T> CompletionStage<T> watch(
-      CompletionStage<A> stage, @Nullable Change change, Converter<A, T> converter) {
-    WatchedStage<T> watched = new WatchedStage<>(requests, change == null ? null : change.fate);
-    synchronized (this) {
-      unheard++;
-      if (change != null) {
-        changes++;
-        lastChange = watched;
-      }
-    }
-    Stages.onEnd(
-        stage,
-        (answer, cause) -> {
-          int status = answer instanceof Http.Response response ? response.status() : 0;
-          boolean neverLeft = change != null && cause != null && change.neverLeft.test(cause);
-          boolean isRequest = change != null && change.isRequest;
-          note(change != null, isRequest, status, cause, neverLeft);
-          Runnable delivery =
-              () -> {
-                T result = null;
-                Throwable failure = cause;
-                try {
-                  result = cause == null ? converter.convert(answer) : null;
-                } catch (Refusal | RuntimeException notApplied) {
-                  failure = notApplied;
-                }
-                if (change != null) {
-                  change.fate.ended(
-                      answer instanceof Http.Response response ? response : null,
-                      failure,
-                      neverLeft);
-                }
-                synchronized (this) {
-                  unheard--;
-                }
-                watched.deliver(result, failure);
-              };
-          flight.continueInTurn(() -> deliver(delivery, isRequest));
+  /** Is told how something has ended, and says whether the action is then {@link #hearing}. */
+  private interface Listener<A> {
+    boolean ended(@Nullable A answer, @Nullable Throwable thrown);
+  }
+
+  private static final class LookUp<T> extends CompletableFuture<T> {}
+
+  private <A, T> CompletionStage<T> watchLookUp(
+      CompletionStage<A> source, boolean followsEffect, Converter<A, T> converter) {
+    return watch(
+        source,
+        new LookUp<>(),
+        converter,
+        (answer, thrown) -> {
+          found |=
+              answer instanceof Http.Response response
+                  ? EffectState.maySucceed(response.status())
+                  : thrown == null;
+          return followsEffect;
         });
-    return watched;
   }
 
-  /** Runs the action's continuations, unless they must be {@link #heldBack}. */
-  private boolean deliver(Runnable delivery, boolean isRequest) {
-    enter();
-    try {
-      if (isRequest) {
-        delivery.run();
-      }
-      release(isRequest ? null : delivery).forEach(Runnable::run);
-      return true;
-    } finally {
-      leave();
-    }
+  private <T> CompletionStage<T> watchRequest(
+      CompletionStage<Http.Response> source, Reader<T> reader, boolean ownReader) {
+    return watchEffect(
+        source,
+        reader::read,
+        (answer, thrown) -> {
+          if (answer != null) {
+            return EffectState.ofAnswer(answer.status(), thrown, ownReader);
+          }
+          return thrown instanceof NotSentException ? EffectState.UNSENT : EffectState.UNKNOWN;
+        });
   }
 
-  private synchronized List<Runnable> release(@Nullable Runnable latest) {
-    if (latest != null) {
-      heldBack.add(latest);
+  private <A, T> CompletionStage<T> watchEffect(
+      CompletionStage<A> source, Converter<A, T> converter, Judge<A> judge) {
+    CompletableFuture<T> stage = new CompletableFuture<>();
+    synchronized (this) {
+      effectStage = stage;
     }
-    if (heldBack.isEmpty() || requests.anyAwaited()) {
-      return List.of();
-    }
-    List<Runnable> released = List.copyOf(heldBack);
-    heldBack.clear();
-    return released;
+    return watch(
+        source,
+        stage,
+        converter,
+        (answer, thrown) -> {
+          EffectState end;
+          if (effect.state() == EffectState.ASKED) {
+            end = EffectState.UNSENT;
+          } else if (stage.isDone()) {
+            end = EffectState.UNKNOWN; // The action has ended the stage itself, and will not hear.
+          } else {
+            end = judge.judge(answer, thrown);
+          }
+          effect.ended(
+              end,
+              thrown == null && answer instanceof Http.Response response
+                  ? response.retryLater()
+                  : thrown);
+          return true;
+        });
   }
 
-  private synchronized void note(
-      boolean isChange,
-      boolean isRequest,
-      int status,
-      @Nullable Throwable cause,
-      boolean neverLeft) {
+  /** Completes {@code stage} in a turn, where the action's continuations then run. */
+  private <A, T> CompletionStage<T> watch(
+      CompletionStage<A> source,
+      CompletableFuture<T> stage,
+      Converter<A, T> converter,
+      Listener<A> listener) {
+    Stages.onEnd(
+        source,
+        (answer, cause) -> {
+          noteOverload(answer instanceof Http.Response response ? response.status() : 0, cause);
+          flight.continueInTurn(() -> deliver(answer, cause, converter, listener, stage));
+        });
+    return stage;
+  }
+
+  private synchronized void noteOverload(int status, @Nullable Throwable cause) {
     overload |= Ending.showsOverload(status, cause);
-    lookedUp |= !isRequest && cause == null && !Fate.asksForRetry(status);
-    if (isChange) {
-      unsent += neverLeft ? 1 : 0;
-      answered += Ending.tellsOutcome(status, cause) ? 1 : 0;
+  }
+
+  private <A, T> boolean deliver(
+      A answer,
+      @Nullable Throwable cause,
+      Converter<A, T> converter,
+      Listener<A> listener,
+      CompletableFuture<T> stage) {
+    T result = null;
+    Throwable thrown = cause;
+    try {
+      result = cause == null ? converter.convert(answer) : null;
+    } catch (Refusal | RuntimeException notApplied) {
+      thrown = notApplied;
+    }
+    boolean hears;
+    synchronized (this) {
+      hears = listener.ended(answer, thrown);
+      hearing += hears ? 1 : 0;
+    }
+    try {
+      return thrown == null ? stage.complete(result) : stage.completeExceptionally(thrown);
+    } finally {
+      if (hears) {
+        heard();
+      }
     }
   }
 }

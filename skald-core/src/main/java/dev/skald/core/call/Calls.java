@@ -193,6 +193,7 @@ public final class Calls implements CallIntake {
     ServiceQueue calls = service(service).calls;
     Slot slot = calls.findUnsent(ticket, key);
     if (slot != null) {
+      CallState.Transition.DROP.requireFrom(CallState.of(slot.call.history()));
       calls.remove(slot);
       outcomes.forget(slot.call, Outcomes.isListed(slot.queue, slot.call));
     }
@@ -269,7 +270,6 @@ public final class Calls implements CallIntake {
     }
     for (int i = 0; i < advanced; i++) {
       throttles.get(i).askForPermits();
-      forgetRefusals(throttles.get(i).calls);
     }
   }
 
@@ -386,14 +386,6 @@ public final class Calls implements CallIntake {
     outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
   }
 
-  /** Removes the refused actions that have been listed for the whole retention. */
-  private void forgetRefusals(ServiceQueue calls) {
-    for (Key row; (row = calls.firstDue(CallQueue.PARKED)) != null && context.hasRoom(); ) {
-      outcomes.forget(calls.get(row), true);
-      calls.remove(row);
-    }
-  }
-
   /** Whether any service's calls are still being counted, as they are after a split. */
   public boolean isCounting() {
     for (Throttle throttle : throttles) {
@@ -508,7 +500,7 @@ public final class Calls implements CallIntake {
     Call call = queueOf(row).get(row);
     boolean onlyMarked =
         flights.stream()
-            .anyMatch(flight -> row.equals(flight.slot().row) && !flight.earlierInDoubt);
+            .anyMatch(flight -> row.equals(flight.slot().row) && !flight.earlierInDoubt());
     return onlyMarked ? call.with(call.history().dated(0)) : call;
   }
 

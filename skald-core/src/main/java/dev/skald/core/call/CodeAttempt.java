@@ -7,7 +7,6 @@ import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.BlockingWork;
-import dev.skald.core.call.outgoing.Requests;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
@@ -22,7 +21,6 @@ import dev.skald.core.usercode.SlowCode;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -30,24 +28,21 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt that runs an action's own code, which may send any requests, block and hand over. */
+/** An attempt that runs an action's own code, which may look up, have one effect and hand over. */
 final class CodeAttempt extends InFlightCall {
   private final Environment env;
   private final Consumer<Calls.Task> inNextTurn;
-  private final Requests requests = newRequests();
   private final BodyBudget.Share share = throttle.bodies.open();
   private final AttemptHandle attempt;
 
-  /** The requests that were saved by the mark. Any other must wait for a commit of its own. */
-  private final List<SavedRequest> savedAtMark = requests.saved();
+  /** Whether the committed call has the action's effect. */
+  private boolean effectSaved = trail().hasEffect();
 
-  /** What the committed call says of the action's blocking work. */
-  private volatile BlockingWork blockingSaved;
-
-  /** For each request that waits for such a commit, oldest first, what would save it again. */
-  private final ArrayDeque<Runnable> unsaved = new ArrayDeque<>(0);
+  /** While the effect waits for that commit, what would save it again. */
+  private @Nullable Runnable unsaved;
 
   /** Set as it begins. */
   private volatile FatalWork.@Nullable Sequel sequel;
@@ -71,8 +66,7 @@ final class CodeAttempt extends InFlightCall {
     super(home, choice, code, now, keyMillisLeft);
     env = home.context().env;
     inNextTurn = home.inNextTurn();
-    attempt = new AttemptHandle(this, requests, code.call());
-    blockingSaved = trail().work();
+    attempt = new AttemptHandle(this, code.call());
   }
 
   @Override
@@ -120,7 +114,6 @@ final class CodeAttempt extends InFlightCall {
             slowCode.ran(name, owner, loop.nanos() - began);
           }
         };
-    // This is not the blocking work of the action, which a later attempt would have to repeat.
     return beginBlocking(timed).thenCompose(stage -> stage);
   }
 
@@ -130,22 +123,12 @@ final class CodeAttempt extends InFlightCall {
     } catch (NotSentException late) {
       return CompletableFuture.failedFuture(late);
     }
-    CompletionStage<?> stage;
-    attempt.enter();
-    try {
-      stage = runAction();
-    } finally {
-      attempt.leave();
-    }
-    attempt.returned(stage);
-    return stage;
-  }
-
-  private CompletionStage<?> runAction() throws Failure {
     try {
       return code.run(action(), attempt);
     } catch (RetryLater later) {
       return CompletableFuture.failedFuture(later);
+    } finally {
+      attempt.heard();
     }
   }
 
@@ -154,39 +137,8 @@ final class CodeAttempt extends InFlightCall {
     return http(outgoing, timeLeft(), deadline());
   }
 
-  /** Begins blocking work once the row says so, since no later attempt may hand over without it. */
-  <T> CompletionStage<T> block(Callable<T> work) {
-    if (isBlockingSaved()) {
-      return beginBlocking(work);
-    }
-    CompletableFuture<CompletionStage<T>> begun = new CompletableFuture<>();
-    loop.execute(() -> awaitTurn(() -> saveAndBlock(work, begun)));
-    return begun.thenCompose(result -> result);
-  }
-
-  private boolean isBlockingSaved() {
-    return blockingSaved.covers(requests.work());
-  }
-
-  private <T> void saveAndBlock(Callable<T> work, CompletableFuture<CompletionStage<T>> begun) {
-    if (ended()) {
-      begun.complete(CompletableFuture.failedStage(heldUp()));
-      return;
-    } else if (isBlockingSaved()) { // It has been declared harmless meanwhile.
-      begun.complete(beginBlocking(work));
-      return;
-    }
-    Trail blocking = trail().blocking(requests.work());
-    save(
-        blocking,
-        () -> saveAndBlock(work, begun),
-        () -> {
-          blockingSaved = blocking.work();
-          begun.complete(ended() ? CompletableFuture.failedStage(heldUp()) : beginBlocking(work));
-        });
-  }
-
-  private <T> CompletionStage<T> beginBlocking(Callable<T> work) {
+  /** Begins blocking work at once, with nothing saved. Any thread may call it. */
+  <T> CompletionStage<T> beginBlocking(Callable<T> work) {
     Callable<T> watched = open.thread(requireNonNull(sequel).blocking(work, loop));
     Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), watched);
     return open.stage(loop.blocking(code.service(), counted, timeLeft()));
@@ -196,47 +148,62 @@ final class CodeAttempt extends InFlightCall {
     return open.stage(loop.http(code.service(), outgoing, millis, sendBy));
   }
 
-  /**
-   * Sends a request once all that {@link Requests} has saved is durable. Any thread may call it.
-   */
-  CompletionStage<Http.Response> sendOnceSaved(Http.Request outgoing) {
-    charge(outgoing);
-    CompletableFuture<CompletionStage<Http.Response>> sent = new CompletableFuture<>();
-    loop.execute(() -> awaitTurn(() -> saveAndSend(outgoing, sent)));
-    return sent.thenCompose(answer -> answer);
+  /** Sends the action's request once it is durable. Any thread may call it. */
+  CompletionStage<Http.Response> sendOnceSaved(SavedRequest saved, Http.Request outgoing) {
+    share.add(outgoing.body() instanceof byte[] body ? body.length : 0);
+    return onceSaved(
+        trail -> trail.sending(List.of(saved)),
+        () -> {
+          try {
+            attempt.leave();
+          } catch (NotSentException late) {
+            return CompletableFuture.failedStage(late);
+          }
+          return http(outgoing, timeLeft(), sendBy());
+        });
   }
 
-  @SuppressWarnings("ReferenceEquality") // Requests makes a new list for each change.
-  private void saveAndSend(
-      Http.Request outgoing, CompletableFuture<CompletionStage<Http.Response>> sent) {
-    long savedAt = loop.millis();
-    Supplier<CompletionStage<Http.Response>> sender =
-        () ->
-            ended() || isHoldUp(loop.millis() - savedAt)
-                ? CompletableFuture.failedStage(heldUp())
-                : http(outgoing, timeLeft(), sendBy());
-    List<SavedRequest> saved = requests.saved();
-    if (ended() || saved == savedAtMark) {
-      sent.complete(sender.get());
+  /** Makes the action's blocking call once the row says so. Any thread may call it. */
+  <T> CompletionStage<T> blockOnceSaved(Callable<T> work) {
+    Callable<T> leaving =
+        () -> {
+          attempt.leave();
+          return work.call();
+        };
+    return onceSaved(trail -> trail.blocking(BlockingWork.ONE), () -> beginBlocking(leaving));
+  }
+
+  private <T> CompletionStage<T> onceSaved(
+      UnaryOperator<Trail> saving, Supplier<CompletionStage<T>> begin) {
+    CompletableFuture<Long> saved = new CompletableFuture<>();
+    // This is chained first, so that the effect begins on the loop.
+    CompletionStage<T> outcome =
+        saved.thenCompose(
+            savedAt ->
+                ended() || isHoldUp(loop.millis() - savedAt)
+                    ? CompletableFuture.failedStage(heldUp())
+                    : begin.get());
+    loop.execute(() -> awaitTurn(() -> save(saving, saved)));
+    return outcome;
+  }
+
+  /** Once the effect is durable, completes {@code saved} with the time at which it was written. */
+  private void save(UnaryOperator<Trail> saving, CompletableFuture<Long> saved) {
+    long now = loop.millis();
+    if (ended() || effectSaved) {
+      saved.complete(now);
       return;
     }
-    save(
-        trail().sending(saved),
-        () -> saveAndSend(outgoing, sent),
-        () -> sent.complete(sender.get()));
-  }
-
-  /** Runs {@code then} once the trail is durable, or {@code again} if its batch is dropped. */
-  private void save(Trail trail, Runnable again, Runnable then) {
-    note(trail);
+    note(saving.apply(trail()));
     calls().save(slot(), call());
-    unsaved.add(again);
+    unsaved = () -> save(saving, saved);
     home()
         .context()
         .afterCommit(
             () -> {
-              unsaved.remove();
-              then.run();
+              unsaved = null;
+              effectSaved = true;
+              saved.complete(now);
             });
   }
 
@@ -267,10 +234,6 @@ final class CodeAttempt extends InFlightCall {
     inNextTurn.accept(new Calls.Task(this, counted));
   }
 
-  private void charge(Http.Request outgoing) {
-    share.add(outgoing.body() instanceof byte[] body ? body.length : 0);
-  }
-
   /** Any thread may call it. */
   boolean tooLate() {
     return loop.millis() > sendBy();
@@ -286,7 +249,6 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
-    attempt.stageEnded();
     if (thrown == null) {
       // Now, since an answer that comes before the loop gets to the result is no part of it.
       attempt.gaveResult(code.call().purpose() == Call.Purpose.UNDO);
@@ -302,9 +264,6 @@ final class CodeAttempt extends InFlightCall {
 
   @Override
   Ending ending() {
-    if (trail().blocked()) { // Off the loop, work may be saved before it is declared harmless.
-      note(trail().blocking(requests.work()));
-    }
     if (isRunner && !open.anyThread()) {
       isRunner = false;
       note(trail().finishedBy(env.node()));
@@ -323,7 +282,7 @@ final class CodeAttempt extends InFlightCall {
       throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
     }
     Successor.Earlier earlier =
-        Successor.Earlier.after(trail().successor(), requests.anyStands(), format());
+        Successor.Earlier.after(trail().successor(), attempt.effectStands());
     return new Ending.HandedOver(
         code.encodeSuccessor(next, earlier, env.catalog(), home().context().agreement()));
   }
@@ -343,8 +302,10 @@ final class CodeAttempt extends InFlightCall {
   @Override
   void moveTo(Home next, ServiceQueue queue, Slot kept) {
     super.moveTo(next, queue, kept);
-    unsaved.forEach(this::awaitTurn);
-    unsaved.clear();
+    if (unsaved != null) {
+      awaitTurn(unsaved);
+      unsaved = null;
+    }
   }
 
   @Override
@@ -371,7 +332,7 @@ final class CodeAttempt extends InFlightCall {
 
   @Override
   @Nullable Exception objection() {
-    return requests.objection();
+    return attempt.objection();
   }
 
   @Override
@@ -380,17 +341,12 @@ final class CodeAttempt extends InFlightCall {
   }
 
   @Override
-  boolean leftInDoubt() {
-    return attempt.leftInDoubt();
-  }
-
-  @Override
   boolean metOverload() {
     return attempt.metOverload();
   }
 
   @Override
-  @Nullable String againstRefusal(boolean inDoubt) {
-    return requests.againstRefusal(inDoubt, attempt.unread());
+  @Nullable String against(Refusal refusal) {
+    return attempt.against(refusal);
   }
 }

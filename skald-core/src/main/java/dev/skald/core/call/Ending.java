@@ -1,6 +1,5 @@
 package dev.skald.core.call;
 
-import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.port.NotSentException;
@@ -24,7 +23,9 @@ sealed interface Ending {
    *
    * @param doubt why it does not show that nothing of the call was applied, or null if it does
    */
-  record Refused(String reason, @Nullable String doubt) implements Ending {
+  record Refused(String reason, boolean keyChecked, @Nullable String doubt) implements Ending {
+    static final String IN_DOUBT = "an earlier attempt may have been applied";
+
     boolean conclusive() {
       return doubt == null;
     }
@@ -47,6 +48,17 @@ sealed interface Ending {
     /** This build lacks the action, or can't read it. */
     BUILD,
     OTHER
+  }
+
+  default CallState.Transition transition() {
+    return switch (this) {
+      case Applied applied -> CallState.Transition.APPLY;
+      case HandedOver handedOver -> CallState.Transition.HAND_OVER;
+      case Refused refused when refused.conclusive() ->
+          refused.keyChecked() ? CallState.Transition.REFUSE_KEY : CallState.Transition.REFUSE;
+      case Failed failed when failed.neverSent() -> CallState.Transition.TAKE_BACK;
+      default -> CallState.Transition.FAIL;
+    };
   }
 
   default Measures.Outcome outcome() {
@@ -83,11 +95,6 @@ sealed interface Ending {
         || cause instanceof TimeoutException
         || status == 429
         || status == 503;
-  }
-
-  /** Whether a change that ended so has had an answer that says what became of it. */
-  static boolean tellsOutcome(int status, @Nullable Throwable cause) {
-    return cause instanceof Refusal || (cause == null && status < 500);
   }
 
   static @Nullable Throwable unwrap(@Nullable Throwable thrown) {

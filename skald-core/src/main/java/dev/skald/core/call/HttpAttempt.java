@@ -7,9 +7,8 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
-import dev.skald.core.call.outgoing.Fate;
 import dev.skald.core.call.outgoing.Outgoing;
-import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
@@ -28,11 +27,7 @@ import org.jspecify.annotations.Nullable;
  * so the action's code runs only to build that and to read the answer, and all is done on the loop.
  */
 final class HttpAttempt extends InFlightCall implements Attempt {
-  private final String key = code.key();
-
-  /** Made only if the rules for repeats could object to the request. */
-  private @Nullable Requests requests;
-
+  private final Repeats repeats = repeats();
   private List<SavedRequest> saved = trail().requests();
   private Http.@Nullable Request request;
   private BodyBudget.@Nullable Share share;
@@ -56,7 +51,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   }
 
   @Override
-  void plan(Action<Object, Object> decoded) {
+  void plan(Action<Object, Object> decoded) throws Failure {
     Http.Request built =
         ((HttpAction<Object, Object>) decoded).request(code.service().instance(), this);
     request =
@@ -64,22 +59,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
             Outgoing.changesNothing(built) ? Outgoing.encoded(built) : save(built), call().trace());
   }
 
-  private Http.Request save(Http.Request built) {
-    SavedRequest fresh = SavedRequest.of(built, calls().keys(), key, true);
-    if (saved.isEmpty() && !restored && Requests.isSmall(fresh)) {
-      saved = List.of(fresh.inFormat(format()));
-      return fresh.rebuild(built, fresh);
-    }
-    Http.Request allowed = requests().ask(built, fresh).request();
-    saved = requests().saved();
-    return allowed;
-  }
-
-  private Requests requests() {
-    if (requests == null) {
-      requests = newRequests();
-    }
-    return requests;
+  private Http.Request save(Http.Request built) throws Failure {
+    SavedRequest fresh = repeats.describe(built, true);
+    SavedRequest admitted = repeats.admit(fresh, false);
+    saved = List.of(admitted);
+    return admitted.rebuild(built, fresh);
   }
 
   @Override
@@ -133,15 +117,8 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     } catch (Refusal | RuntimeException notApplied) {
       return failure(requireNonNull(Ending.unwrap(notApplied)));
     }
-    if (Fate.asksForRetry(status) && !Outgoing.changesNothing(requireNonNull(request))) {
+    if (!EffectState.maySucceed(status) && !Outgoing.changesNothing(requireNonNull(request))) {
       return failure(response.retryLater());
-    }
-    if (requests != null) {
-      requests.checkAllAsked();
-      Exception skipped = requests.objection();
-      if (skipped != null) {
-        return failure(skipped);
-      }
     }
     return new Ending.Applied(code.encodeResult(result));
   }
@@ -172,18 +149,8 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   }
 
   @Override
-  @Nullable Exception objection() {
-    return requests == null ? null : requests.objection();
-  }
-
-  @Override
   boolean sentNothing() {
     return !sent || unanswered instanceof NotSentException;
-  }
-
-  @Override
-  boolean leftInDoubt() {
-    return !sentNothing() && !Ending.tellsOutcome(status, unanswered);
   }
 
   @Override
@@ -191,15 +158,15 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     return Ending.showsOverload(status, unanswered);
   }
 
-  /** Only a deploy leaves it with saved requests beside its own. */
   @Override
-  @Nullable String againstRefusal(boolean inDoubt) {
-    return saved.size() > 1 ? "another request of it may have been applied" : null;
+  @Nullable String against(Refusal refusal) {
+    boolean inDoubt = earlierInDoubt() || status >= 500;
+    return inDoubt && !refusal.isKeyChecked() ? Ending.Refused.IN_DOUBT : null;
   }
 
   @Override
   public String idempotencyKey() {
-    return key;
+    return repeats.actionKey();
   }
 
   @Override
@@ -211,7 +178,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   public Http.Request asSent(Http.Request built) {
     return Outgoing.changesNothing(built)
         ? Outgoing.traced(Outgoing.encoded(built), call().trace())
-        : requests().preview(built, true);
+        : repeats.preview(built, true);
   }
 
   @Override
@@ -221,6 +188,16 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   @Override
   public <T> CompletionStage<T> http(Http.Request other, Reader<T> reader) {
+    throw onlyBuilds();
+  }
+
+  @Override
+  public <T> CompletionStage<T> http(CompletionStage<Http.Request> other, Reader<T> reader) {
+    throw onlyBuilds();
+  }
+
+  @Override
+  public <T> CompletionStage<T> fetch(Callable<T> work) {
     throw onlyBuilds();
   }
 

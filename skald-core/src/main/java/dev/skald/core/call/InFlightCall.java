@@ -6,7 +6,7 @@ import dev.skald.api.Action;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
-import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
@@ -14,6 +14,7 @@ import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.context.Context;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
 import java.time.Duration;
@@ -30,6 +31,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   static final long DEADLINE_GRACE_MILLIS = 100;
 
   private static final long USUAL_TIMEOUT_MILLIS = Retry.DEFAULT.timeout().toMillis();
+
+  private static final String SEVERAL_EFFECTS =
+      "An earlier release saved several effects of this action, and an action now has one, so it is not repeated. Look up every key and any blocking work, finish or undo the call by hand, and resolve it";
 
   /** The leader that records the attempt. Any thread may use {@code inNextTurn}. */
   record Home(Context context, Consumer<InFlightCall> onEnd, Consumer<Calls.Task> inNextTurn) {}
@@ -57,8 +61,8 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
    */
   final byte[] input;
 
-  /** Whether an earlier attempt, under any leader, may have been applied. */
-  final boolean earlierInDoubt;
+  /** The call's state before this attempt. */
+  final CallState before;
 
   /** What earlier attempts may have sent. */
   final List<SavedRequest> earlierRequests;
@@ -99,7 +103,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     slot = choice.slot();
     window = choice.window();
     weight = choice.call().weight();
-    earlierInDoubt = choice.call().history().inDoubt();
+    before = CallState.of(choice.call().history());
     earlierRequests = choice.call().history().trail().requests();
     restored = home.context.restores.doubts(call.epoch());
     untried = choice.queue().holdsOnlyUntried();
@@ -112,7 +116,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   }
 
   /** Does what the action can do without effects. It runs as the application's code. */
-  void plan(Action<Object, Object> decoded) {}
+  void plan(Action<Object, Object> decoded) throws Failure {}
 
   /** The trail that must be durable before the attempt begins. */
   abstract Trail marked(Trail trail);
@@ -135,22 +139,22 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   abstract boolean hasOpenWork();
 
   /** The failure with which it ends, whatever its action gave, or null. */
-  abstract @Nullable Exception objection();
+  @Nullable Exception objection() {
+    return null;
+  }
 
   /** Whether it is certain that nothing of it has reached the service. */
   abstract boolean sentNothing();
 
-  /** Whether a change has left, and had no answer that says what became of it. */
-  abstract boolean leftInDoubt();
-
   abstract boolean metOverload();
 
-  /**
-   * What else of the action may have had an effect though a part of it was refused, or null.
-   *
-   * @param inDoubt whether the refusal is of one key, and others may have unknown outcomes
-   */
-  abstract @Nullable String againstRefusal(boolean inDoubt);
+  /** Why that refusal does not show that the action has had no effect, or null if it does. */
+  abstract @Nullable String against(Refusal refusal);
+
+  /** Whether an earlier attempt, under any leader, may have been applied. */
+  final boolean earlierInDoubt() {
+    return before == CallState.IN_DOUBT;
+  }
 
   /** The call as it is saved now. */
   Call call() {
@@ -190,19 +194,8 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   }
 
   /** What holds this attempt to the rules for repeats. */
-  final Requests newRequests() {
-    return new Requests(
-        code.key(),
-        calls.keys(),
-        code.call().history().trail(),
-        earlierInDoubt,
-        restored,
-        format());
-  }
-
-  /** The version in which the call is saved. */
-  final int format() {
-    return home.context.rows.format();
+  final Repeats repeats() {
+    return new Repeats(code.call().history().trail(), calls.keys(), code.key(), restored);
   }
 
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
@@ -223,6 +216,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   }
 
   private Action<Object, Object> decode() throws Failure {
+    if (trail().hasSeveralEffects()) {
+      throw new Failure(ResultCode.FAILED, SEVERAL_EFFECTS);
+    }
     Action<Object, Object> decoded = code.decode();
     policy = requireNonNull(decoded.retry(policy));
     action = decoded;
@@ -376,9 +372,10 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
       noteLeftOpen();
     }
     if (cause instanceof Refusal refusal) {
-      return new Ending.Refused(Failure.shorten(refusal.getMessage()), doubtOf(refusal));
+      return new Ending.Refused(
+          Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubtOf(refusal));
     }
-    return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt && sentNothing());
+    return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && sentNothing());
   }
 
   /** Why that refusal does not settle the call, or null if nothing of the call can stand. */
@@ -386,12 +383,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     if (trail().earlierMayStand()) {
       return "an action before the hand-over may have been applied. " + Successor.FINISH_OR_UNDO;
     }
-    boolean inDoubt = earlierInDoubt || leftInDoubt();
-    String otherPart = againstRefusal(inDoubt && refusal.isKeyChecked());
-    if (otherPart != null) {
-      return otherPart;
-    }
-    return inDoubt && !refusal.isKeyChecked() ? "an earlier attempt may have been applied" : null;
+    return against(refusal);
   }
 
   long timeout() {

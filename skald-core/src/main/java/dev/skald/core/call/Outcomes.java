@@ -9,7 +9,6 @@ import dev.skald.core.identity.CallKey;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.state.Key;
-import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.json.Json;
@@ -28,8 +27,11 @@ final class Outcomes {
   /** A refusal that can't be accepted will probably be repeated, so such a call slows to this. */
   private static final long LONGEST_REFUSED_MILLIS = 3_600_000;
 
-  /** The due time of a parked call that stays until an operator resolves it. */
+  /** The due time of a parked call that has given up. It stays until an operator resolves it. */
   static final long FOR_GOOD = Long.MAX_VALUE;
+
+  /** The same for one that was refused, which any due time but {@link #FOR_GOOD} shows. */
+  private static final long REFUSED_FOR_GOOD = FOR_GOOD - 1;
 
   private final Context context;
   private final KeyAges ages;
@@ -49,6 +51,7 @@ final class Outcomes {
     Call call = flight.call();
     History history = call.history();
     boolean listed = isListed(flight.slot().queue, call);
+    ending.transition().requireFrom(flight.before);
     switch (ending) {
       case Ending.Applied applied -> applied(calls, call, listed, applied.result(), listener);
       case Ending.HandedOver handed -> handOver(calls, call, listed, handed.successor(), listener);
@@ -62,8 +65,7 @@ final class Outcomes {
         // After a restore, a call can be old at its first attempt.
         long longest = Math.min(250L << Math.min(history.attempts(), 20), LONGEST_REFUSED_MILLIS);
         long wait = Math.min(ages.least(call) / 4, longest);
-        Call tried =
-            call.with(history.failed(reason).with(history.trail().refused(context.rows.format())));
+        Call tried = call.with(history.failed(reason).with(history.trail().refused()));
         failed(
             flight,
             refused.conclusive() ? outOfDoubt(tried) : tried,
@@ -73,10 +75,10 @@ final class Outcomes {
             listener);
       }
       case Ending.Failed failed
-          when flight.objection() instanceof Failure objection
-              && objection.reason().endsWith(Restores.KEY_UNKNOWN) -> {
+          when failed.cause() == Ending.Cause.APPLICATION
+              && failed.reason().endsWith(Restores.KEY_UNKNOWN) -> {
         // An attempt that was stopped before any effect must not bar an operator's repeat.
-        boolean began = !history.trail().requests().isEmpty() || history.trail().blocked();
+        boolean began = history.trail().hasEffect();
         Call held =
             call.with(began ? history.failed(failed.reason()) : history.notBegun())
                 .withUnknownKey();
@@ -243,14 +245,14 @@ final class Outcomes {
             new JsonObject().array("calls", List.of(made)).toBytes());
   }
 
-  /** A refusal that no callback or saga would hear of is listed, for as long as journals last. */
+  /** A refusal that no callback or saga would hear of is listed until it is resolved. */
   void refused(
       ServiceQueue calls, Call call, boolean listed, String reason, Calls.Listener listener) {
     if (call.purpose() == Call.Purpose.ACTION && call.replyTo() == null) {
       ages.end(call);
       Call refused = call.with(call.history().failed(reason).refused());
       String why = "it was refused, and has no callback to hear of it: " + reason;
-      list(calls, CallQueue.PARKED, context.expiry(), refused, why, listener);
+      list(calls, CallQueue.PARKED, REFUSED_FOR_GOOD, refused, why, listener);
     } else {
       forget(call, listed);
       listIfInDoubt(calls.name, call, false);

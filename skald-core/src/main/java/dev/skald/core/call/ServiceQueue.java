@@ -484,19 +484,14 @@ final class ServiceQueue implements Row {
   }
 
   @Nullable Key firstDue(CallLine line) {
-    return size(line) == 0 ? null : line.rows.firstDue(dueUntil(line));
-  }
-
-  /** A parked call is due to be forgotten, which takes the word of two clocks. */
-  private long dueUntil(CallLine line) {
-    return CallLine.queueOf(line.id) == CallQueue.PARKED
-        ? context.passed()
-        : context.time.passedForCalls();
+    return size(line) == 0 ? null : line.rows.firstDue(context.time.passedForCalls());
   }
 
   /** How many calls of that line are due, up to {@code limit}. */
   int countDue(CallLine line, int limit) {
-    return firstDue(line) == null || limit <= 0 ? 0 : line.rows.peek(dueUntil(line), limit).size();
+    return firstDue(line) == null || limit <= 0
+        ? 0
+        : line.rows.peek(context.time.passedForCalls(), limit).size();
   }
 
   long due(Key row) {

@@ -250,7 +250,7 @@ final class Throttle {
       nextReview = now + REVIEW_MILLIS;
       review(listener, now);
     }
-    return calls.hasAnyToTry() || calls.hasRows(CallQueue.PARKED) || permits != null;
+    return calls.hasAnyToTry() || permits != null;
   }
 
   private void review(Calls.Listener listener, long now) {

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
-import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.Repeats;
+import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
@@ -15,8 +16,8 @@ import dev.skald.core.legacy.OldRows;
 import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
 import java.net.URI;
 import java.util.Map;
@@ -62,17 +63,18 @@ class MigratedCallsTest {
   }
 
   @Test
-  void anActionRepeatsItsRequestAndGoesOn() {
-    Requests requests = saved("old-key", HAS_BUILD | FOLLOWED);
+  void anActionRepeatsItsRequestAndNoOther() throws Failure {
+    Repeats repeats = saved("old-key", HAS_BUILD | FOLLOWED);
     Http.Request again = post("/customers", 1).header("Idempotency-Key", "old-key");
 
-    assertThat(requests.ask(again, false).request().headers()).containsValue("old-key");
-    assertThat(requests.ask(post("/charges", 2), false).request().headers()).containsValue("call");
+    assertThat(ask(repeats, again, false).headers()).containsValue("old-key");
+    assertThatThrownBy(() -> ask(repeats, post("/charges", 2), false))
+        .hasMessageContaining("The first is POST /customers under old-key");
   }
 
   @Test
-  void anHttpActionSendsWhatWasSaved() {
-    Http.Request sent = saved("old-key", NONE).ask(post("/customers", 2), true).request();
+  void anHttpActionSendsWhatWasSaved() throws Failure {
+    Http.Request sent = ask(saved("old-key", NONE), post("/customers", 2), true);
 
     assertThat(sent.headers()).containsEntry("Idempotency-Key", "old-key");
     assertThat((byte[]) sent.body()).asString(UTF_8).isEqualTo("1");
@@ -80,19 +82,25 @@ class MigratedCallsTest {
 
   @Test
   void unlessAnotherRequestFollowedIt() {
-    Requests requests = saved("call", HAS_BUILD | FOLLOWED);
+    Repeats repeats = saved("call", HAS_BUILD | FOLLOWED);
 
-    assertThatThrownBy(() -> requests.ask(post("/customers", 2), true))
+    assertThatThrownBy(() -> ask(repeats, post("/customers", 2), true))
         .hasMessageContaining("body differs");
   }
 
   /** Format 2 has no notes on any request. */
   @Test
   void orMayHaveFollowedIt() {
-    Requests requests = saved("call", NONE);
+    Repeats repeats = saved("call", NONE);
 
-    assertThatThrownBy(() -> requests.ask(post("/charges", 1), true))
-        .hasMessageContaining("method or path differs");
+    assertThatThrownBy(() -> ask(repeats, post("/charges", 1), true))
+        .hasMessageContaining("has one effect");
+  }
+
+  private static Http.Request ask(Repeats repeats, Http.Request request, boolean sole)
+      throws Failure {
+    SavedRequest fresh = repeats.describe(request, sole);
+    return repeats.admit(fresh, false).rebuild(request, fresh);
   }
 
   private static Http.Request post(String path, int body) {
@@ -100,7 +108,7 @@ class MigratedCallsTest {
   }
 
   /** An attempt at a call that has posted 1 to /customers, after its row has been rewritten. */
-  private static Requests saved(String key, int notes) {
+  private static Repeats saved(String key, int notes) {
     Output row = head().u8(0).varint(5).varint(1).varint(1).varint(0).varint(0).string("reset");
     row.varint(1).string(key).string("POST").string("/customers").string("application/json");
     row.bool(false).bytes("1".getBytes(UTF_8)).u8(notes);
@@ -108,7 +116,7 @@ class MigratedCallsTest {
       row.i64(7);
     }
     History history = migrated(row).get(Key.of(rowKey())).history();
-    return new Requests("call", KeyPolicy.DEFAULT, history.trail(), true, false, Format.newest());
+    return new Repeats(history.trail(), KeyPolicy.DEFAULT, "call", false);
   }
 
   /** A call up to its callback. */

@@ -6,52 +6,92 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
-import dev.skald.core.call.outgoing.Requests;
+import dev.skald.core.call.outgoing.BlockingWork;
+import dev.skald.core.call.outgoing.Repeats;
+import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
+import dev.skald.core.usercode.Failure;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.net.URI;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** What each format saves of a hand-over that left nothing behind, and of a request's query. */
+/** What each format has saved of an action's effects, and what may follow that. */
 class TrailFormatsTest {
   private static final String KEY = "call";
 
   @Test
-  void format4SavesNeitherAndIsReadAsIfSomethingMayStand() {
-    Output expected = new Output(64).bool(true).string("next").bytes(Bytes.EMPTY).varint(1).i64(7);
-    expected.varint(1).u8(8 | 16 | 32).string("bank.test").string("/pay").bytes(new byte[] {'1'});
-    Trail trail = trailIn(4);
+  void format4IsReadAsIfSomethingMayStandAndAnyQueryMatches() throws Failure {
+    Output old = new Output(64).bool(true).string("next").bytes(Bytes.EMPTY).varint(1).i64(7);
+    old.varint(1).u8(8 | 16 | 32).string("bank.test").string("/pay").bytes(new byte[] {'1'});
+    byte[] stored = old.varint(0).bool(false).toBytes();
+    Trail trail = read(stored);
 
-    assertThat(written(trail)).isEqualTo(expected.varint(0).bool(false).toBytes());
-    assertThat(trail.earlierMayStand()).isFalse();
-    assertThat(reread(trail).earlierMayStand()).isTrue();
-    assertThat(asking(reread(trail), "first-shop", 5).objection()).isNull();
+    assertThat(written(trail)).isEqualTo(stored);
+    assertThat(trail.earlierMayStand()).isTrue();
+    assertThat(admit(trail, "any-shop").key()).isEqualTo(KEY);
   }
 
   @Test
-  void format5SavesBoth() {
-    Trail trail = reread(trailIn(5));
+  void laterFormatsSaveThatNothingStandsAndADigestOfTheQuery() throws Failure {
+    Trail handedOver =
+        Trail.NONE.handedTo(
+            new Successor("next", Bytes.EMPTY, List.of(7L), Successor.Earlier.after(null, false)));
+    Trail trail = read(written(handedOver.sending(List.of(admit(handedOver, "first-shop")))));
 
     assertThat(written(trail)).asString(ISO_8859_1).doesNotContain("first-shop");
     assertThat(trail.earlierMayStand()).isFalse();
-    assertThat(asking(trail, "first-shop", 5).objection()).isNull();
-    assertThatThrownBy(() -> asking(trail, "second-shop", 5)).hasMessageContaining("merchant");
+    assertThat(admit(trail, "first-shop")).isSameAs(trail.request());
+    assertThatThrownBy(() -> admit(trail, "second-shop")).hasMessageContaining("merchant");
   }
 
-  private static Trail trailIn(int format) {
-    Successor.Earlier earlier = Successor.Earlier.after(null, false, format);
-    Trail trail = Trail.NONE.handedTo(new Successor("next", Bytes.EMPTY, List.of(7L), earlier));
-    return trail.sending(asking(trail, "first-shop", format).saved());
+  /** The codes are format 5's: harmless work, one piece, one after a failure, and two. */
+  @ParameterizedTest
+  @CsvSource({
+    "1,0,false",
+    "2,0,true",
+    "0,1,false",
+    "1,1,false",
+    "0,3,false",
+    "1,3,true",
+    "1,4,true",
+    "0,5,true"
+  })
+  void format5CouldSaveSeveralEffectsWhichAreAllKept(int requests, int work, boolean several) {
+    byte[] stored = written(withRequests(requests).blocking(new BlockingWork(work)));
+
+    assertThat(stored).endsWith(work);
+    assertThat(written(read(stored))).isEqualTo(stored);
+    assertThat(read(stored).hasSeveralEffects()).isEqualTo(several);
   }
 
-  private static Requests asking(Trail trail, String merchant, int format) {
-    Requests requests = new Requests(KEY, KeyPolicy.DEFAULT, trail, true, false, format);
-    requests.ask(Http.post(URI.create("http://bank.test/pay?merchant=" + merchant), 1), false);
-    return requests;
+  @Test
+  void anOperatorIsShownEveryKey() {
+    assertThat(withRequests(1000).describe(KEY)).contains("item-0,", "item-500,", "item-999)");
+  }
+
+  private static Trail withRequests(int count) {
+    Http.Request request = Http.post(URI.create("http://bank.test/pay"), 1);
+    return Trail.NONE.sending(
+        IntStream.range(0, count)
+            .mapToObj(item -> request.header("Idempotency-Key", "item-" + item))
+            .map(keyed -> repeats(Trail.NONE).describe(keyed, false))
+            .toList());
+  }
+
+  private static SavedRequest admit(Trail trail, String merchant) throws Failure {
+    Http.Request request = Http.post(URI.create("http://bank.test/pay?merchant=" + merchant), 1);
+    return repeats(trail).admit(repeats(trail).describe(request, false), false);
+  }
+
+  private static Repeats repeats(Trail trail) {
+    return new Repeats(trail, KeyPolicy.DEFAULT, KEY, false);
   }
 
   private static byte[] written(Trail trail) {
@@ -60,7 +100,7 @@ class TrailFormatsTest {
     return out.toBytes();
   }
 
-  private static Trail reread(Trail trail) {
-    return Trail.read(new Input(written(trail)), Bytes.EMPTY, KEY);
+  private static Trail read(byte[] stored) {
+    return Trail.read(new Input(stored), Bytes.EMPTY, KEY);
   }
 }

@@ -71,14 +71,6 @@ public record SavedRequest(
         Scope.of(request, keys, key));
   }
 
-  /** As much of it as that format can hold. */
-  public SavedRequest inFormat(int format) {
-    return format >= Scope.FORMAT
-        ? this
-        : new SavedRequest(
-            key, keyHeader, host, method, path, contentType, body, digested, sole, Scope.UNKNOWN);
-  }
-
   /** Most bodies are the action itself, and most keys the call's, which are stored already. */
   static SavedRequest read(Input in, byte[] actionBody, String callKey) {
     int flags = in.u8();
@@ -136,6 +128,11 @@ public record SavedRequest(
     if (scope.hasParts()) {
       scope.writeTo(out);
     }
+  }
+
+  /** Names it for an operator. */
+  public String summary() {
+    return method + " " + path + " under " + key;
   }
 
   int weight() {

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  *     if a format before 5 saved the request
  */
 public record Scope(@Nullable Map<String, Long> digests) {
-  /** The first format that saves it. */
-  static final int FORMAT = 5;
-
   public static final Scope UNKNOWN = new Scope(null);
   static final Scope EMPTY = new Scope(Map.of());
 

@@ -25,28 +25,21 @@ public record Successor(String action, byte[] body, List<Long> names, Earlier ea
     MAY_STAND,
     /** There were some, and an operator has been told that they may undo them. */
     MAY_BE_UNDONE,
-    NONE,
-    /** There are none, but the agreed format can't say so. It is saved as {@link #MAY_STAND}. */
-    NONE_UNSAVED;
-
-    private static final int FORMAT = 5;
+    NONE;
 
     /** For the successor of {@code last}, or of the first action if that is null. */
-    public static Earlier after(@Nullable Successor last, boolean anyStands, int format) {
-      if (anyStands || (last != null && last.earlier.mayStand())) {
-        return MAY_STAND;
-      }
-      return format >= FORMAT ? NONE : NONE_UNSAVED;
+    public static Earlier after(@Nullable Successor last, boolean effectStands) {
+      return effectStands || (last != null && last.earlier.mayStand()) ? MAY_STAND : NONE;
     }
 
     boolean mayStand() {
-      return this == MAY_STAND || this == MAY_BE_UNDONE;
+      return this != NONE;
     }
   }
 
   /** What to do about a call that was refused after a part of it had been applied. */
   public static final String FINISH_OR_UNDO =
-      "Finish the call or undo that part by hand, and resolve it. Pass a part that needs no undo to attempt.harmless";
+      "Finish the call or undo that part by hand, and resolve it. Throw a decline from the reader, and pass a part that needs no undo to attempt.harmless";
 
   private static final int MOST = 1000;
 
@@ -79,10 +72,8 @@ public record Successor(String action, byte[] body, List<Long> names, Earlier ea
     return new Successor(action, body, List.copyOf(names), earlier);
   }
 
-  Successor refused(int format) {
-    return earlier.mayStand() && format >= Earlier.FORMAT
-        ? new Successor(action, body, names, Earlier.MAY_BE_UNDONE)
-        : this;
+  Successor refused() {
+    return earlier.mayStand() ? new Successor(action, body, names, Earlier.MAY_BE_UNDONE) : this;
   }
 
   static Successor read(Input in, Earlier earlier) {

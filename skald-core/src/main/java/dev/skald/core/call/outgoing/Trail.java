@@ -4,16 +4,15 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a call's attempts leave for the next one to go by.
  *
  * @param successor the action that now runs, or null for the call's first
- * @param requests what that action may have sent, in the order in which it first asked
+ * @param requests the request that this action may have sent. Format 5 could save several.
  * @param runners the nodes that have run an attempt's code, and were not seen to finish
- * @param work what is known of that action's blocking work
+ * @param work what is known of that action's blocking call
  */
 public record Trail(
     @Nullable Successor successor,
@@ -21,8 +20,6 @@ public record Trail(
     List<Integer> runners,
     BlockingWork work) {
   public static final Trail NONE = new Trail(null, List.of(), List.of(), BlockingWork.NONE);
-
-  private static final int MOST_SHOWN_CHARS = 2000;
 
   // The first byte.
   private static final int FIRST_ACTION = 0;
@@ -54,7 +51,7 @@ public record Trail(
           switch (successor.earlier()) {
             case NONE -> AFTER_NO_EFFECT;
             case MAY_BE_UNDONE -> REFUSED_AFTER_EFFECTS;
-            case MAY_STAND, NONE_UNSAVED -> AFTER_EFFECTS;
+            case MAY_STAND -> AFTER_EFFECTS;
           });
       successor.writeTo(out);
     }
@@ -77,7 +74,22 @@ public record Trail(
     return weight;
   }
 
-  /** Whether the action may have begun blocking work. */
+  /** The request that the action may have sent, or null. */
+  public @Nullable SavedRequest request() {
+    return requests.isEmpty() ? null : requests.getFirst();
+  }
+
+  /** Whether the action may have sent a request or made a blocking call. */
+  public boolean hasEffect() {
+    return !requests.isEmpty() || blocked();
+  }
+
+  /** Whether a format before 6 has saved more than the one effect that an action may have. */
+  public boolean hasSeveralEffects() {
+    return requests.size() + work.effects() > 1;
+  }
+
+  /** Whether the action may have made a blocking call. */
   public boolean blocked() {
     return work.begun();
   }
@@ -98,8 +110,8 @@ public record Trail(
   }
 
   /** Its action has been refused, which did not end the call. */
-  public Trail refused(int format) {
-    return successor == null ? this : new Trail(successor.refused(format), requests, runners, work);
+  public Trail refused() {
+    return successor == null ? this : new Trail(successor.refused(), requests, runners, work);
   }
 
   /** The idempotency key of the action that now runs. */
@@ -117,17 +129,8 @@ public record Trail(
     if (keys.equals(List.of(callKey))) {
       return handedOver;
     }
-    StringJoiner shown =
-        new StringJoiner(
-            ", ", handedOver + (requests.isEmpty() ? " (whose key is " : " (sent under "), ")");
-    int count = 0;
-    for (; count < keys.size() && shown.length() < MOST_SHOWN_CHARS; count++) {
-      shown.add(keys.get(count));
-    }
-    if (count < keys.size()) {
-      shown.add("and " + (keys.size() - count) + " more");
-    }
-    return shown.toString();
+    String lead = requests.isEmpty() ? " (whose key is " : " (sent under ";
+    return handedOver + lead + String.join(", ", keys) + ")";
   }
 
   public Trail sending(List<SavedRequest> saved) {

@@ -1,2 +1,2 @@
-/** The requests that an action sends, and the rules that make them safe to repeat. */
+/** The request that an action sends, and the rule that makes it safe to repeat. */
 package dev.skald.core.call.outgoing;

@@ -1,0 +1,132 @@
+package dev.skald.core.call.outgoing;
+
+import dev.skald.api.Http;
+import dev.skald.api.KeyPolicy;
+import dev.skald.core.backup.Restores;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.usercode.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule by which an action is safe to repeat: every attempt, in any build, asks for the effect
+ * that the first one saved. That is one request, or one blocking call.
+ *
+ * @param trail what the earlier attempts have saved
+ * @param actionKey the key of a request that has none of its own
+ * @param restored whether a lost cluster may have run the action, and saved another effect
+ */
+public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean restored) {
+  /** A larger request is saved with only the digest of its body. */
+  private static final int MOST_SAVED_BYTES = 1 << 20;
+
+  private static final int MOST_HEAD_CHARS = 4096;
+
+  /** Describes a request. {@code sole} says that it is an {@code HttpAction}'s. */
+  public SavedRequest describe(Http.Request request, boolean sole) {
+    return SavedRequest.of(request, keys, actionKey, sole);
+  }
+
+  /** The request as it would be sent. This does not say that it may be. */
+  public Http.Request preview(Http.Request request, boolean sole) {
+    SavedRequest fresh = describe(request, sole);
+    SavedRequest saved = trail.request();
+    return (saved != null && whyNotRepeated(saved, fresh) == null ? saved : fresh)
+        .rebuild(request, fresh);
+  }
+
+  /**
+   * Gives the request to save and send for {@code fresh}, which is the saved one if there is any.
+   *
+   * @param lookedUp whether the attempt has asked for something that a lost cluster need not have
+   *     been told
+   */
+  public SavedRequest admit(SavedRequest fresh, boolean lookedUp) throws Failure {
+    SavedRequest saved = trail.request();
+    String obstacle = saved == null ? whyNotFirst(fresh, lookedUp) : whyNotRepeated(saved, fresh);
+    if (obstacle != null) {
+      throw new Failure(ResultCode.FAILED, obstacle);
+    }
+    return saved != null ? saved : fresh.weight() > MOST_SAVED_BYTES ? fresh.digest() : fresh;
+  }
+
+  /** Returns if the action may make a blocking call. */
+  public void admitBlocking() throws Failure {
+    if (trail.request() != null) {
+      throw new Failure(ResultCode.FAILED, secondEffect("a blocking call"));
+    }
+    if (restored && !trail.blocked()) {
+      throw new Failure(
+          ResultCode.FAILED, "Its blocking code chooses its own keys, so " + Restores.KEY_UNKNOWN);
+    }
+  }
+
+  /** The same rule, for the rest of an attempt that has added its effect to the trail. */
+  public Repeats with(Trail longer) {
+    return new Repeats(longer, keys, actionKey, restored);
+  }
+
+  /** Why {@code second} is not let through after the trail's effect, and what to do instead. */
+  public String secondEffect(String second) {
+    SavedRequest saved = trail.request();
+    String first =
+        saved != null ? saved.summary() : trail.blocked() ? "a blocking call" : "a request";
+    return ("An action has one effect, with the same key in every attempt, so a second was not made. Hand over to an action of its own with attempt.then(next), or use attempt.fetch if it changes nothing."
+            + " The first is %s, and the second %s")
+        .formatted(first, second);
+  }
+
+  private @Nullable String whyNotFirst(SavedRequest fresh, boolean lookedUp) {
+    if (trail.blocked()) {
+      return secondEffect(fresh.summary());
+    } else if (restored && !fresh.key().contains(actionKey)) {
+      return "A request has a key of its own, so " + Restores.KEY_UNKNOWN;
+    } else if (restored && lookedUp) {
+      return "A request follows a look-up, so " + Restores.KEY_UNKNOWN;
+    } else if (fresh.headLength() > MOST_HEAD_CHARS) {
+      return "A request's host, path, key and content type may have %d characters"
+          .formatted(MOST_HEAD_CHARS);
+    }
+    return null;
+  }
+
+  private @Nullable String whyNotRepeated(SavedRequest saved, SavedRequest fresh) {
+    boolean replaced = replaces(saved, fresh);
+    if (!replaced && !(saved.key().equals(fresh.key()) && saved.sameTarget(fresh))) {
+      return secondEffect(fresh.summary());
+    }
+    if (saved.digested() && !saved.sameBody(fresh)) {
+      return "A request's body differs from the first attempt's, which was too large to save. Build the same one in every attempt. Its key is "
+          + saved.key();
+    }
+    if (!replaced && !saved.sameBody(fresh)) {
+      return "An action has one effect, and this request's body differs from that of the one saved under its key. Build it only from the action's fields, and pass anything that varies to a successor with attempt.then(next). The first is "
+          + saved.summary();
+    }
+    return whyNotSentTo(saved, fresh);
+  }
+
+  /**
+   * Whether an {@code HttpAction}'s saved request is sent whatever the action now builds. Format 2
+   * did not tell such a request from the first of several, so its path must agree.
+   */
+  private static boolean replaces(SavedRequest saved, SavedRequest fresh) {
+    return fresh.sole() && saved.sole() && (!saved.host().isEmpty() || saved.sameTarget(fresh));
+  }
+
+  /** Why the saved key may be unknown where {@code fresh} would take it, or null. */
+  private @Nullable String whyNotSentTo(SavedRequest saved, SavedRequest fresh) {
+    if (!saved.keyHeader().equalsIgnoreCase(fresh.keyHeader())) {
+      return "A request in doubt had its key in %s, so the service may not know it in %s. Look it up there, and resolve the call"
+          .formatted(saved.keyHeader(), fresh.keyHeader());
+    }
+    if (!keys.sharedByHosts() && !saved.host().isEmpty() && !saved.host().equals(fresh.host())) {
+      return "A request in doubt is not sent to another host, which may not know its key. Go back to the first, resolve the call, or declare in the service's KeyPolicy that its hosts share keys. It went to %s, and would now go to %s"
+          .formatted(saved.host(), fresh.host());
+    }
+    String changed = saved.scope().differenceFrom(fresh.scope(), keys);
+    return changed == null
+        ? null
+        : "A request in doubt is not sent with a change to its %s, since that may name an account that does not know its key. Go back to the first value, resolve the call, or declare a credential with KeyPolicy.withCredentialParameters"
+            .formatted(changed);
+  }
+}
