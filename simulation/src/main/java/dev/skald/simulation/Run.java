@@ -21,6 +21,7 @@ import dev.skald.simulation.load.ShelfLoad;
 import dev.skald.simulation.load.TapeLoad;
 import dev.skald.simulation.load.TourLoad;
 import dev.skald.simulation.load.TripLoad;
+import dev.skald.simulation.load.WebhookLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Nemesis;
@@ -189,6 +190,7 @@ final class Run {
             () -> new AlarmLoad(client, dice, time),
             () -> new ShelfLoad(client, dice),
             () -> new ChallengeLoad(client, dice, world.cluster()),
+            () -> new WebhookLoad(client, dice, world.cluster()),
             () -> new TourLoad(client, dice, time, world.provider(), world.post()),
             () -> new BillLoad(client, dice, world.cluster(), world.provider(), world.post()));
     if (onlyCheckouts) {

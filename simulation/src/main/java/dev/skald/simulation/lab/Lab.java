@@ -40,6 +40,8 @@ public final class Lab {
         .object("alarm", new Alarm(Map.of(), 0, List.of()))
         .object("shelf", new Shelf(0))
         .object("gate", new Gate(List.of()))
+        .object("purse", new Purse(List.of()))
+        .saga(Sale.SAGA)
         .saga(Challenge.SAGA)
         .saga(Trip.DIRECT)
         .saga(Trip.APPROVED)
