@@ -1,5 +1,6 @@
 """An order of 500 items completes. The next build's constructor refuses inputs of over 100. A new order then waits for
-its review. Fails unless both indexes, by customer and by awaited signal, find it within 30 s.
+its review. Fails unless the index by awaited signal finds it within 30 s. The index by customer must give 409 and list
+the ended order, and find the new one once that is purged.
 With CONTROL=1 the ended order had 50 items."""
 
 from harness import CONTROL, Cluster, build, need, until, verdict
@@ -18,6 +19,12 @@ need(c.ask("POST", "/v1/sagas/order/old/signals/review")[1]["status"] == "comple
 c.stop_all()
 c.start_all(build("Orders.java", 2))
 c.saga("order/new", {"customer": "bob", "quantity": 1})
-ok = until(lambda: found() == [["new"], ["new"]], 30, 0.5)
-print(c.listing("stalled"))
-verdict(ok, f"after the deploy, the look-ups by customer and by signal give {found()}")
+expected = [["new"] if CONTROL else 409, ["new"]]
+until(lambda: found() == expected and (CONTROL or c.listing("stalled")), 30, 0.5)
+first, listed = found(), [row["key"] for row in c.listing("stalled")]
+need(c.ask("POST", "/v1/admin/purge/order/old")[0] == 200, "the purge failed")
+mended = until(lambda: found() == [["new"], ["new"]], 30, 0.5)
+verdict(
+    first == expected and listed == ([] if CONTROL else ["old"]) and mended,
+    f"after the deploy, the look-ups by customer and by signal gave {first}, with {listed} listed; after a purge {found()}",
+)

@@ -1,5 +1,6 @@
 """On 0.4.0, a large and a small sale wait for half the retention, and complete. An index has the large one. The unchanged
-program then moves to this build. Its index must answer within 10 s. CONTROL=1 leaves out the small sale."""
+program then moves to this build, when neither sale's input is left. The index must give 409 and list a sale until they expire,
+and then answer. With CONTROL=1 the sales' inputs are still there, so it must answer at once."""
 import os
 import time
 from harness import CHECKOUT, CONTROL, Cluster, need, until, verdict
@@ -17,18 +18,19 @@ def find():
     return [row["id"] for row in page["sagas"]] if status == 200 else (status, page["detail"])
 
 
-sales = {"large": 500} if CONTROL else {"large": 500, "small": 5}
+sales = {"large": 500, "small": 5}
 for name, cents in sales.items():
     c.saga("sale/" + name, {"cents": cents})
 began = time.time()
-time.sleep(RETENTION / 2)
+time.sleep(0 if CONTROL else RETENTION / 2)
 for name in sales:
     need(c.ask("POST", f"/v1/sagas/sale/{name}/signals/paid", "yes")[0] == 200, "the signal failed")
-time.sleep(began + RETENTION + 1 - time.time())
+time.sleep(2 if CONTROL else began + RETENTION + 1 - time.time())
 need(find() == ["large"], f"0.4.0 gave {find()}")
 c.stop_all()
 c.start_all(after)
 answered = until(lambda: find() == ["large"], 10)
 found, stalled = find(), c.listing("stalled")
 need(c.saga("sale/large").get("status") == "completed", "the sale expired too soon")
-verdict(answered, f"the index gives {found}; stalled: {stalled}")
+waited = found[0] == 409 and bool(stalled) and until(lambda: find() == [] and not c.listing("stalled"), RETENTION)
+verdict(answered if CONTROL else waited, f"the index gave {found}, with {stalled} listed, and then {find()}")

@@ -181,7 +181,7 @@ class IndexFaultsTest {
   public record Guest(String name) {}
 
   @Test
-  void itThenLeavesEndedSagasAsTheyWereIfTheirInputsCannotBeRead() {
+  void itThenWaitsForABuildThatCanReadItsEndedSagasInputs() {
     record Visitor(String name) {}
     Duration wait = Duration.ofMinutes(1);
     Saga<Guest, String> saga =
@@ -191,19 +191,30 @@ class IndexFaultsTest {
     client.askOk(Request.start("wait", "in", Json.write(new Guest("ada")), 0));
     client.askOk(Request.start("wait", "out", Json.write(new Guest("bob")), 0));
     new Pace(cluster).advance(wait.multipliedBy(2));
-    deploy(app.migration(Guest.class, Visitor.class, old -> new Guest(old.name.substring(9))));
+    App broken = app.migration(Guest.class, Visitor.class, old -> new Guest(old.name.substring(9)));
+    cluster.nodes().forEach(node -> restart(node, broken));
+    cluster.time().runFor(30_000);
 
     cluster.node(1).crash();
-    giveUpTheFirstNode();
+    assumeTheFirstNodeLost();
+    cluster.time().runFor(60_000); // The filling keeps trying, so the cluster never falls idle.
 
-    Response page =
-        lookUp(new Catalog(app), new Lookup.Question("wait", "it", List.of(), false, "", 10));
+    Lookup.Question all = new Lookup.Question("wait", "it", List.of(), false, "", 10);
+    assertThat(lookUp(new Catalog(app), all).status()).isEqualTo(409);
+
+    deploy(app.migration(Guest.class, Visitor.class, old -> new Guest(old.name)));
+    Response page = lookUp(new Catalog(app), all);
     assertThat(page.status()).isEqualTo(200);
     assertThat(Json.tree(page.body()).findValuesAsString("id")).containsExactly("in");
   }
 
   /** The second node must be down. */
   private void giveUpTheFirstNode() {
+    assumeTheFirstNodeLost();
+    finish();
+  }
+
+  private void assumeTheFirstNodeLost() {
     cluster.node(0).losePower();
     cluster.node(2).losePower();
     cluster.node(2).disk().wipe();
@@ -211,7 +222,6 @@ class IndexFaultsTest {
     left.forEach(Node::start);
     cluster.assumeLost(cluster.node(0), left);
     cluster.node(0).start();
-    finish();
   }
 
   /** Each change costs a message for each pair of shards. -Dshards sets their number. */

@@ -234,10 +234,34 @@ class IndexTest {
     Sim sim = Sim.of(PLAIN.saga(first).index(byOrder));
     sim.start(first, "old", new Payment("a")).await();
 
-    sim.forceDeploy(PLAIN.saga(second).index(byOrder).index(ofA)).finish();
+    sim.upgrade(PLAIN.saga(second).index(byOrder).index(ofA));
 
     assertThat(sim.find(byOrder, "a")).containsExactly("old");
     assertThat(sim.find(ofA, "completed")).containsExactly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the index goes", "the saga expires"})
+  void anUpgradeIsRefusedWhileItWouldLeaveAnIndexUnableToReadAnEndedSaga(String until) {
+    Saga<Payment, ?> first = waiting(1, Payment.class, Duration.ofSeconds(1));
+    Saga<Invoice, ?> second = waiting(2, Invoice.class, Duration.ofSeconds(1));
+    Index<Void> byOrder = Index.of(second, "byOrder").by("input.order");
+    Sim sim = Sim.of(PLAIN.saga(first).index(byOrder));
+    sim.start(first, "old", new Payment("a")).await();
+    App retired = PLAIN.saga(second);
+
+    assertThatThrownBy(() -> sim.upgrade(retired.index(byOrder)))
+        .hasMessageContainingAll("a plan of bill that takes", "Payment", "needed by 1");
+    assertThat(sim.find(byOrder, "a")).containsExactly("old");
+
+    if (until.equals("the index goes")) {
+      sim.upgrade(retired);
+    } else {
+      sim.advance(Duration.ofHours(25));
+      sim.upgrade(retired.index(byOrder));
+      assertThat(sim.find(byOrder, "a")).isEmpty();
+    }
+    assertThat(sim.stalled()).isEmpty();
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's objects, or its sagas, as indexes need them. */
@@ -26,6 +27,14 @@ public interface Owners {
 
   /** Works out an owner's terms from what is stored. */
   Reading readTerms(Address owner) throws Failure;
+
+  /** Whether the announced build may be unable to file some of the owners that this one can. */
+  default boolean mayLoseReader() {
+    return false;
+  }
+
+  /** Names the code that the announced build lacks, and needs in order to file the owner. */
+  default void readerNeeded(Address owner, Consumer<String> needed) {}
 
   /** An owner's row in the answer to a look-up, or null if it is gone. */
   @Nullable JsonObject rowOf(Address owner, boolean withState);

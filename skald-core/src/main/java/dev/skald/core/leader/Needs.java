@@ -89,7 +89,7 @@ public final class Needs {
       needed.accept("whatever a backlog of messages is for");
     }
     int left = ROWS_PER_PAGE;
-    for (Table table : TABLES) {
+    for (Table table : tablesToRead()) {
       Key start = Key.of(table.key());
       Key end = start.endOfPrefix();
       if (from.compareTo(end) >= 0) {
@@ -101,7 +101,10 @@ public final class Needs {
       if (table == Table.CALL && from.compareTo(start) <= 0) {
         calls.residentNeeds(needed);
       }
-      KeyPage.Source source = table == Table.SAGA_INPUT ? sagas.counts()::page : context.rows::page;
+      KeyPage.Source source =
+          table == Table.SAGA_INPUT || table == Table.SAGA
+              ? sagas.counts()::page
+              : context.rows::page;
       KeyPage page = source.page(from.compareTo(start) > 0 ? from : start, end, left);
       page.keys().forEach(key -> visitAsLeader(table, key, needed));
       left -= page.keys().size();
@@ -121,6 +124,13 @@ public final class Needs {
     return Response.ok(page.array("conditions", conditions).toBytes());
   }
 
+  /** Ended sagas are many, so they are read only for a build that may strand their indexes. */
+  private List<Table> tablesToRead() {
+    return sagas.indexed().mayLoseReader()
+        ? Stream.concat(Stream.of(Table.SAGA), TABLES.stream()).toList()
+        : TABLES;
+  }
+
   private static Key keyIn(String cursor) throws Failure {
     try {
       byte[] place = Cursors.decode(cursor);
@@ -135,6 +145,8 @@ public final class Needs {
   private void visitAsLeader(Table table, Key key, Consumer<String> needed) {
     if (table == Table.SAGA_INPUT) {
       sagas.partsNeeded(Address.read(key.from(Table.OWNER_AT)), needed);
+    } else if (table == Table.SAGA) {
+      sagas.indexed().readerNeeded(Address.read(key.from(Table.OWNER_AT)), needed);
     } else {
       visit(context.rows, table, key, needed);
     }

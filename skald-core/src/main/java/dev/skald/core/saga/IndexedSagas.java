@@ -13,6 +13,7 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.Term;
+import dev.skald.model.deploy.Parts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +161,32 @@ final class IndexedSagas implements Owners {
             .filter(kept::isTakenBy)
             .findFirst()
             .orElse(null);
+  }
+
+  @Override
+  public boolean mayLoseReader() {
+    return context.catalog.sagas().stream()
+        .flatMap(newest -> context.catalog.plansOf(newest.saga().name()).stream())
+        .anyMatch(plan -> losesReader(plan, plan.saga().version()));
+  }
+
+  @Override
+  public void readerNeeded(Address owner, Consumer<String> needed) {
+    SagaRow saga = isIndexed(owner) ? store.load(owner) : null;
+    SagaModel plan = saga == null || saga.keptInput == null ? null : readerOf(saga);
+    if (saga != null && plan != null && losesReader(plan, saga.endedVersion)) {
+      needed.accept(Parts.indexedInput(owner.type(), plan.saga().inputType()));
+    }
+  }
+
+  /** Whether the announced build indexes the input, with neither that version nor its class. */
+  private boolean losesReader(SagaModel plan, int version) {
+    Set<String> staying = context.agreement().staying();
+    String type = plan.saga().name();
+    return staying != null
+        && staying.contains(Parts.indexOnInput(type))
+        && !staying.contains(Parts.indexedInput(type, plan.saga().inputType()))
+        && !Parts.hasPlan(staying, type, version);
   }
 
   @Override

@@ -201,6 +201,11 @@ public final class Catalog {
     }
     actions.values().forEach(action -> parts.add(Parts.action(action.service(), action.name())));
     sagas.values().forEach(versions -> versions.values().forEach(plan -> parts.add(plan.part())));
+    for (IndexModel index : indexes.stream().filter(IndexModel::readsInput).toList()) {
+      parts.add(Parts.indexOnInput(index.type()));
+      plansOf(index.type())
+          .forEach(plan -> parts.add(Parts.indexedInput(index.type(), plan.saga().inputType())));
+    }
     prefixed.forEach(type -> parts.add(Parts.prefix(type)));
     Schema schema = Schema.empty();
     codecs.describeIn(schema, this::storedName);

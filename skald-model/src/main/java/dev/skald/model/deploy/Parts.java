@@ -109,6 +109,17 @@ public final class Parts {
     return part.startsWith(PLAN);
   }
 
+  /** A build has this if one of its indexes reads that saga's input. */
+  public static String indexOnInput(String sagaType) {
+    return "an index on the input of " + sagaType;
+  }
+
+  /** Such a build has this for each class that the saga's plans take. */
+  public static String indexedInput(String sagaType, Class<?> input) {
+    return "a plan of %s that takes %s, which an index reads from ended sagas"
+        .formatted(sagaType, input.getName());
+  }
+
   /** A build has this if it places that object type or saga by prefix. */
   public static String prefix(String type) {
     return "prefix of " + type;
