@@ -1,14 +1,15 @@
-"""Sagas on 0.4.0 wait past their point of no return. One node of three gets this release, with a build that adds an unused handler. The operator
-goes back, with 0.4.0's command and the very build that began those sagas. It fails if that is refused. CONTROL=1 deploys the handler on 0.4.0."""
+"""Sagas on 0.5.0 wait past their point of no return. One node of three gets this release, with a build that adds an unused handler. The operator
+goes back, with 0.5.0's command and the very build that began those sagas. It fails if that is refused. CONTROL=1 deploys the handler on 0.5.0."""
 import os
 from harness import CHECKOUT, CONTROL, Cluster, need, skald, until, verdict
-from operating import QUICK_JVM, overview, release, run
+from operating import QUICK_JVM, await_format, overview, release, run
 from restoring import compiled_for
 
-old = os.environ.get("OLD") or release("0.4.0")
+old = os.environ.get("OLD") or release("0.5.0")
 new = old if CONTROL else CHECKOUT
 before = compiled_for(old, "Post.java", 1)
 c = Cluster("Post", before, checkout=old, jvm=QUICK_JVM)
+await_format(c, 5)
 for n in range(20):
     c.saga(f"order/o{n}", "lamp")
 run(c, "upgrade", "--classpath", compiled_for(new, "Post.java", 2), checkout=new)

@@ -1,12 +1,12 @@
-"""A cluster of 0.4.0 with a secret under [app] is backed up by this release's command. No file may show the secret. Both
+"""A cluster of 0.5.0 with a secret under [app] is backed up by this release's command. No file may show the secret. Both
 releases must restore the backup, and neither may leave the secret out unasked."""
 import pathlib
 from harness import BASE, CHECKOUT, TMP, Cluster, need, skald, verdict
-from operating import QUICK_JVM, RELEASES
-from restoring import compiled_for, earlier_release
+from operating import QUICK_JVM, release
+from restoring import compiled_for
 
 SECRET, KEY = "made-up-provider-secret-7f3a", ["--settings-key", TMP + "/settings.key"]
-old, folder, given = earlier_release(RELEASES["0.4.0"]), pathlib.Path(TMP, "backups"), ["--app", "secret=" + SECRET]
+old, folder, given = release("0.5.0"), pathlib.Path(TMP, "backups"), ["--app", "secret=" + SECRET]
 c = Cluster("Till", compiled_for(old, "../Till.java", 1), nodes=1, options=given, jvm=QUICK_JVM, checkout=old)
 
 
@@ -24,7 +24,7 @@ code, said = skald("backup", "--to", folder, "--dir", c.dir, *KEY)
 need(code == 0, said)
 c.stop_all()
 showing = [file for file in folder.rglob("*") if file.is_file() and SECRET.encode() in file.read_bytes()]
-ends = [restore("a", CHECKOUT, *KEY), restore("b", old, *given, "--set", "rebuildAfter=300s"), restore("c", old)]
+ends = [restore("a", CHECKOUT, *KEY), restore("b", old, *KEY), restore("c", old)]
 verdict(
     not showing and ends == ["whole", "whole", "refused"], f"{len(showing)} file(s) show the secret; restores: {ends}"
 )

@@ -3,8 +3,8 @@ its upgrade it uses the first places again, with --keep 1, and must leave the fi
 they must be pruned. It needs `weed` on the PATH."""
 import os
 import re
-from harness import CHECKOUT, CONTROL, TMP, Cluster, need, skald, until, verdict
-from operating import empty_disk, kill_all, release, restore, run, running
+from harness import CHECKOUT, CONTROL, TMP, Cluster, need, skald, verdict
+from operating import await_format, empty_disk, kill_all, release, restore, run, running
 from restoring import compiled_for
 from seaweed import BUCKET, start_store
 
@@ -26,7 +26,7 @@ for _ in places:
 kill_all(c)
 run(c, "upgrade", "--classpath", compiled_for(CHECKOUT, "../Till.java", 1))
 c.start_all()
-need(until(lambda: c.ask("GET", "/v1/admin/builds")[1].get("format") == 5, 30), "the format stayed at 4")
+await_format(c, 5)
 for place in places:
     print(skald("backup", "--dir", c.dir, "--to", *place, "--keep", 1)[1])
 kill_all(c)

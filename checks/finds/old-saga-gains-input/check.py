@@ -3,7 +3,7 @@ Fails if the upgrade goes ahead, and the plan gets null. With CONTROL=1 the plan
 
 import atexit
 from harness import CONTROL, Cluster, build, need, skald, verdict
-from operating import release
+from operating import release, upgrade_at_a_stop
 
 old = release("0.4.0")
 c = Cluster("Shop", build("Shop.java", 1), nodes=1, start=False, checkout=old)
@@ -11,7 +11,7 @@ c.alive = lambda: [0]
 atexit.register(skald, "down", "--dir", c.dir)
 need(skald("up", "--dir", c.dir, checkout=old)[0] == 0 and c.wait_healthy(), "skald up")
 need(c.ask("PUT", "/v1/sagas/order/o")[1].get("status") == "running", "the saga did not start")
-code, said = skald("upgrade", "--dir", c.dir, "--classpath", build("Shop.java", 1 if CONTROL else 2), "--timeout", 20)
+code, said = upgrade_at_a_stop(c, build("Shop.java", 1 if CONTROL else 2))
 need(code == 0 or (not CONTROL and "gives an input" in said), said[-300:])
 need(c.ask("POST", "/v1/sagas/order/o/signals/paid", "yes")[0] == 200, "the signal failed")
 saga = c.ask("GET", "/v1/sagas/order/o", headers={"Prefer": "wait=25"}, timeout=40)[1]

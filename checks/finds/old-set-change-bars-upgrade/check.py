@@ -3,7 +3,7 @@ this checkout's Skald. Fails if its own backup can't be restored, or a build tha
 message is stored. With CONTROL=1 the cluster never had the field."""
 import atexit
 from harness import CONTROL, TMP, Cluster, build, need, skald, verdict
-from operating import release
+from operating import release, upgrade_at_a_stop
 
 old, running = release("0.4.0"), build("Shop.java", 2)
 c = Cluster("Shop", running if CONTROL else build("Shop.java", 1), nodes=1, start=False, checkout=old)
@@ -15,8 +15,7 @@ if not CONTROL:
     code, said = skald(*upgrade, running, checkout=old)
     need(code == 0, said[-300:])
 need(c.call("order/o/add", {"lines": [{"sku": "shirt"}]})[0] == 200, "the call failed")
-for command in ([*upgrade, running], ["backup", "--dir", c.dir, "--to", TMP + "/backup"]):
-    code, said = skald(*command)
+for code, said in (upgrade_at_a_stop(c, running), skald("backup", "--dir", c.dir, "--to", TMP + "/backup")):
     need(code == 0, said[-300:])
 results = {
     "restore": skald("restore", "--from", TMP + "/backup", "--dir", TMP + "/restored"),

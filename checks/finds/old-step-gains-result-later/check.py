@@ -3,7 +3,7 @@ first step a result. Fails unless that is refused until the saga has ended. With
 
 import atexit
 from harness import CHECKOUT, CONTROL, Cluster, build, need, skald, verdict
-from operating import release
+from operating import release, upgrade_at_a_stop
 
 
 def upgrade(number):
@@ -16,7 +16,7 @@ c.alive = lambda: [0]
 atexit.register(skald, "down", "--dir", c.dir)
 need(skald("up", "--dir", c.dir, checkout=old)[0] == 0 and c.wait_healthy(), "skald up")
 need(c.saga("order/o", "d", wait=2)["status"] == "running", "the saga did not start")
-need(upgrade(1)[0] == 0, "the unchanged program was refused")
+need(upgrade_at_a_stop(c, build("Shop.java", 1))[0] == 0, "the unchanged program was refused")
 code, said = upgrade(2)
 need(code == 0 or "result" in said, said[-300:])
 need(c.call("desk/d/open", {})[0] == 200, "the call failed")

@@ -1,16 +1,16 @@
 """A saga on 0.4.0 is past its point of no return. The build that brings this checkout's Skald also gives its first step a result.
-Fails if the upgrade goes ahead, and the plan gets null. With CONTROL=1 the saga begins on this checkout."""
+Fails if the upgrade goes ahead, and the plan gets null."""
 import atexit
-from harness import CHECKOUT, CONTROL, Cluster, build, need, skald, verdict
-from operating import release
+from harness import Cluster, build, need, skald, verdict
+from operating import release, upgrade_at_a_stop
 
-old = CHECKOUT if CONTROL else release("0.4.0")
+old = release("0.4.0")
 c = Cluster("Shop", build("Shop.java", 1), nodes=1, start=False, checkout=old)
 c.alive = lambda: [0]
 atexit.register(skald, "down", "--dir", c.dir)
 need(skald("up", "--dir", c.dir, checkout=old)[0] == 0 and c.wait_healthy(), "skald up")
 need(c.saga("order/o", "d", wait=2)["status"] == "running", "the saga did not start")
-code, said = skald("upgrade", "--dir", c.dir, "--classpath", build("Shop.java", 2), "--timeout", 20)
+code, said = upgrade_at_a_stop(c, build("Shop.java", 2))
 if code:
     need("no result from" in said, said[-300:])
     verdict(True, "the upgrade was refused")

@@ -6,8 +6,8 @@ import signal
 import time
 import trees
 import works
-from harness import BASE, CHECKOUT, Cluster, need, until, verdict
-from operating import QUICK_JVM, describe, release, run
+from harness import BASE, CHECKOUT, Cluster, until, verdict
+from operating import QUICK_JVM, await_format, describe, release, run
 from restoring import compiled_for
 
 OLD_FORMAT = 5
@@ -31,7 +31,7 @@ def replace(node, classes=None):
     time.sleep(3)
 
 
-need(until(lambda: agreed_format() == OLD_FORMAT, 30), "the old release never moved to its own format")
+await_format(c, OLD_FORMAT)
 load = clients(c)
 load.start(clients=6)
 time.sleep(3)

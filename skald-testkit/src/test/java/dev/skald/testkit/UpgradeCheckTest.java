@@ -23,6 +23,8 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Duty;
+import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.Parts;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.SagaRun.Status;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -363,6 +366,30 @@ class UpgradeCheckTest {
   }
 
   @Test
+  void twoManifestsShowAPlanThatGainsAnInput() {
+    BiFunction<Integer, Class<?>, Manifest> taking =
+        (version, input) ->
+            new Catalog(
+                    OLD.saga(
+                        Saga.of(
+                            "job",
+                            version,
+                            input,
+                            plan -> plan.awaitSignal("go", Void.class, Duration.ofDays(1)))))
+                .manifest();
+    Manifest bare = taking.apply(1, Void.class);
+
+    assertThat(bare.gainingInputIn(taking.apply(1, Amount.class)))
+        .singleElement()
+        .asString()
+        .startsWith("plan 1 of job");
+    assertThat(bare.gainingInputIn(taking.apply(2, Amount.class))).isEmpty();
+    assertThat(bare.gainingInputIn(bare)).isEmpty();
+    assertThat(taking.apply(1, Amount.class).gainingInputIn(taking.apply(1, Amount.class)))
+        .isEmpty();
+  }
+
+  @Test
   void ifNoCheckHasSeenThatItsSagaWaitsRatherThanGoOnWithNull() {
     Function<Class<?>, Saga<String, String>> taking =
         body ->
@@ -442,6 +469,19 @@ class UpgradeCheckTest {
     sim.upgrade(rest);
     assertThatThrownBy(() -> sim.upgrade(rest.object("desk", new Answering())))
         .hasMessageContaining("no result from handler desk.reserve");
+  }
+
+  @Test
+  void twoManifestsShowAStepThatGainsAResult() {
+    App bare = App.named("shop").object("gate", new Gate());
+    Function<App, Manifest> before = app -> new Catalog(app.object("desk", new Old())).manifest();
+    Manifest after = new Catalog(bare.saga(ship()).object("desk", new Answering())).manifest();
+
+    assertThat(before.apply(bare.saga(ship())).gainingResultIn(after))
+        .containsExactly("handler desk.reserve");
+    assertThat(before.apply(bare).gainingResultIn(after)).isEmpty();
+    assertThat(after.gainingResultIn(after)).isEmpty();
+    assertThat(after.meets(Parts.unnamedStep("desk"))).isTrue();
   }
 
   @Test

@@ -110,6 +110,9 @@ public final class UpgradeCommand extends RollingCommand {
           "No node can be reached from here, so the new code was not checked. If the cluster is"
               + " stopped, --force installs it unchecked.");
     } else {
+      if (!force) {
+        Conversion.check(before, after, timeout());
+      }
       say("No node is running, so the new code is not checked against the stored work.");
     }
     after.write();

@@ -2,6 +2,7 @@ package dev.skald.model.deploy;
 
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
+import java.util.List;
 import java.util.SortedSet;
 
 /**
@@ -24,6 +25,20 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
         && Schema.empty().union(schema).union(next.schema).unreadableBy(schema).isEmpty();
   }
 
+  /** The plans that take no input in this build, and take one in {@code next}. */
+  public List<String> gainingInputIn(Manifest next) {
+    return parts.stream().filter(part -> !hasInput(part) && next.hasInput(part)).toList();
+  }
+
+  /** The handlers that may have been steps with no result here, and have one in {@code next}. */
+  public List<String> gainingResultIn(Manifest next) {
+    boolean hasSagas = parts.stream().anyMatch(Parts::isPlan);
+    return parts.stream()
+        .filter(part -> hasSagas && !hasResult(part) && next.isStepWithResult(part))
+        .filter(part -> schema.values().containsKey(Schema.messageOf(part))) // It is no query.
+        .toList();
+  }
+
   /** Whether it is a command or a step that has a result. A callback only takes one. */
   boolean isStepWithResult(String part) {
     Schema.Value result = schema.values().get(Schema.resultOf(part));
@@ -34,6 +49,10 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
 
   private boolean hasResult(String part) {
     return schema.values().containsKey(Schema.resultOf(part));
+  }
+
+  private boolean hasInput(String part) {
+    return schema.values().containsKey(Schema.inputOf(part));
   }
 
   /** Whether this build has what stored work has named. */

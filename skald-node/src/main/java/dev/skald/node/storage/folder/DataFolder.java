@@ -69,6 +69,16 @@ public final class DataFolder implements AutoCloseable {
             || FileDisk.isLocked(path.resolve(LOCK))); // Earlier releases lock nothing else.
   }
 
+  /** Whether the folder at {@code path} says that it needs that format. It changes nothing. */
+  public static boolean hasFormat(Path path, int format) throws IOException {
+    Path file = path.resolve(IDENTITY);
+    try {
+      return Folders.exists(file) && formatIn(readIdentity(file)) == format;
+    } catch (IllegalArgumentException reportedByItsNode) {
+      return false;
+    }
+  }
+
   public Path log() {
     return root.resolve(LOG);
   }
@@ -287,12 +297,11 @@ public final class DataFolder implements AutoCloseable {
     if (!Folders.exists(file)) {
       throw refusal("has data but no " + IDENTITY + ". Restore the whole folder, or empty it");
     }
-    Properties identity = new Properties();
+    Properties identity;
     int format;
     try {
-      String text = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "");
-      identity.load(new StringReader(text));
-      format = Integer.parseInt(identity.getProperty("format", "").strip());
+      identity = readIdentity(file);
+      format = formatIn(identity);
     } catch (IllegalArgumentException e) {
       throw refusal("has a damaged " + IDENTITY + ". Restore the whole folder, or empty it");
     }
@@ -314,6 +323,17 @@ public final class DataFolder implements AutoCloseable {
               .formatted(ownerNode, node));
     }
     return format;
+  }
+
+  private static Properties readIdentity(Path file) throws IOException {
+    Properties identity = new Properties();
+    String text = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "");
+    identity.load(new StringReader(text));
+    return identity;
+  }
+
+  private static int formatIn(Properties identity) {
+    return Integer.parseInt(identity.getProperty("format", "").strip());
   }
 
   private StorageException inTheWay(Path own) {
