@@ -36,7 +36,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -187,7 +186,7 @@ public final class BackupCommand extends FolderCommand {
 
   private Copied save(
       TimedCut cut,
-      @Nullable String founding,
+      String founding,
       DirectoryClient directory,
       CutClient client,
       BackupFolder folder)

@@ -128,11 +128,6 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   }
 
   @Override
-  public int format() throws IOException {
-    return builds().format();
-  }
-
-  @Override
   public Backup.Founding founding() throws IOException {
     return Json.mapper()
         .treeToValue(send(HttpCall.of("GET", "v1", "admin", "founding")), Backup.Founding.class);

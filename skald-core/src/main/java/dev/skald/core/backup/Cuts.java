@@ -20,7 +20,7 @@ import java.util.function.LongConsumer;
  * of anything that another did after its own: no message is lost, and none is handled twice.
  */
 public final class Cuts {
-  private static final Key KEY = Key.of(Table.BACKUP.key().u8(0));
+  static final Key KEY = Key.of(Table.BACKUP.key().u8(0));
 
   /** From this format on, a backup names its cluster's {@link Backup.Founding}. */
   public static final int FOUNDING_FORMAT = 5;
@@ -68,10 +68,7 @@ public final class Cuts {
   public long reach(long number) {
     if (number > begun) {
       begun = number;
-      Output row = new Output(20).varint(number);
-      if (rows.format() >= FOUNDING_FORMAT) {
-        row.varint(lastUnnamed(rows));
-      }
+      Output row = new Output(20).varint(number).varint(lastUnnamed(rows));
       rows.put(KEY, new Row.Raw(row.toBytes()));
       onBegin.run();
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.core.context.Context;
 import dev.skald.core.lease.Arrivals;
 import dev.skald.core.lease.Lease;
-import dev.skald.core.lease.PermitReport;
 import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
 import java.util.ArrayList;
@@ -58,10 +57,8 @@ final class Permits {
   }
 
   void use(InFlightCall flight) {
-    if (context.rows.format() >= PermitReport.TIMEOUT_FORMAT) {
-      lease.mayStayOpen(flight.timeout());
-      timed.add(flight);
-    }
+    lease.mayStayOpen(flight.timeout());
+    timed.add(flight);
     marked.put(flight, next);
     next = Lease.NONE;
   }

@@ -32,9 +32,6 @@ public record PermitReport(
     int urgent,
     int spare,
     long timeoutMillis) {
-  /** From this format on, a report and its account may end with a time-out. */
-  public static final int TIMEOUT_FORMAT = 5;
-
   static final int MOST_WANTED = 1 << 14;
 
   public static PermitReport read(Input in) {

@@ -35,8 +35,6 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   /** This many stalled pieces hold up the later pages, which bounds the saga's row. */
   private static final int TOO_MANY_STRAGGLERS = PAGE;
 
-  private static final int STRAGGLERS_FORMAT = 5;
-
   /** A page takes no more pieces once it has this much. */
   private static final int PAGE_BYTES = 1 << 20;
 
@@ -123,7 +121,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
     if (pages == null || pages.left == 0) {
       return false;
     }
-    if (pages.left == 1 || rows.format() < STRAGGLERS_FORMAT) {
+    if (pages.left == 1) {
       return saga.allAppliedFrom(pages.first);
     }
     int stalled = 0;
@@ -237,18 +235,6 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
                 }
               }
             });
-  }
-
-  static void delete(Rows rows, SagaRow saga) {
-    for (int page = 0; page < doneIn(saga); page++) {
-      List<Branch> branches = stored(rows, saga, page).list(Branch::read);
-      for (int place = 0; place < branches.size(); place++) {
-        if (branches.get(place).hasDetail) {
-          rows.delete(detailKey(saga, page, place));
-        }
-      }
-      rows.delete(pageKey(saga, page));
-    }
   }
 
   private static int doneIn(SagaRow saga) {

@@ -15,8 +15,6 @@ import dev.skald.model.wire.Output;
  * @param migrations how many that class had then
  */
 record KeptInput(byte[] stored, long classHash, int migrations) {
-  static final int FORMAT = 5;
-
   static KeptInput of(SagaModel plan, byte[] stored) {
     return new KeptInput(stored, classHashOf(plan), plan.input().version());
   }

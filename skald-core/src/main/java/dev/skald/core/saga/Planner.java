@@ -49,12 +49,6 @@ final class Planner {
   private static final int MAX_CALLS = 100;
   static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-  /** Before {@link SpentPages#FORMAT}, one turn must delete the rows of all a saga's pieces. */
-  private static final int MAX_DECIDED_BRANCHES = 100_000;
-
-  /** The first format in which a saga keeps the classes of its result. */
-  private static final int CLASSES_FORMAT = 5;
-
   private static final Address SIGNAL = new Address("signal", "");
 
   /**
@@ -439,8 +433,7 @@ final class Planner {
   /** Keeps all that one turn of a saga can write well inside one log entry. */
   private void checkLimits(SagaRow saga, List<Piece> pieces) throws Failure {
     if (saga.status == SagaRow.Status.FINISHING) {
-      checkFinalLimits(saga, pieces);
-      return;
+      return; // Work after the decision is never undone, so it is stored and run a page at a time.
     }
     long bytes = saga.messageBytes;
     int calls = 0;
@@ -459,14 +452,6 @@ final class Planner {
           ResultCode.TOO_LARGE,
           "a saga may have up to %d pieces of work, %d of them calls, and %d bytes of messages; divide it among children"
               .formatted(MAX_BRANCHES, MAX_CALLS, MAX_MESSAGE_BYTES));
-    }
-  }
-
-  /** Work after the decision is never undone, so it can be stored and run a page at a time. */
-  private void checkFinalLimits(SagaRow saga, List<Piece> pieces) throws Failure {
-    if (context.rows.format() < SpentPages.FORMAT
-        && saga.branches.size() + pagedOut(saga).count() + pieces.size() > MAX_DECIDED_BRANCHES) {
-      throw Failure.duringDeploy("it has too many pieces of work until every node is upgraded");
     }
   }
 
@@ -500,10 +485,7 @@ final class Planner {
     Object value = result == null ? null : NoResult.hidden(new Done(saga, model).value(result));
     byte[] shown = value == null ? Bytes.EMPTY : shown(value);
     saga.resultHash = value == null ? 0 : catalog.answerTypes().hashOfValue(value);
-    saga.resultClasses =
-        value == null || context.agreement().format() < CLASSES_FORMAT
-            ? List.of()
-            : catalog.keptResults().namesIn(value);
+    saga.resultClasses = value == null ? List.of() : catalog.keptResults().namesIn(value);
     return value == null ? Bytes.EMPTY : encodeResult(saga, value, shown);
   }
 

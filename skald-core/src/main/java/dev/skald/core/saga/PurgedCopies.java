@@ -5,7 +5,6 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Redactor;
 import dev.skald.core.state.FormerRanges;
-import dev.skald.core.usercode.Failure;
 
 /**
  * Takes a purge to the shards that may have a copy of the saga. Both halves of a split keep every
@@ -24,16 +23,11 @@ final class PurgedCopies {
   }
 
   /** Must come before the purge changes anything. */
-  void purge(SagaRow saga) throws Failure {
+  void purge(SagaRow saga) {
     FormerRanges.Range range = FormerRanges.in(context.rows).at(saga.journal.batch());
-    if (range.isThatOf(context.shard)) {
-      return;
+    if (!range.isThatOf(context.shard)) {
+      outbox.post(new Envelope.PurgeCopy(range.from(), range.to(), saga.address, context.passed()));
     }
-    if (context.rows.format() < FormerRanges.FORMAT) {
-      throw Failure.notNow(
-          "a purge can't reach every copy of the saga until all nodes are upgraded");
-    }
-    outbox.post(new Envelope.PurgeCopy(range.from(), range.to(), saga.address, context.passed()));
   }
 
   void receive(Envelope.PurgeCopy purge) {

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Removes the rows of ended sagas' {@link FinalPages}, a few at a time. */
 public final class SpentPages {
-  /** Earlier releases would leave the rows for good. */
-  static final int FORMAT = 5;
-
   private static final int ROWS_AT_ONCE = 256;
 
   /** Where the scan for one entry of the queue goes on, past all that it has removed. */
@@ -30,9 +27,7 @@ public final class SpentPages {
   }
 
   void add(SagaRow ended) {
-    if (context.rows.format() < FORMAT) {
-      FinalPages.delete(context.rows, ended);
-    } else if (ended.pages != null) {
+    if (ended.pages != null) {
       queue.add(Key.of(ended.address.writeTo(queue.key(0)).i64(ended.nonce)), Row.Raw.EMPTY);
     }
   }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * until all is stored, so a new leader can plan it afresh, even if the plan then gives other work.
  */
 final class WideStages {
-  /** Earlier releases would not delete the pages of a stage that had not begun. */
-  private static final int FIRST_FORMAT_IN_PARTS = 5;
-
   /** A stage that has been planned. */
   static final class Draft {
     /** The work of its single steps and waits, which runs beside the pages and holds up none. */
@@ -77,12 +74,8 @@ final class WideStages {
   }
 
   Draft draft(SagaRow saga, SagaModel model, List<Planner.Piece> stage) throws Failure {
-    if (takesTurns(saga, stage)) {
-      if (context.rows.format() < FIRST_FORMAT_IN_PARTS) {
-        throw Failure.duringDeploy("its next stage is too large until every node is upgraded");
-      } else if (!memory.hasRoom()) {
-        throw Failure.notNow("its next stage waits until other sagas have stored theirs");
-      }
+    if (takesTurns(saga, stage) && !memory.hasRoom()) {
+      throw Failure.notNow("its next stage waits until other sagas have stored theirs");
     }
     List<Planner.Piece> beside = new ArrayList<>();
     List<Planner.Piece> paged = new ArrayList<>();
@@ -103,9 +96,8 @@ final class WideStages {
    * Stores what one turn may, and says whether that was the rest. If not, the saga is due again.
    */
   boolean store(SagaRow saga, Draft draft) {
-    boolean atOnce = context.rows.format() < FIRST_FORMAT_IN_PARTS;
     long bytes = 0;
-    while (!draft.unstored.isEmpty() && (atOnce || bytes < Planner.MAX_MESSAGE_BYTES / 2)) {
+    while (!draft.unstored.isEmpty() && bytes < Planner.MAX_MESSAGE_BYTES / 2) {
       int place = draft.pages - draft.unstored.size();
       byte[] page = draft.unstored.remove();
       FinalPages.store(context.rows, saga, place, page);

@@ -13,9 +13,6 @@ import java.util.List;
  * makes the answer wider.
  */
 public record FormerRanges(List<Range> all) implements Row {
-  /** The first format that has this row. */
-  public static final int FORMAT = 5;
-
   private static final Key KEY = Key.of(Table.LAST_BUILD.key().u8(26));
   private static final int MOST = 64;
 

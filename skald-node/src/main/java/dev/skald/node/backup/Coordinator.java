@@ -27,7 +27,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one backup to a bucket: takes a cut, has each node upload its files, and lists it. */
 final class Coordinator {
@@ -70,7 +69,7 @@ final class Coordinator {
     }
   }
 
-  private Taken save(TimedCut cut, @Nullable String founding) throws IOException {
+  private Taken save(TimedCut cut, String founding) throws IOException {
     long number = cut.shards().getFirst().number();
     BuildsView builds = peers.builds();
     Optional<Contents> last = bucket.lastCut(); // Only after the cut: see BackupBucket.

@@ -15,18 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class Lineage {
   /** The cluster that is to be backed up. */
   public interface Cluster {
-    int format() throws IOException;
-
     Backup.Founding founding() throws IOException;
 
     long latestCut() throws IOException;
   }
 
   private record Saved(String name, int format, long cut, @Nullable String founding) {
-    boolean mayBeOf(Backup.@Nullable Founding cluster) {
-      if (cluster == null) {
-        return founding == null;
-      }
+    boolean mayBeOf(Backup.Founding cluster) {
       return founding != null
           ? founding.equals(cluster.id())
           : format >= Cuts.FOUNDING_FORMAT || cut <= cluster.lastUnnamedCut();
@@ -37,12 +32,11 @@ public final class Lineage {
 
   /**
    * Call it before a cut, which would bring the cluster's count closer to that of the backups.
-   * Gives the founding for the new backup's list, if the cluster can name it.
+   * Gives the founding for the new backup's list.
    */
-  public static @Nullable String requireContinued(BackupStore store, Cluster cluster)
-      throws IOException {
+  public static String requireContinued(BackupStore store, Cluster cluster) throws IOException {
     List<Saved> backups = backupsIn(store); // First, since the cluster's count only grows.
-    Backup.Founding founding = cluster.format() >= Cuts.FOUNDING_FORMAT ? cluster.founding() : null;
+    Backup.Founding founding = cluster.founding();
     long cut = cluster.latestCut();
     for (Saved backup : backups) {
       if (backup.cut > cut || !backup.mayBeOf(founding)) {
@@ -51,7 +45,7 @@ public final class Lineage {
                 .formatted(backup.name, store.describe("")));
       }
     }
-    return founding == null ? null : founding.id();
+    return founding.id();
   }
 
   /** A list that can't be read stops no backup, as long as another can. */

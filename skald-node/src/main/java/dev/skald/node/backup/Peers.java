@@ -51,11 +51,6 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
   }
 
   @Override
-  public int format() throws IOException {
-    return builds().format();
-  }
-
-  @Override
   public Backup.Founding founding() throws IOException {
     Request request = new Request.Cluster("founding", "", Bytes.EMPTY);
     return submit(List.of(request), Backup.Founding.class).getFirst();

@@ -176,7 +176,7 @@ class BackupBucketTest {
     assertThat(warnings).singleElement().asString().contains(file('a', 1));
   }
 
-  private record Asked(int format, String id, long latestCut) implements Lineage.Cluster {
+  private record Asked(String id, long latestCut) implements Lineage.Cluster {
     @Override
     public Backup.Founding founding() {
       return new Backup.Founding(id, 1);
@@ -186,18 +186,17 @@ class BackupBucketTest {
   @Test
   void aClusterMustGoOnFromTheBackupsThatItWouldPrune() throws IOException {
     backUp("a", 1, 0, NO_FAULT);
-    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked(4, "x", 0)))
+    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked("x", 0)))
         .hasMessageContaining("founded again");
-    assertThat(Lineage.requireContinued(bucket, new Asked(4, "x", 1))).isNull();
     assertThat(objects.get("backups/" + bucket.names().getFirst() + ".json"))
         .asString()
         .doesNotContain("founding");
-    assertThat(Lineage.requireContinued(bucket, new Asked(5, "x", 1))).isEqualTo("x");
+    assertThat(Lineage.requireContinued(bucket, new Asked("x", 1))).isEqualTo("x");
 
     bucket.write(Instant.EPOCH, new Contents(5, ORIGIN, List.of(), "x"));
 
-    assertThat(Lineage.requireContinued(bucket, new Asked(5, "x", 9))).isEqualTo("x");
-    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked(5, "y", 9)))
+    assertThat(Lineage.requireContinued(bucket, new Asked("x", 9))).isEqualTo("x");
+    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked("y", 9)))
         .hasMessageContaining("founded again");
   }
 

@@ -180,9 +180,7 @@ public final class PermitServer {
     for (Holder earlier : silent) {
       earlier.replaced |= earlier.node == node;
     }
-    if (context.rows.format() >= PermitReport.TIMEOUT_FORMAT) {
-      holder.timeoutMillis = report.timeoutMillis();
-    }
+    holder.timeoutMillis = report.timeoutMillis();
     long now = context.loop.millis();
     holder.replyTo = shard;
     holder.askedAt = report.sentAt();
