@@ -62,6 +62,9 @@ final class Run {
   /** One seed in this many has indexes. */
   private static final int INDEX_EVERY = 3;
 
+  /** One seed in this many begins in the last release's format. */
+  private static final int ROLL_EVERY = 5;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
@@ -72,9 +75,14 @@ final class Run {
   private final Nemesis nemesis;
   private final Operator operator;
 
-  private Run(Recipe recipe, World world) {
+  private Run(Recipe recipe, long seed, @Nullable Consumer<String> reader) {
     this.recipe = recipe;
-    this.world = world;
+    world = World.found(recipe.layout(), seed, recipe.callLimit(), seed % INDEX_EVERY == 0, reader);
+    ReleaseRoll roll = seed % ROLL_EVERY == 0 ? new ReleaseRoll(world.cluster()) : null;
+    world.awaitHealth();
+    if (roll != null) {
+      roll.begin(recipe.millis(), !recipe.faults().contains(Fault.MOVE));
+    }
     time = world.time();
     random = world.cluster().newRandom();
     nemesis = new Nemesis(world.cluster(), recipe.faults(), recipe.faultGapMillis());
@@ -88,16 +96,13 @@ final class Run {
       reader.accept(recipe.toString());
     }
     try {
-      boolean indexed = seed % INDEX_EVERY == 0;
-      Run run =
-          new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), indexed, reader));
+      Run run = new Run(recipe, seed, reader);
       run.play(seed % RESTORE_EVERY == 0, reader);
       if (seed % RESTORE_EVERY == LOSES && LossDrill.suits(recipe, run.world.cluster())) {
         new LossDrill(run.world).run();
       }
       if (seed % RECOVERY_EVERY == RECOVERS && RecoveryDrill.suits(recipe)) {
-        new Run(recipe, World.start(recipe.layout(), seed, recipe.callLimit(), indexed, reader))
-            .playAndRecover(reader);
+        new Run(recipe, seed, reader).playAndRecover(reader);
       }
       return new Verdict(seed, null, run.world.cluster().trace().hash(), run.nemesis.injected());
     } catch (Violation e) {

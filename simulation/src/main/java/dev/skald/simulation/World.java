@@ -29,11 +29,13 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
    * @param callLimit the most calls in flight to each service, or 0
    */
   static World start(Layout layout, long seed, int callLimit, @Nullable Consumer<String> reader) {
-    return start(layout, seed, callLimit, false, reader);
+    World world = found(layout, seed, callLimit, false, reader);
+    world.awaitHealth();
+    return world;
   }
 
-  /** The same, perhaps with the lab's {@link Indexes}. */
-  static World start(
+  /** The same before any time has passed, perhaps with the lab's {@link Indexes}. */
+  static World found(
       Layout layout, long seed, int callLimit, boolean indexed, @Nullable Consumer<String> reader) {
     Post post = new Post();
     App app =
@@ -45,9 +47,7 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
     Cluster cluster = new Cluster(indexed ? Indexes.addTo(app) : app, layout, seed, reader);
     Lab.open(cluster.time());
     LogWatch.watch(cluster);
-    World world = new World(cluster, new Client(cluster), new Provider(cluster), post);
-    world.awaitHealth();
-    return world;
+    return new World(cluster, new Client(cluster), new Provider(cluster), post);
   }
 
   Timeline time() {

@@ -30,6 +30,8 @@ public enum Invariant {
   INDEXES_AGREE,
   /** The feed has each state and each outcome once, and one object's in order. */
   FEED_HAS_NO_GAP,
+  /** Nothing of a format is written while a node of the release before may meet it. */
+  FORMATS_ARE_AGREED,
   /** Once the faults are over, every node recovers and all work ends. */
   EVERYTHING_ENDS,
   /** A shard's replicas end with the same rows. */

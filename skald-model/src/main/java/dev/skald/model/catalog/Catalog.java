@@ -66,6 +66,11 @@ public final class Catalog {
 
   /** The same, for a node whose application's files have that {@link #code}. */
   public Catalog(App app, long code, ClassPath classPath) {
+    this(app, code, classPath, Format.newest());
+  }
+
+  /** The same, for a simulated node whose release knows no later format than that. */
+  public Catalog(App app, long code, ClassPath classPath, int format) {
     this.classPath = classPath;
     this.code = code;
     codecs = new Codecs(app);
@@ -102,7 +107,7 @@ public final class Catalog {
     objects.values().forEach(object -> object.indexBy(indexesOf(object.name())));
     objects.values().forEach(this::hashAnswers);
     requireClosedResults();
-    manifest = describe();
+    manifest = describe(format);
     digest = manifest.digest();
     indexStamp = stampOf(classPath.forIndexes());
   }
@@ -191,7 +196,7 @@ public final class Catalog {
     }
   }
 
-  private Manifest describe() {
+  private Manifest describe(int format) {
     SortedSet<String> parts = new TreeSet<>();
     for (Handler handler : handlers.values()) {
       parts.add(handler.part());
@@ -213,7 +218,7 @@ public final class Catalog {
     objects.values().forEach(object -> types.add(object, this::entryCodec));
     actions.values().forEach(types::add);
     sagas.values().forEach(versions -> versions.values().forEach(types::add));
-    return new Manifest(Format.newest(), parts, schema);
+    return new Manifest(format, parts, schema);
   }
 
   /** Messages and actions of different owners may share a name, so it includes the owner's. */

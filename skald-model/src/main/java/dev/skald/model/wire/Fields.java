@@ -36,6 +36,8 @@ public final class Fields {
   static final byte MARK_SECOND = 0;
   static final String MISPLACED = "fields must come before a varint, a length or a small byte";
 
+  private static final ThreadLocal<long[]> WRITTEN = ThreadLocal.withInitial(() -> new long[1]);
+
   private final SortedMap<Field, byte[]> values;
 
   private Fields(SortedMap<Field, byte[]> values) {
@@ -84,8 +86,14 @@ public final class Fields {
     return number == null ? 0 : number;
   }
 
+  /** Lets the simulation show that no field is written while a node could not read it. */
+  public static long writtenByThisThread() {
+    return WRITTEN.get()[0];
+  }
+
   void writeTo(Output out) {
     if (!values.isEmpty()) {
+      WRITTEN.get()[0]++;
       out.u8(MARK_FIRST).u8(MARK_SECOND).varint(values.size());
       values.forEach((field, value) -> out.varint(field.tag).bytes(value));
     }

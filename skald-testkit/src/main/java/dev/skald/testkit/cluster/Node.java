@@ -18,6 +18,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.ClassPath;
+import dev.skald.model.wire.Format;
 import dev.skald.testkit.storage.SimStorage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,7 @@ public final class Node {
   private final Set<Exchange> unanswered = new LinkedHashSet<>();
   private @Nullable Settings settings;
   private App app;
+  private int format = Format.newest();
   private List<SimLoop> loops = List.of();
   private @Nullable Host host;
   private boolean paused;
@@ -134,6 +136,12 @@ public final class Node {
     app = build;
   }
 
+  /** From its next start, it reports that format as its newest, as an earlier release does. */
+  public void knowFormat(int newest) {
+    note("is given a release of format " + newest);
+    format = newest;
+  }
+
   /** Changes its settings from its next start. */
   public void configure(Settings changed) {
     settings = changed;
@@ -160,7 +168,7 @@ public final class Node {
     }
     host =
         new Host(
-            new Catalog(app, 0, new ClassPath(cluster.numberOf(app), 0)),
+            new Catalog(app, 0, new ClassPath(cluster.numberOf(app), 0), format),
             cluster.newClusterMap(),
             index,
             cluster.knownNodes(),
