@@ -45,6 +45,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
 | [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn can be dated in the gap, and then need not wait. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
+| [Running beside one release](one-release-back.md) | A varint that no writer makes can mark new fields anywhere, at no cost while they are absent. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |

@@ -1,0 +1,64 @@
+# Running beside one release, and adding fields by tag
+
+**The problem.** 0.5.0 could run beside 0.4.0, and paid with 58 gates in 43 files and 30 constants that equalled 5. Seven known issues arose only while the two ran together, or on the way back. Its encodings had also grown by
+whatever room each had: a spare bit, a new kind, or, in 57 places, a test of the bytes left. The last can't be used in a list or a nested record, and makes a truncated row look like an old one.
+
+## The floor
+
+0.6.0 writes formats 5 and 6, and reads all six. Older data is converted at a stop. We don't advise rolling through 0.5.0, since that roll is where the bugs were.
+
+**A trap.** `Format.unmigrated()` and `Migration.isDue` derived from `oldestWritten()`. Raising that alone would have run the conversions of formats 1 to 3 on rows of format 4. Both are pinned at 3. The migration's last batch still bears 4,
+because its steps write that format's encodings, and because a leader that follows a batch of format 4 lists a loss that the old leader did not. Format 4 needs no rewriting: 0.5.0 already read it as it came.
+
+**A cluster of 0.5.0 may still write format 4,** if its own roll never ended. Its nodes say that they know formats 4 to 5, which overlaps with 5 to 6, so the peers' handshake alone lets a new node in. That node would write format 5,
+and a leader of 0.5.0 would pass it on to a node of 0.4.0.
+
+| option | verdict |
+| --- | --- |
+| Only the commands refuse. | Helm and other tools replace nodes without them. |
+| A node stops when the directory sends it an agreement of format 4. | The directory sends one only if the node's is older, and by then the node may have led a shard. |
+| Read an agreement of format 4 as 6, since a stop implies that all nodes are new. | Unsafe. A node that was killed just before it saved format 5 would write 6 in a proper roll. |
+| **A node whose saved agreement is below 5 admits only its own release, until the directory replaces that agreement.** | Chosen. It is decided before any frame passes. The old bytes are saved unchanged meanwhile, or a restart would let the node in. |
+
+The node that was killed just before it saved format 5 is now turned away too. That costs time only: `skald upgrade` puts it back on the old release, where it hears of the agreement.
+
+**A wrong guess.** We deleted the comparison of two builds' manifests, as a part of the roll from 0.4.0. Reading `old-saga-gains-input` and `old-step-gains-result` showed that the stop needs it just as much: a stopped cluster is not checked,
+and 0.4.0's sagas would get null. It is back, as `cli.roll.Conversion`. Separate machines, and `--force`, still pass it by.
+
+## Fields
+
+| option | cost when absent | why not |
+| --- | --- | --- |
+| A count of fields at the end of each encoding | 1 byte | Rows of format 5 have no count, so the reader needs the bytes left or a version. |
+| A flag in each encoding's own header | 0 | Many have no header, and the saga's and the journal's have no bit to spare. |
+| The batch's version decides | 0 | A store's rows outlive their batch, and frames have no version. |
+| Protocol Buffers for every row | 1 byte a field | It rewrites every codec, and keeps the old ones for reading. |
+| **A mark that no old item starts with** | 0 | Chosen. |
+
+The mark is `80 00`: a zero as a varint with a needless second byte, which `Output.varint` never writes. Strings and byte arrays start with a varint, and bools and kinds are below 128. So fields can stand before nearly any item, at any depth,
+and a reader pays one comparison. They can't stand before a fixed-width number, which would be misread once in 65,536 times. No test would find that, so `Output` asserts it at each write, with or without a field.
+
+An unknown tag is refused, and never skipped. Nothing is written before the cluster has agreed on its format, so such a tag means damage or a newer release, and a reader that skipped it would drop it at the next write.
+
+The writer can't check the agreement: a row is encoded long after its value is made, and a shard that has not heard of format 6 may rightly store a field from one that has. So the simulation checks it instead. One seed in five begins in format 5,
+is upgraded node by node under its faults, and counts the fields that were written while an old node remained.
+
+## Copies from one stop
+
+`restore --from-copy` could not tell folders of different stops apart, if they had no record of starts or their nodes had restarted out of the directory's reach. It now wants each folder's last start to be known to another folder, or else `--one-stop`.
+What remains can't be seen by any design: a folder from Monday looks like that of a node which has been down since Monday.
+
+## Tests and checks that were inverted
+
+| was | is |
+| --- | --- |
+| `rolls-from-last-release`, `backup-in-upgrade-lacks-code`, `decided-saga-bars-going-back`, `old-nodes-back-up-abandoned-build`: from 0.4.0 | The same, from 0.5.0 |
+| `old-format-backup-shows-secrets`: 0.4.0 restores with `--app` | 0.5.0 restores with the key. It still refuses without one. |
+| `old-saga-gains-input`, `old-step-gains-result`, `old-step-gains-result-later`, `replaced-step-undoes-old-saga`, `old-set-change-bars-upgrade`: a roll from 0.4.0 | The same verdicts, with a stop |
+| Nothing | `unfinished-roll-converts-at-a-stop`: three commands and a node refuse format 4, and a loaded cluster is then converted whole |
+| `going-back-charges-again`, an open bug | Deleted. It ran only 0.3.0's code, and the manual no longer offers that way back. |
+| `upgrade-takes-migrated-index-away`, an open bug | It accepts 409, but no wrong list, and the index must answer once the old sagas have expired. |
+| `HandOverInUpgradeTest.evenAfterAFailedAttempt`, an open bug | The saga must be undone. |
+| `UnnoticedOldDisksTest.disksOfTwoStops…`, an open bug | `CopiesTest` shows both refusals on real folders. Simulated disks have no record of starts. |
+| `InheritedLossTest` began in format 4 by default | It commits a batch of format 4. |
+| `ReleasedClusterTest` restored 0.3.0's copy unasked | It passes `--one-stop`. |
