@@ -57,7 +57,6 @@ What remains can't be seen by any design: a folder from Monday looks like that o
 | `old-saga-gains-input`, `old-step-gains-result`, `old-step-gains-result-later`, `replaced-step-undoes-old-saga`, `old-set-change-bars-upgrade`: a roll from 0.4.0 | The same verdicts, with a stop |
 | Nothing | `unfinished-roll-converts-at-a-stop`: three commands and a node refuse format 4, and a loaded cluster is then converted whole |
 | `going-back-charges-again`, an open bug | Deleted. It ran only 0.3.0's code, and the manual no longer offers that way back. |
-| `upgrade-takes-migrated-index-away`, an open bug | It accepts 409, but no wrong list, and the index must answer once the old sagas have expired. |
 | `HandOverInUpgradeTest.evenAfterAFailedAttempt`, an open bug | The saga must be undone. |
 | `UnnoticedOldDisksTest.disksOfTwoStops…`, an open bug | `CopiesTest` shows both refusals on real folders. Simulated disks have no record of starts. |
 | `InheritedLossTest` began in format 4 by default | It commits a batch of format 4. |
