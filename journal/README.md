@@ -50,7 +50,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
 | [Webhooks' events](event-ledger.md) | Numbered offers with kept verdicts survive any deploy. Guessing that a route was renamed did not. |
-| [Work in doubt](work-in-doubt.md) | After a restore, only stored and declared facts can say which work may go on. |
+| [Work in doubt](work-in-doubt.md) | Looking for signs of another course failed five times, so after a loss everything waits. |
+| [Limits that no design avoids](unavoidable-limits.md) | A limit is proved by two histories that look the same. |
 
 ## Replication and membership
 

@@ -1,37 +1,73 @@
 # Work in doubt
 
-A restore loses what the old cluster did, and the services remember it. Each bug of that kind had been patched where it showed. This is the one rule:
+A restore loses what the old cluster did, and the services remember it. This is the one rule:
 
-> Work in doubt goes on by itself only where every course that the lost cluster could have taken leads to the same keys and the same end.
-> Otherwise it waits, and is listed with the keys of those courses.
+> After a loss, nothing in doubt calls out, or completes on what it has done outside, until an operator allows it.
 
-The shard decides it when the work runs. `Restores` holds the facts about losses and builds, and `SagasInDoubt` adds what a saga's plans declare. Neither runs the application's code.
+## The problem
 
-| the lost cluster may have had | so |
+Take one backup, one repeat of a checkout, and three pasts: the card was charged; it was charged, timed out and was refunded; it was charged under a key that an operator renewed.
+The restored cluster stores the same bytes in all three. Either it holds every checkout, or it is wrong in two of them.
+
+Up to 0.5.0 it served them, and listed them afterwards. Work went on wherever Skald could find no sign of another course, and each bug added a sign to look for: a mark beside the backups,
+a comparison of code, one of settings, a hash of the class path. Five known issues remained, each a change that no sign showed. `LostPaymentsTest` had seven cases that ended in a
+second charge or an unpaid order.
+
+## The design
+
+- **A call in doubt is listed, and not sent.** It keeps its key, and has no timer, so thousands cost nothing while they wait. They used to be rewritten every one or two minutes.
+- **A root saga in doubt waits before it decides,** if it has had a call, a signal or a child. Holding calls is not enough: a saga whose charge is in the backup needs no further call
+  to complete. Only the root waits, since a child that has prepared is past any check of its own. A signal counts, since it may have been a payment.
+- **The dismissal is not stored.** The saga decides in that turn, or else is listed again. So no encoding has changed, and the loss's flag `moved` now means `held`. A node of 0.5.0 reads it as
+  another host, and lists the calls too.
+- **Time stands still** for a saga in doubt until the recovery ends, and afterwards while it is listed.
+- **`release-calls --same-course` is the operator's word.** It gives the behaviour of 0.5.0, and another build or another loss takes it back.
+- **`assume-lost` needs every other node.** A silent one could alone remember a split, and the shard would fire its upper half's schedules again before it heard.
+
+| where the word could go | for | against |
+| --- | --- | --- |
+| On `restore` and `assume-lost` | One command fewer to think about | It must be chosen before the list can be seen, and a change of mind means restoring again. `assume-lost` would have to carry it in every history's name. |
+| On `release-calls` (chosen) | Both losses already end there. It can follow some work by hand, such as cancelling the refunded sagas. | It is a new request, so it waits for format 6. A cluster that is restored from format 5 must first start every node. |
+
+The first plan was to mark every call in doubt as having an unknown key, which existing code could do. That mark is stored with the call, so a later word could not have told it from a key that truly is unknown.
+
+| guard | what became of it |
 | --- | --- |
-| Another build, or a sibling from an older backup | Every call waits. |
-| Another version of the plan | The saga's calls wait, with its children's and its steps'. |
-| A later try | The saga waits once the earlier try is applied. |
-| Another answer to a look-up, a key of the code's own, or all of a limited number of attempts | The call waits. |
-| Another end, or an operator's new key | The saga goes on, and is listed once it has ended. |
+| Marks of restored backups, `--no-calls-since` | Deleted. The word covers it. Marks already in a folder or a bucket are ignored. |
+| Comparing code, saving every running build to that end, `--same-names` | Deleted, likewise. |
+| Comparing settings, `--same-hosts` | Deleted, likewise. |
+| A deploy after the word | Kept, with the hash of an embedded node's class path. It now takes the word back, which can be given again, where it used to spoil names for good. |
+| Calls with no name, hand-overs, look-ups, several plans, due times | Kept. They depend on what the lost cluster happened to do, so no operator could vouch for them. |
 
-## Where the rule can't hold
+The price is that one word now says three things. An operator who gives it after a deploy that renamed a step is charged twice, as one was who gave `--same-names`.
 
-Plain checkouts must be served during a recovery. Take one backup, one repeat of a checkout, and three pasts: the card was charged; it was charged,
-timed out and was refunded; it was charged under a key that an operator renewed. The restored cluster stores the same bytes in all three. The provider
-can only be asked by repeating a request, and asking about a refund or a new key makes it. So the cluster acts alike in all three. Either it holds
-every checkout, or it is wrong in two of them.
+**A wrong guess.** `end-recovery --all` first released whatever was listed, since nothing was in doubt any more. Making it release nothing then stranded the calls that a word had been about to free,
+which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remembers whether the word stood.
 
-It serves them, and lists the work that this touches: every saga in doubt that could have made a call, with those calls' keys. The same goes for a saga
-that is now refused before its lost charge, or skips it with `stepIf`. A cancel or a signal that comes too late is a sign of another past, and is listed at once.
+## Tests and checks that the rule inverts
 
-A repeat under another id, or after `end-recovery`, is byte for byte a new request. A new purchase under a lost id is byte for byte a repeat. No rule can tell
-them apart, and they remain assumptions. A restore by 0.3.0 runs none of this code.
+| was | is |
+| --- | --- |
+| `LostPaymentsTest`: six open bugs | The same histories, in which the second charge is listed and not sent, and the refunded saga waits. |
+| `LostPaymentsTest`: a repeat after the recovery and after its key | Deleted, as [a limit](unavoidable-limits.md#a-lost-purchase-that-returns-after-the-recovery). |
+| Every other test and check that ran `release-calls` and expected work to flow | The same assertions, with `--same-course`. |
+| `RestoreMarksTest`, and `RestoresTest` on moved hosts | `RestoresTest.operatorsWordCoversNoLaterLossOrBuild`, and the next row. |
+| `names-deployed-after-backup`, `newer-backup-after-older-pays-twice`, `restore-moves-calls-to-another-host`, `rolled-back-deploy-charges-twice`, `bucket-backup-misses-half-deploy`, `new-key-charged-again-after-restore` | They run by default, and a warning no longer excuses a second charge. |
+| `restore-misses-a-bare-host` | Merged into `restore-moves-calls-to-another-host`. |
+| `upgrade-in-recovery-charges-twice`, `embedded-deploy-in-recovery-charges-twice` | The word is given before the deploy, which must take it back. |
+| `restore-completes-refunded-checkout`: being listed sufficed | It must wait, and end compensated with one refund. |
+| `same-names-keep-calls-flowing` | Either code, with and without the word. |
+| `tries-through-kills-and-restore`: a saga of an unknown plan had to finish, which was open | Its call must be listed and unsent. |
+| `assume-lost-breaks-sagas`: no saga could be torn, which was open | Each torn one must be listed, and none debited twice. |
+| `zone-lost-just-after-a-stall` gave up one node at a time | That must be refused, and both are given up at once. |
+| `LedgerTest`: a restored tree in format 4 | Deleted, since that format is no longer written. |
 
-## What was rejected
+The simulation's restores run both ways, and also give the word late. By default the provider must see no call before an operator acts, and no saga may complete on a refunded charge.
+
+## What was rejected earlier
 
 - **Showing ended sagas at once.** Nothing waits for them, and they would bury the calls that do. They show from `end-recovery` on. Until then a listing
-  still reads past them, 1,024 rows a request. A table of their own would spare that, but could not be written in a cluster's first seconds, at format 4.
+  still reads past them, 1,024 rows a request.
 - **Holding a saga before its first try.** An operator would refund the fallback, the first try might then be refused, and the saga would complete on the
   provider's record of the refunded charge.
 - **Comparing plans by running their functions.** It [ran steps that no saga had reached](bugs/recovery-runs-unreached-steps.md), and

@@ -4,7 +4,7 @@
 
 **How it shows.** After the backup, an operator gives a call a new key, and it is charged. The restored cluster charges the repeat under the plain key.
 
-**Cause.** The count of new keys is lost with the call's row, and [the repeat looks like any other checkout](../work-in-doubt.md#where-the-rule-cant-hold).
+**Cause.** The count of new keys is lost with the call's row, and [the repeat looks like any other checkout](../work-in-doubt.md#the-problem).
 
 **What has changed.** The saga is listed once the recovery ends, with the key that both charges begin with. Refusing `--new-key` until a backup holds it would not help, since an older backup can be restored.
 

@@ -7,7 +7,7 @@
 **Cause.** Nothing allowed for the undo's key having been used, and the checklist released calls before clients repeated their cancels.
 
 **Fix.** Clients now repeat first. A cancel or a signal that comes too late for a saga in doubt is listed at once. Every other saga in doubt is listed with its keys
-once the recovery ends, which covers a refund at a deadline. The saga still completes: [no cluster that serves checkouts can prevent that](../work-in-doubt.md#where-the-rule-cant-hold).
+once the recovery ends, which covers a refund at a deadline. Since 0.6.0 the saga [waits before it completes](../work-in-doubt.md).
 
 **Cost.** A row for each saga in doubt until it is dismissed, and one more run of its plan's functions.
 

@@ -1,5 +1,5 @@
 """A build that changes only a callName() has reached all nodes but one when a backup to a bucket is taken. Twelve bills are then paid. The cluster is
-restored by the checklist, with the latest code and without --same-names, and the client repeats the bills under their keys. None may be
+restored by the checklist, with the latest code, and the client repeats the bills under their keys. None may be
 charged twice. CONTROL=1 backs up to a folder instead."""
 import time
 import seaweed

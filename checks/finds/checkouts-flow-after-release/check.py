@@ -1,5 +1,5 @@
 """Tidewell is backed up under load while its provider is slow, goes on, and is lost. The restored cluster splits a shard and loses a node
-while its calls are held, clients repeat every checkout, and an operator cancels some. After `release-calls` alone, every checkout must end,
+while its calls are held, clients repeat every checkout, and an operator cancels some. After `release-calls --same-course`, every checkout must end,
 and the provider's ledger, the stock and the wallet must agree with the completed ones. `status` must say that it is recovering."""
 import random
 import time
@@ -37,7 +37,7 @@ need(c.wait_healthy(), "the cluster is not steady")
 c.kill(2)
 time.sleep(3)
 faults = ["a call left while calls were held"] * (len(provider.ledger) != held)
-print(operate(c, "release-calls"))
+print(operate(c, "release-calls", "--same-course"))
 if not until(lambda: not c.listing("running"), 60, 1):
     faults.append(("still running", len(c.listing("running")), c.listing("running")[:2]))
 if "RECOVERING" not in skald("status", "--dir", c.dir)[1]:

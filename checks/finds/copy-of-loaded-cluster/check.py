@@ -28,7 +28,7 @@ rc, said = restore(c, "--from-copy", copy, "--nodes", 4)
 if rc:
     verdict(False, "one missing folder was refused: " + said)
 c.start_all()
-run(c, "release-calls")
+run(c, "release-calls", "--same-course")
 if old != CHECKOUT:  # Its calls that were not yet stored are listed, and none of them was made.
     run(c, "end-recovery", "--all")
     for row in stalled_calls(c):

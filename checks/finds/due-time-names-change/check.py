@@ -11,7 +11,7 @@ need(c.call("account/ada/subscribe", {}, key="once")[0] == 200, "she could not s
 need(until(lambda: provider.keys("period-1"), 20), "she was not billed")
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 need(c.call("account/ada/subscribe", {}, key="once")[0] == 200, "her repeat failed")
 need(until(lambda: c.state("account/ada")["periods"] >= 2, 20), "the schedule did not fire")
 verdict(len(provider.keys("period-1")) == 1, f"charged under {provider.keys('period-1')}")

@@ -23,6 +23,7 @@ kill_all(c)
 code, said = restore(c, "--from", backup, "--hosts", "127.0.0.1,127.0.0.1,127.0.0.1")
 need(code == 0, said)
 c.start_all(None if CONTROL else first)
+run(c, "release-calls", "--same-course")  # The deploy must take that back.
 run(c, "upgrade", "--classpath", second)
 for node in range(c.n):
     c.kill(node, 15)

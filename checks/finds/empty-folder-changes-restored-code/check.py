@@ -11,7 +11,7 @@ if CONTROL:
     (resources / "shop.properties").write_text("name=shop\n")
 c = Cluster("Shop", f"{resources}:{javac('Shop.java')}", nodes=1, options=["--app", f"cards=http://127.0.0.1:{BASE}"])
 print(lose_and_restore(c, back_up(c)))
-run(c, "release-calls")
+run(c, "release-calls", "--same-course")
 ends = [c.saga(f"bill/b{n}", {"cents": 100}, wait=3).get("status") for n in range(5)]
 listed = [row["reason"] for row in c.listing("stalled") if "call" in row]
 verdict(

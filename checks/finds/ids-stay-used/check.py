@@ -66,7 +66,7 @@ try_again("a lost disk")
 
 lose_and_restore(c, backup, "--nodes", 4, "--memory", "768MiB", "--loops", 1)
 try_again("a restore")
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 operate(c, "end-recovery")
 try_again("its recovery")
 verdict(not wrong and len(provider.ledger) == 3 * len(numbers), f"{len(provider.ledger)} charges; wrong: {wrong[:3]}")

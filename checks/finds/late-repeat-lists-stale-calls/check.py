@@ -40,9 +40,9 @@ decide(True)
 
 lose_and_restore(c, backup)
 if CONTROL:
-    operate(c, "release-calls")
+    operate(c, "release-calls", "--same-course")
 decide(CONTROL)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 finish()
 operate(c, "end-recovery")
 need(len(provider.ledger) == 7, f"the ledger is {provider.ledger}")

@@ -22,6 +22,6 @@ for round_ in range(3):
     market.stop()
     lose_and_restore(c, market.dice.choice(backups[-2:]))
     market.repeat_all()
-    operate(c, "release-calls")
+    operate(c, "release-calls", "--same-course")
 market.settle()
 market.audit()

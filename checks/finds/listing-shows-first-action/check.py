@@ -6,7 +6,7 @@ from restoring import Provider, back_up, lose_and_restore, operate, stalled_call
 provider = Provider()
 c = Cluster("Billing", javac("Billing.java"), nodes=1, options=["--app", f"pay=http://127.0.0.1:{BASE}/"])
 lose_and_restore(c, back_up(c))
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 c.saga("order/17", {})
 until(lambda: stalled_calls(c) or provider.keys("invoice-of-17"), 20)
 shown = operate(c, "stalled")

@@ -1,6 +1,6 @@
 """After a backup, a payout is made with no name. A deploy then gives the action a `callName()`, as the changelog advises. The cluster is
-restored with the code that it last ran, as the checklist says, and the client repeats its request. The payout must not be made twice,
-unless `restore` has warned of names. CONTROL=1 restores with the backup's own code."""
+restored with the code that it last ran, as the checklist says, and the client repeats its request. The payout must not be made twice.
+CONTROL=1 restores with the backup's own code."""
 import json
 import time
 from harness import BASE, CONTROL, Cluster, build, need, verdict
@@ -23,6 +23,6 @@ c.stop_all()
 operate(c, "upgrade", "--classpath", named)
 c.file = json.load(open(c.dir + "/cluster.json"))
 c.start_all()
-said = lose_and_restore(c, backup, *([] if CONTROL else ["--classpath", named]))
+lose_and_restore(c, backup, *([] if CONTROL else ["--classpath", named]))
 operate(c, "release-calls")
-verdict(len(pay()) == 1 or "name" in said, f"paid out under {provider.keys('order-17')}; restore said: {said!r}")
+verdict(len(pay()) == 1, f"paid out under {provider.keys('order-17')}")

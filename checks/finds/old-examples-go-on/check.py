@@ -127,8 +127,8 @@ backup = os.environ.get("STORY") == "restore" and back_up(c, checkout=OLD)
 kill_all(c)
 losing.clear()
 if backup:
-    print(lose_and_restore(c, backup, "--classpath", upgraded, "--same-names"))
-    print(run(c, "release-calls"))
+    print(lose_and_restore(c, backup, "--classpath", upgraded))
+    print(run(c, "release-calls", "--same-course"))
 else:
     print(run(c, "upgrade", "--classpath", upgraded))
     c.start_all()

@@ -27,6 +27,6 @@ for turn in range(3):
         verdict(False, "n3 did not rejoin:\n" + describe(c))
 market.stop()
 print(run(c, "status"))
-run(c, "release-calls")
+run(c, "release-calls", "--same-course")
 wrong = market.audit() + errors(c)
 verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")

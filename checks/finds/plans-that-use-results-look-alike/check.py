@@ -23,7 +23,7 @@ time.sleep(2)
 need(pay() == {"completed"} and len(bank.ledger) == 5 and not cards.ledger, "the bills were not paid at the bank")
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 time.sleep(3)  # The node has heard from the directory by now.
 ends = pay()
 twice = [name for name in bills if cards.keys(name) and bank.keys(name)]

@@ -10,7 +10,7 @@ from restoring import Provider, back_up, lose_and_restore, operate
 Provider()
 c = Cluster("Shop", javac("Shop.java"), nodes=1, options=["--app", f"tickets=http://127.0.0.1:{BASE}"])
 lose_and_restore(c, back_up(c), "--nodes", 3, "--memory", "768MiB", "--loops", 1)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 if CONTROL:
     operate(c, "end-recovery")
 

@@ -53,7 +53,7 @@ meanwhile = Offer(10, lambda n: post(lower, f"meanwhile{n}"))
 run(c, "assume-lost", f"n{lost + 1}", "--confirm", f"n{lost + 1}")
 need(steady(c), "the shards did not go on")
 meanwhile.stop()
-run(c, "release-calls")
+run(c, "release-calls", "--same-course")
 time.sleep(3)
 sent = {box: [f"new{n}" for n in range(60) if post(box, f"new{n}")] for box in (lower, upper)}
 until(lambda: arrived() == sent, 30)

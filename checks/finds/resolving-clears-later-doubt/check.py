@@ -14,7 +14,7 @@ need(c.saga("order/17", order, wait=20).get("status") == "completed", "the order
 time.sleep(10)
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 c.saga("order/17", order)
 listed = until(lambda: stalled_calls(c), 20)
 need(listed and not provider.keys("fee"), "the fee's call was not listed")

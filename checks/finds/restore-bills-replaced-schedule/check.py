@@ -30,7 +30,7 @@ lost_at = time.time()
 lose_and_restore(c, backup)
 if not CONTROL:
     subscribe("change")
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 time.sleep(8)
 again = charges_due_by(lost_at) - paid
 verdict(not again, f"{again} more charges for the time that the lost cluster had billed; {len(stalled_calls(c))} listed")

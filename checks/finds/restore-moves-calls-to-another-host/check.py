@@ -1,6 +1,6 @@
 """A payout is made after a backup. The cluster is restored with the address of the provider's other region, which shares no keys, as its
-key policy says. The client repeats its request during the recovery, so the call is in doubt. It must not go to that host,
-unless `restore` or `release-calls` has warned of hosts. CONTROL=1 keeps the address."""
+key policy says. The client repeats its request during the recovery, so the call is in doubt. It must not go to that host.
+CONTROL=1 keeps the address."""
 import time
 from harness import BASE, CONTROL, Cluster, javac, need, verdict
 from restoring import Provider, back_up, lose_and_restore, operate
@@ -18,7 +18,7 @@ def pay():
 
 backup = back_up(c)
 need(pay() == [1, 0], "the payout was not made")
-said = lose_and_restore(c, backup, "--app", f"pay=http://127.0.0.1:{BASE + (0 if CONTROL else 1)}/")
-said += operate(c, "release-calls")
+lose_and_restore(c, backup, "--app", f"pay=http://127.0.0.1:{BASE + (0 if CONTROL else 1)}/")
+operate(c, "release-calls")
 paid = pay()
-verdict(paid == [1, 0] or "host" in said, f"the two regions have paid {paid} times")
+verdict(paid == [1, 0], f"the two regions have paid {paid} times")

@@ -39,7 +39,7 @@ need(rc == 0, said)
 c.dir = TMP + "/restored"
 c.file = json.load(open(c.dir + "/cluster.json"))
 c.start_all()
-rc, said = skald("release-calls", "--dir", c.dir)
+rc, said = skald("release-calls", "--same-course", "--dir", c.dir)
 need(rc == 0, said)
 buy([1, 2] if CONTROL else [2, 1])
 for ref in sorted(keys):

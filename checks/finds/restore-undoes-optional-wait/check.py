@@ -50,7 +50,7 @@ if speed > 1:
 c.start_all()
 os.environ.clear()
 os.environ.update(plain)
-rc, said = skald("release-calls", "--dir", c.dir)
+rc, said = skald("release-calls", "--same-course", "--dir", c.dir)
 need(rc == 0, said)
 
 

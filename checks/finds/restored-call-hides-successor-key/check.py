@@ -13,7 +13,7 @@ need(c.saga("order/17", {}, wait=20).get("status") == "completed", "the order di
 time.sleep(10)
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 c.saga("order/17", {})
 listed = until(lambda: stalled_calls(c), 20)
 need(listed, "the call was not listed")

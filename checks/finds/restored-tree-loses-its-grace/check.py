@@ -20,7 +20,7 @@ lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1)
 need(time.time() < began + 50, "the restore took too long")
 time.sleep(began + (63 if CONTROL else 55) - time.time())
 trees.fails = lambda ref: time.sleep(0 if ref == "tree" else 5)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 until(lambda: not c.listing("running"), 70, 1)
 tree, alone = c.saga("timed/tree"), c.saga("timed/alone")
 refunds = [ref for route, ref in trees.keys if route == "/refund"]

@@ -16,7 +16,7 @@ if not CONTROL:
     c.dir = TMP + "/restored"
     c.file = json.load(open(c.dir + "/cluster.json"))
     c.start_all()
-rc, said = skald("release-calls", "--dir", c.dir)
+rc, said = skald("release-calls", "--same-course", "--dir", c.dir)
 need(rc == 0, said)
 rc, said = skald("end-recovery", "--dir", c.dir)
 need(rc == 0, said)

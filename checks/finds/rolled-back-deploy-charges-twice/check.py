@@ -1,5 +1,5 @@
 """After a backup, a new version of a plan is deployed, five bills are paid under it, and it is rolled back. The cluster is restored by the
-checklist: with the latest code, and without --same-names, since a deploy renamed a step. The client repeats the bills under their ids.
+checklist: with the latest code, and without --same-course, since a deploy renamed a step. The client repeats the bills under their ids.
 None may be charged twice. CONTROL=1 leaves the rollback out."""
 from harness import BASE, CHECKOUT, CONTROL, Cluster, need, until, verdict
 from operating import QUICK_JVM, run, steady

@@ -1,6 +1,6 @@
-"""After a backup, one payout is made with a name and one without. The backup is restored with its own code, with other code, and with
-other code and `--same-names`, and each time the client repeats both requests. The named payout must go on by itself, except with other
-code alone. Any other must be listed. None may be applied twice."""
+"""After a backup, one payout is made with a name and one without. The backup is restored with its own code and with other
+code, and each time the client repeats both requests. The named payout must go on by itself with `release-calls --same-course`, and only then.
+Any other must be listed. None may be applied twice."""
 from harness import BASE, Cluster, build, need, until, verdict
 from restoring import Provider, back_up, lose_and_restore, operate, stalled_calls
 
@@ -26,13 +26,14 @@ def pay(flowing):
 backup = back_up(c)
 need(pay(SELLERS), "the payouts were not made")
 wrong = []
-for case, options, flowing in [
-    ("its own code", [], {"named"}),
-    ("other code", ["--classpath", second], set()),
-    ("the same names", ["--classpath", second, "--same-names"], {"named"}),
+for case, code, word, flowing in [
+    ("its own code", [], [], set()),
+    ("its own code and the same course", [], ["--same-course"], {"named"}),
+    ("other code", ["--classpath", second], [], set()),
+    ("other code and the same course", ["--classpath", second], ["--same-course"], {"named"}),
 ]:
-    lose_and_restore(c, backup, *options)
-    operate(c, "release-calls")
+    lose_and_restore(c, backup, *code)
+    operate(c, "release-calls", *word)
     if not pay(flowing):
         wrong.append(f"with {case}, the paid and the listed are {outcomes()}")
 wrong += [f"{seller} was paid under {provider.keys(seller)}" for seller in SELLERS if len(provider.keys(seller)) != 1]

@@ -26,7 +26,7 @@ bill_later("repeated")
 need(until(lambda: all(map(provider.keys, refs)), 40), "the first cluster did not charge both")
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 bill_later("repeated")
 if not CONTROL:
     print(operate(c, "end-recovery"))

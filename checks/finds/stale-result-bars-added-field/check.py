@@ -11,10 +11,10 @@ atexit.register(skald, "down", "--dir", c.dir)
 need(skald("up", "--dir", c.dir)[0] == 0 and c.wait_healthy(), "skald up")
 run(c, "backup", "--to", TMP + "/backups")
 run(c, "down")
-code, said = restore(c, "--from", TMP + "/backups", "--classpath", build("Shop.java", 2), "--same-names")
+code, said = restore(c, "--from", TMP + "/backups", "--classpath", build("Shop.java", 2))
 need(code == 0, said[-300:])
 atexit.register(skald, "down", "--dir", c.dir)
-for command in (["up"], ["release-calls"], ["end-recovery", "--all"]):
+for command in (["up"], ["release-calls", "--same-course"], ["end-recovery", "--all"]):
     run(c, *command)
 c.saga("checkout/c1", {})
 need(until(lambda: c.saga("checkout/c1").get("step") == "review", 10), "the stock was not reserved")

@@ -20,7 +20,7 @@ for ref, order in orders.items():
     need(c.saga("order/" + ref, order, wait=20).get("status") == "completed", "an order did not complete")
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 for ref, order in orders.items():
     print(ref, c.saga("order/" + ref, order, wait=5), provider.keys(ref))
 twice = [ref for ref in orders if len(provider.keys(ref)) > 1]

@@ -18,7 +18,7 @@ trees.stop()
 trees.forget_since(began)
 lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1)
 split_any(c)
-operate(c, "release-calls")
+operate(c, "release-calls", "--same-course")
 for id, (kind, body) in list(trees.trees.items()):
     trees.plant(kind, id, body)
 trees.audit(restored=True)

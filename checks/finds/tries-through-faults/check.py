@@ -95,7 +95,7 @@ load.stop()
 if backup:
     review_all()
     lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1)
-    operate(c, "release-calls")
+    operate(c, "release-calls", "--same-course")
     for id, (kind, bill) in bills.items():
         c.saga(f"{kind}/{id}", bill)
 if not until(lambda: not review_all(), 70, 1):

@@ -1,11 +1,11 @@
 """Bills with rounds, fallbacks and a wait's condition are started before and after `skald route`, and backed up between rounds.
 They finish while a node is dead, and again after a restore. Each try must have one key throughout, and the route must hold.
-BILLS sets how many there are."""
+One that the backup lacks may have had either plan, so its call must wait. BILLS sets how many there are."""
 import collections
 import os
 import time
 from harness import BASE, Cluster, javac, serve, until, verdict
-from restoring import back_up, lose_and_restore, operate
+from restoring import back_up, lose_and_restore, operate, stalled_calls
 from shoppers import each
 
 BILLS = int(os.environ.get("BILLS", 200))
@@ -53,7 +53,10 @@ finish_all("with a node dead")
 print(operate(c, "saga", "bill/b0"))
 
 lose_and_restore(c, backup)
-operate(c, "release-calls")
-start("late")
+operate(c, "release-calls", "--same-course")
+del plans["late"]
 finish_all("after the restore")
+start("late")
+if not until(lambda: stalled_calls(c, "late"), 20) or len(keys["/charge", "late", "poor"]) != 2:
+    wrong.append("the late bill's call does not wait")
 verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")

@@ -33,7 +33,7 @@ undone = len(c.ask("GET", "/v1/sagas/checkout?status=compensated")[1]["sagas"])
 time.sleep(5)
 if payments.requests != requests or undone:
     verdict(False, f"{payments.requests - requests} calls were made while calls were held, and {undone} sagas undone")
-print(run(c, "release-calls"))
+print(run(c, "release-calls", "--same-course"))
 time.sleep(10)
 print(run(c, "end-recovery"))
 print(len(stalled_calls(c)), run(c, "stalled", "--limit", 3))

@@ -24,7 +24,7 @@ if not steady(c, 30):
 c.start(2)
 if not (until(lambda: os.path.isdir(data(c, 2) + "/set-aside-1"), 40) and c.wait_healthy(45)):
     verdict(False, "n3 did not rejoin:\n" + describe(c))
-run(c, "release-calls")
+run(c, "release-calls", "--same-course")
 run(c, "end-recovery", "--all")
 for row in stalled_calls(c):
     record(c, row, {"applied": False, "repeat": True})

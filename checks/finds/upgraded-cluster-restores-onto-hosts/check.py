@@ -34,7 +34,7 @@ run(c, "restore", "--from", *BUCKET, "--hosts", hosts, "--zones", "a,b,c", "--tl
 downloads = each(lambda i: skald("restore-node", f"{c.dir}/n{i + 1}/node.toml"), range(c.n))
 need(not any(rc for rc, _ in downloads), str(downloads))
 c.start_all()
-print(run(c, "release-calls", "--plain-http"))
+print(run(c, "release-calls", "--same-course", "--plain-http"))
 wrong = market.audit() + errors(c)
 print(run(c, "stalled", "--limit", 5, "--plain-http"))
 verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")

@@ -24,7 +24,7 @@ from restoring import back_up
 
 
 def shop(name, meanwhile):
-    run(c, "release-calls")
+    run(c, "release-calls", "--same-course")
     run(c, "end-recovery", "--all")
     market = Market(c, payments, name)
     market.start()

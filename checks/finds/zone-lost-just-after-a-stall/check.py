@@ -29,9 +29,10 @@ wrong = []
 if rc:
     if "left out" not in status:
         wrong.append("status does not say why shards wait")
-    for node in "n2", "n5":
-        print(skald("assume-lost", node, "--confirm", node, "--dir", c.dir)[1], flush=True)
-    run(c, "release-calls")
+    if skald("assume-lost", "n2", "--confirm", "n2", "--dir", c.dir)[0] == 0:
+        wrong.append("assume-lost passed over a silent node")
+    print(run(c, "assume-lost", "n2,n5", "--confirm", "n2,n5"), flush=True)
+    run(c, "release-calls", "--same-course")
     run(c, "rebuild", "--timeout", 30)
 if not settled(c):
     verdict(False, "the copies were not rebuilt:\n" + describe(c))

@@ -154,8 +154,9 @@ final class LossDrill {
 
   /** Ends the recovery, and gives what is then listed. */
   private List<JsonNode> endRecovery() {
+    boolean sameCourse = random.nextBoolean();
     for (int hash = 0; hash < Topology.HASHES; ) {
-      client.askOk(new Request.ReleaseCalls(hash));
+      client.askOk(new Request.ReleaseCalls(hash, sameCourse));
       hash = client.askOk(new Request.EndRecovery(hash, 1, false)).path("end").asInt();
     }
     return client.stalled();

@@ -1,7 +1,6 @@
 package dev.skald.simulation;
 
 import dev.skald.api.App;
-import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
@@ -14,7 +13,6 @@ import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,7 +21,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Backs a cluster up under every kind of load, and later takes the backup through the manual's
  * checklist. Clients repeat all that they sent, at other times and in another order, and a build
  * that renames a step may be deployed. Once an operator has dealt with what is listed, and with
- * nothing else, the provider's ledger must agree with the sagas.
+ * nothing else, the provider's ledger must agree with the sagas. The operator may assume the same
+ * course at once, after some work by hand, or never.
  */
 final class RecoveryDrill {
-  private static final int MOST_ROUNDS = 20;
   private static final Set<Fault> FAULTS =
       EnumSet.of(Fault.CRASH, Fault.POWER_LOSS, Fault.PARTITION, Fault.SPLIT);
 
@@ -88,9 +85,10 @@ final class RecoveryDrill {
       deploy(world, cluster.app().saga(Trip.RENAMED));
     }
 
-    boolean releasesFirst = random.nextBoolean();
-    if (releasesFirst) {
-      tellShards(client, Request.ReleaseCalls::new);
+    Reconciler operator = new Reconciler(client, world.provider(), world.post());
+    boolean sameCourse = random.nextBoolean();
+    if (random.nextBoolean()) {
+      operator.release(sameCourse);
     }
     Nemesis nemesis = new Nemesis(cluster, FAULTS, 1000);
     nemesis.start();
@@ -100,17 +98,15 @@ final class RecoveryDrill {
     cluster.time().runFor(3000);
     nemesis.heal();
     world.awaitHealth();
-    tellShards(client, Request.ReleaseCalls::new);
-
-    Reconciler operator = new Reconciler(client, world.provider(), world.post());
-    Pace pace = new Pace(cluster);
-    for (int round = 0; !(client.idle() && pace.drain(Duration.ofMinutes(2))); round++) {
-      Invariant.EVERYTHING_ENDS.require(
-          round < MOST_ROUNDS, () -> "Work is left after a restore: " + client.stalled());
+    operator.release(sameCourse);
+    if (!sameCourse) {
+      Invariant.STEPS_APPLY_ONCE.requireEqual(
+          "The calls that no operator had allowed", world.provider().calls(), 0);
       operator.resolveCalls();
-      cluster.time().runFor(500);
+      operator.release(random.nextInt(4) == 0);
     }
-    tellShards(client, hash -> new Request.EndRecovery(hash, 0, false));
+    operator.finishWork(cluster);
+    operator.endRecovery();
     operator.reconcileAndAudit();
     cluster.time().awaitArrivals();
     FinalState.check(cluster);
@@ -122,12 +118,6 @@ final class RecoveryDrill {
       node.install(build);
       node.start();
       world.awaitHealth();
-    }
-  }
-
-  private static void tellShards(Client client, IntFunction<Request> command) {
-    for (int hash = 0; hash < Topology.HASHES; ) {
-      hash = client.askOk(command.apply(hash)).path("end").asInt();
     }
   }
 }

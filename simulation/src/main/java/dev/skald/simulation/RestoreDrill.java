@@ -1,7 +1,5 @@
 package dev.skald.simulation;
 
-import dev.skald.core.cluster.Topology;
-import dev.skald.core.request.Request;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.load.CheckoutLoad;
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Backs a cluster up amid faults and checkouts. Once that cluster has finished its work, restores
  * the backup as another, in which clients repeat every purchase against the same payment provider.
+ * An operator either assumes the same course, or checks each call and saga in doubt.
  */
 final class RestoreDrill {
   private static final int ATTEMPTS_AFTER_HEALING = 100;
@@ -111,17 +110,22 @@ final class RestoreDrill {
         "The calls made before the release", restored.provider().calls(), 0);
     nemesis.heal();
     restored.awaitHealth();
-    for (int hash = 0; hash < Topology.HASHES; ) {
-      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
+    Reconciler operator = new Reconciler(client, restored.provider(), restored.post());
+    boolean sameCourse = random.nextBoolean();
+    operator.release(sameCourse);
+    if (sameCourse) {
+      Invariant.EVERYTHING_ENDS.require(
+          cluster.time().runUntil(client::idle, 120_000)
+              && new Pace(cluster).drain(Duration.ofMinutes(30)),
+          () -> "Work is left after a restore: " + cluster.describe());
+    } else {
+      new Pace(cluster).advance(Duration.ofMinutes(12));
+      Invariant.STEPS_APPLY_ONCE.requireEqual(
+          "The calls that no operator had allowed", restored.provider().calls(), 0);
+      operator.finishWork(cluster);
     }
-    Invariant.EVERYTHING_ENDS.require(
-        cluster.time().runUntil(client::idle, 120_000)
-            && new Pace(cluster).drain(Duration.ofMinutes(30)),
-        () -> "Work is left after a restore: " + cluster.describe());
-    for (int hash = 0; hash < Topology.HASHES; ) {
-      hash = client.askOk(new Request.EndRecovery(hash, 0, false)).path("end").asInt();
-    }
-    new Reconciler(client, restored.provider(), restored.post()).reconcileAndAudit();
+    operator.endRecovery();
+    operator.reconcileAndAudit();
     cluster.time().awaitArrivals();
     FinalState.check(cluster);
     checkouts.auditRestored(client, restored.provider());

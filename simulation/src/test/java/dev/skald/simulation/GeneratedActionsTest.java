@@ -66,7 +66,7 @@ class GeneratedActionsTest {
     cluster.time().skip(Duration.ofMinutes(1).toMillis());
     Client client = new Client(cluster);
     for (int hash = 0; hash < Topology.HASHES; ) {
-      hash = client.askOk(new Request.ReleaseCalls(hash)).path("end").asInt();
+      hash = client.askOk(new Request.ReleaseCalls(hash, true)).path("end").asInt();
     }
     starts.reversed().forEach(client::askOk);
     // A hand-over is listed, since it may have gone another way. These don't, so all may be sent.

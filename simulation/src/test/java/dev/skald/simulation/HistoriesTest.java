@@ -402,7 +402,7 @@ class HistoriesTest {
           assertThat(stage.provider.calls()).isEqualTo(calls);
           assertThat(stage.stalled()).contains("release-calls");
 
-          stage.client.askOk(new Request.ReleaseCalls(0));
+          stage.client.askOk(new Request.ReleaseCalls(0, true));
           assertThat(stage.awaitEnd(Checkout.SAGA, "order")).isEqualTo("completed");
           assertThat(stage.provider.charges("order")).hasSize(1);
         });
@@ -441,7 +441,7 @@ class HistoriesTest {
               new Cluster(old.app(), old.layout(), 1, null, StoppedCopyTest.copyOf(stage));
           Client client = new Client(again);
           Checkout cart = stage.cart("pen", "ann", 0);
-          client.askOk(new Request.ReleaseCalls(0));
+          client.askOk(new Request.ReleaseCalls(0, true));
           assertThat(again.time().runUntil(again::healthy, 60_000)).isTrue();
 
           again.nodes().forEach(Node::losePower);

@@ -36,7 +36,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -290,21 +289,17 @@ class LedgerTest {
 
   @Test
   void aChildThatStartsAfterARestoreSharesItsRootsExtraTime() throws IOException {
-    assertRestoredLoanCompletes(0, LedgerTest::start);
-    assertRestoredLoanCompletes(6, LedgerTest::start);
-    assertRestoredLoanCompletes(6, LedgerTest::startInOlderFormat);
+    assertRestoredLoanCompletes(0);
+    assertRestoredLoanCompletes(6);
   }
 
-  private static void assertRestoredLoanCompletes(
-      int failuresOfChild, BiFunction<Long, Snapshot, Cluster> starter) throws IOException {
-    Cluster old = starter.apply(1L, null);
+  private static void assertRestoredLoanCompletes(int failuresOfChild) throws IOException {
+    Cluster old = start(1L, null);
     Provider oldProvider = new Provider(old);
     oldProvider.setMoods(() -> Provider.Mood.DROP_REPLY);
     new Client(old).askOk(Request.start("loan", "l", Json.write("ada"), 0));
 
-    boolean whole = old.nodes().stream().allMatch(Node::up);
-    Cluster cluster =
-        starter.apply(2L, whole ? new Snapshot.Taker(old).take() : Snapshot.ofCopy(old));
+    Cluster cluster = start(2L, new Snapshot.Taker(old).take());
     Client client = new Client(cluster);
     AtomicInteger requests = new AtomicInteger();
     cluster
@@ -331,7 +326,7 @@ class LedgerTest {
 
   private static void releaseCalls(Client client) {
     for (int at = 0; at < Topology.HASHES; ) {
-      at = client.askOk(new Request.ReleaseCalls(at)).path("end").asInt();
+      at = client.askOk(new Request.ReleaseCalls(at, true)).path("end").asInt();
     }
   }
 
@@ -339,14 +334,6 @@ class LedgerTest {
     Cluster cluster = found(seed, backup);
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(3000); // It agrees on its format.
-    return cluster;
-  }
-
-  private static Cluster startInOlderFormat(long seed, @Nullable Snapshot backup) {
-    Cluster cluster = found(seed, backup);
-    cluster.time().runUntil(() -> !cluster.leaders().isEmpty(), 60_000);
-    cluster.node(2).crash(); // Before it has reported the formats that it knows.
-    cluster.time().runFor(10_000);
     return cluster;
   }
 

@@ -58,7 +58,7 @@ class SinkNotesTest {
   }
 
   private static void endRecovery(Client client) {
-    client.askOk(new Request.ReleaseCalls(0));
+    client.askOk(new Request.ReleaseCalls(0, true));
     client.askOk(new Request.EndRecovery(0, 0, false));
   }
 

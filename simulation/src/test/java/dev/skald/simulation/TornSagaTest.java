@@ -212,7 +212,7 @@ class TornSagaTest {
     HistoriesTest.lose(stage, doomed).start();
     stage.world.awaitHealth();
     for (int shard = 0; shard < 4; shard++) {
-      stage.client.askOk(new Request.ReleaseCalls(stage.id(shard)));
+      stage.client.askOk(new Request.ReleaseCalls(stage.id(shard), true));
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes on an operator's word that a node will never return, which begins a new {@link History}.
  * That can lose data, so every node is first asked whether it hears that one: the node that takes
- * the request may only be cut off from it.
+ * the request may only be cut off from it. Every node must answer or be given up too, since a
+ * silent one may alone remember a split that the shards are about to lose.
  */
 final class LostNodes {
   private static final Logger LOG = LoggerFactory.getLogger(LostNodes.class);
@@ -110,45 +112,75 @@ final class LostNodes {
   }
 
   /** The operator's command. */
-  CompletableFuture<Answer> assumeLost(int lost) {
+  CompletableFuture<Answer> assumeLost(List<Integer> lost) {
     return CompletableFuture.supplyAsync(() -> askAndTell(lost), OffLoop.THREADS);
   }
 
-  private Answer askAndTell(int lost) {
+  private Answer askAndTell(List<Integer> lost) {
     List<Integer> others =
         node.host.clusterMap().nodes().stream()
             .filter(each -> each.state() != NodeSpec.State.REMOVED)
             .map(NodeSpec::id)
-            .filter(id -> id != lost || id == node.config.node())
+            .filter(id -> !lost.contains(id) || id == node.config.node())
             .toList();
-    SortedMap<Integer, Testimony> witnesses =
-        askEach(others, HEARS + lost, (TRIES + 1) * PeerQueries.TIMEOUT_MILLIS, Testimony::read);
-    History latest =
-        witnesses.values().stream()
-            .map(Testimony::history)
-            .max(Comparator.comparingInt(History::depth))
-            .orElse(History.FIRST);
-    String objection = objection(lost, others, witnesses, latest);
-    if (objection != null) {
-      return Answer.problem(409, objection);
+    // Each question takes its whole time-out, so they are asked side by side.
+    var inquiries = lost.stream().map(each -> askWhoHears(each, others)).toList();
+    Map<Integer, Testimony> witnesses = Map.of();
+    for (int i = 0; i < lost.size(); i++) {
+      witnesses = inquiries.get(i).join();
+      String objection = objection(lost.get(i), others, witnesses);
+      if (objection != null) {
+        return Answer.problem(409, objection);
+      }
     }
-    History next = latest.without(lost);
-    List<ShardSpec> news = notKnownToAll(witnesses.values());
-    List<Integer> saved = tellInTurn(List.copyOf(witnesses.keySet()), next, news);
-    List<Integer> told = saved.isEmpty() ? saved : tellInTurn(saved, next.witnessedBy(saved), news);
-    if (told.isEmpty()) {
+    if (outnumber(lost, others)) {
       return Answer.problem(
-          503,
-          "%s has not confirmed it. It may be taking another node to be lost, or can't write to its disk"
-              .formatted(names.apply(witnesses.firstKey())));
+          409,
+          "At least half of the nodes with replicas must remain, since the others may only be cut off from these. Restore a backup instead");
     }
-    LOG.warn("An operator has declared that {} will never return", names.apply(lost));
+    History history = latestOf(witnesses);
+    List<ShardSpec> news = notKnownToAll(witnesses.values());
+    List<Integer> told = others;
+    for (int each : lost) {
+      History next = history.without(each);
+      List<Integer> saved = tellInTurn(told, next, news);
+      history = next.witnessedBy(saved);
+      told = saved.isEmpty() ? saved : tellInTurn(saved, history, news);
+      if (told.isEmpty()) {
+        return Answer.problem(
+            503,
+            "%s has not confirmed it. It may be taking another node to be lost, or can't write to its disk"
+                .formatted(names.apply(others.getFirst())));
+      }
+      LOG.warn("An operator has declared that {} will never return", names.apply(each));
+    }
     return Answer.json(
         new Outcome(
-            names.apply(lost),
-            told.stream().map(names::apply).toList(),
-            others.stream().filter(id -> !told.contains(id)).map(names::apply).toList(),
-            next.witnessedBy(saved).depth()));
+            String.join(",", namesOf(lost)),
+            namesOf(told),
+            namesOf(without(others, told)),
+            history.depth()));
+  }
+
+  private CompletableFuture<Map<Integer, Testimony>> askWhoHears(int lost, List<Integer> others) {
+    int millis = (TRIES + 1) * PeerQueries.TIMEOUT_MILLIS;
+    return CompletableFuture.supplyAsync(
+        () -> askEach(others, HEARS + lost, millis, Testimony::read), OffLoop.THREADS);
+  }
+
+  private List<String> namesOf(List<Integer> nodes) {
+    return nodes.stream().map(names::apply).toList();
+  }
+
+  private static List<Integer> without(List<Integer> nodes, Collection<Integer> leftOut) {
+    return nodes.stream().filter(id -> !leftOut.contains(id)).toList();
+  }
+
+  private static History latestOf(Map<Integer, Testimony> witnesses) {
+    return witnesses.values().stream()
+        .map(Testimony::history)
+        .max(Comparator.comparingInt(History::depth))
+        .orElse(History.FIRST);
   }
 
   /** The latest account of each shard on which the witnesses differ. */
@@ -167,7 +199,8 @@ final class LostNodes {
   }
 
   private @Nullable String objection(
-      int lost, List<Integer> others, Map<Integer, Testimony> witnesses, History latest) {
+      int lost, List<Integer> others, Map<Integer, Testimony> witnesses) {
+    History latest = latestOf(witnesses);
     for (Map.Entry<Integer, Testimony> witness : witnesses.entrySet()) {
       String name = names.apply(witness.getKey());
       if (witness.getValue().hears()) {
@@ -176,15 +209,18 @@ final class LostNodes {
         return "%s is of an unrelated history. See: skald status".formatted(name);
       }
     }
-    // A few nodes that are cut off could otherwise give up the rest, which may be serving.
-    Topology topology = node.host.clusterMap().topology();
-    List<Integer> holders = others.stream().filter(id -> !topology.shardsOn(id).isEmpty()).toList();
-    List<String> silent =
-        holders.stream().filter(id -> !witnesses.containsKey(id)).map(names::apply).toList();
-    return 2 * silent.size() < holders.size()
+    List<Integer> silent = without(others, witnesses.keySet());
+    return silent.isEmpty()
         ? null
-        : "Most of the other nodes with replicas must answer, and these do not: "
-            + String.join(", ", silent);
+        : "All the other nodes must answer, and these do not: %s. Start them, or name them as lost too"
+            .formatted(String.join(", ", namesOf(silent)));
+  }
+
+  /** A few nodes that are cut off could otherwise give up the rest, which may be serving. */
+  private boolean outnumber(List<Integer> lost, List<Integer> others) {
+    Topology topology = node.host.clusterMap().topology();
+    Predicate<Integer> hasReplicas = id -> !topology.shardsOn(id).isEmpty();
+    return lost.stream().filter(hasReplicas).count() > others.stream().filter(hasReplicas).count();
   }
 
   /** One node goes first, so that two commands at once can't begin two histories. */

@@ -235,17 +235,16 @@ final class NodeViews implements Views {
   }
 
   @Override
-  public CompletableFuture<Answer> assumeLost(String name) {
-    int lost =
+  public CompletableFuture<Answer> assumeLost(String names) {
+    Set<String> named = Set.copyOf(List.of(names.split(",", -1)));
+    List<Integer> lost =
         clusterMap.nodes().stream()
-            .filter(each -> each.name().equals(name))
-            .mapToInt(NodeSpec::id)
-            .findFirst()
-            .orElse(-1);
-    if (lost < 0) {
-      return completedFuture(Answer.problem(404, "No node has that name"));
-    }
-    return lostNodes.assumeLost(lost);
+            .filter(each -> named.contains(each.name()))
+            .map(NodeSpec::id)
+            .toList();
+    return lost.size() < named.size()
+        ? completedFuture(Answer.problem(404, "No node has that name"))
+        : lostNodes.assumeLost(lost);
   }
 
   private Optional<Integer> leader(ShardSpec shard) {

@@ -77,6 +77,35 @@ class LostNodesTest {
     assertThat(dir.resolve("n1/data/set-aside-1")).doesNotExist();
   }
 
+  @Test
+  void everyOtherNodeMustAnswerOrBeNamedAsLost(@TempDir Path dir) throws Exception {
+    ClusterSetup.onLoopback(5, TestLoops.freePorts())
+        .shards(5)
+        .set("loops", "1")
+        .set("memory", "768MiB")
+        .write(dir);
+    Skald first = start(dir, 0);
+    start(dir, 1);
+    assertThat(send(first, "POST", "/v1/admin/assume-lost/n3,n4,n9").statusCode()).isEqualTo(404);
+    eventually(
+        () ->
+            assertThat(send(first, "POST", "/v1/admin/assume-lost/n3,n4,n5").body())
+                .contains("At least half"));
+
+    start(dir, 2);
+    eventually(
+        () ->
+            assertThat(send(first, "POST", "/v1/admin/assume-lost/n4").body())
+                .contains("must answer, and these do not: n5."));
+    assertThat(send(first, "GET", "/v1/admin/node").body()).doesNotContain("gave up");
+
+    eventually(
+        () ->
+            assertThat(send(first, "POST", "/v1/admin/assume-lost/n4,n5").body())
+                .contains("\"told\":[\"n1\",\"n2\",\"n3\"]"));
+    assertThat(send(first, "GET", "/v1/admin/node").body()).contains("(gave up n4, then n5");
+  }
+
   private Skald start(Path dir, int node) {
     App app = App.named("counting").object("counter", new SkaldTest.Counter(0));
     nodes.add(Skald.start(NodeConfig.load(ClusterSetup.configFile(dir, node)), app));

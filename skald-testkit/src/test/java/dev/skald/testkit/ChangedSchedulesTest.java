@@ -105,7 +105,7 @@ class ChangedSchedulesTest {
     long lostAt = cluster.time().trueMillis();
     cluster = start(backup, 2);
     cluster.time().skip(lostAt - cluster.time().trueMillis());
-    assertThat(ask(new Request.ReleaseCalls(0)).status()).isEqualTo(200);
+    assertThat(ask(new Request.ReleaseCalls(0, true)).status()).isEqualTo(200);
     passMinutes(5);
 
     assertThat(stalled()).isEmpty();

@@ -11,27 +11,32 @@ import dev.skald.api.ExternalStep;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Payments that go wrong because a backup lacks what the lost cluster did after it. */
+/** A backup lacks what the lost cluster did after it, so payments in doubt wait for an operator. */
 class LostPaymentsTest {
   /** The service's books, by idempotency key. A refund is negative. */
   static final class Cards {
@@ -84,6 +89,18 @@ class LostPaymentsTest {
       }
     }
 
+    record Greet() implements Step<Member> {
+      @Override
+      public Member apply(Member member, Turn<Member> turn) {
+        return member;
+      }
+
+      @Override
+      public Member undo(Member member, Turn<Member> turn) {
+        return member;
+      }
+    }
+
     @Exposed
     record Thank() implements Event<Member> {
       @Override
@@ -102,6 +119,12 @@ class LostPaymentsTest {
               plan.deadline(Duration.ofHours(1))
                   .step("card", (amount, done) -> new Cards.Charge(amount)));
 
+  private static final Saga<Integer, Void> FREE =
+      Saga.of(
+          "free",
+          Integer.class,
+          plan -> plan.step("greet", (amount, done) -> new Member.Greet().to("ada")));
+
   private static final Saga<Integer, Boolean> BOOKING =
       Saga.of(
           "booking",
@@ -111,6 +134,18 @@ class LostPaymentsTest {
             return plan.awaitSignalOrContinue("hurry", Boolean.class, Duration.ofMinutes(1))
                 .map(any -> true);
           });
+
+  private static final Saga<Integer, Void> TOUR =
+      Saga.of(
+          "tour",
+          Integer.class,
+          plan -> {
+            plan.child("fare", BILL, (amount, done) -> amount);
+            plan.awaitSignalOrContinue("hurry", Boolean.class, Duration.ofMinutes(1));
+            return plan.child("tip", FREE, (amount, done) -> 0);
+          });
+
+  private static final String DECISION = "reconcile-decision";
 
   private final Cards cards = new Cards();
   private Cluster cluster = start(null);
@@ -123,21 +158,7 @@ class LostPaymentsTest {
 
     pay("bill", "again", 30);
 
-    expectTwoCharges("a purchase that returns under another id passes for a new one");
-  }
-
-  @Test
-  void aRepeatIsNotChargedAgainOnceTheRecoveryAndItsKeyHaveEnded() throws IOException {
-    Snapshot backup = backUp();
-    assertThat(pay("bill", "a", 30)).isEqualTo("completed");
-    restore(backup);
-    ask(new Request.EndRecovery(0, 0, false));
-    pass(Duration.ofDays(2));
-    cards.ledger.put("forgotten", cards.ledger.remove(cards.ledger.keySet().iterator().next()));
-
-    pay("bill", "a", 30);
-
-    expectTwoCharges("a purchase that returns after the recovery passes for a new one");
+    assertSecondChargeWaits();
   }
 
   @Test
@@ -158,38 +179,123 @@ class LostPaymentsTest {
 
     pay("bill", "a", 30);
 
-    expectTwoCharges("a restored cluster sends a call under the key that an operator replaced");
+    assertSecondChargeWaits();
   }
 
   @Test
-  void aNewPurchaseUnderALostOnesIdIsCharged() throws IOException {
+  void aNewPurchaseUnderALostOnesIdDoesNotGetItsCharge() throws IOException {
     Snapshot backup = backUp();
     assertThat(pay("bill", "order-1", 30)).isEqualTo("completed");
     restore(backup);
 
-    assertThat(pay("bill", "order-1", 500)).isEqualTo("completed");
+    assertThat(pay("bill", "order-1", 500)).isEqualTo("running");
 
-    OpenBug.expect(
-        "a new purchase under a lost one's id gets that one's charge",
-        () -> assertThat(cards.ledger.values()).containsExactly(30, 500),
-        () -> assertThat(cards.ledger.values()).containsExactly(30));
+    assertThat(listedCall().at("/body/amount").asInt()).isEqualTo(500);
+    assertThat(cards.ledger.values()).containsExactly(30);
   }
 
-  @Test
-  void aSagaThatTheLostClusterRefundedDoesNotComplete() throws IOException {
-    assertThat(pay("booking", "a", 30)).isEqualTo("running");
+  @ParameterizedTest
+  @ValueSource(strings = {"booking", "tour"})
+  void refundedSagaWaitsUntilItIsCancelled(String saga) throws IOException {
+    assertThat(pay(saga, "a", 30)).isEqualTo("running");
     Snapshot backup = backUp();
-    ask(Request.cancel("booking", "a"));
+    ask(Request.cancel(saga, "a"));
     assertThat(cards.ledger.values()).containsExactly(30, -30);
 
     restore(backup);
-    pass(Duration.ofHours(1));
+    endRecovery(false);
+    pass(Duration.ofHours(5));
+    assertThat(status(saga, "a")).isEqualTo("running");
+    assertThat(listed()).containsOnlyOnce(DECISION);
 
-    String status = status("booking", "a");
-    OpenBug.expect(
-        "a restored saga completes on a charge that has been refunded",
-        () -> assertThat(status).isNotEqualTo("completed"),
-        () -> assertThat(cards.ledger.values()).containsExactly(30, -30));
+    ask(Request.cancel(saga, "a"));
+    assertThat(listed()).doesNotContain(DECISION);
+    resolve(Map.of("applied", true));
+    assertThat(status(saga, "a")).isEqualTo("compensated");
+    assertThat(cards.ledger.values()).containsExactly(30, -30);
+  }
+
+  @Test
+  void heldSagaCompletesOnlyOnceItsOwnEntryIsDismissed() throws IOException {
+    holdBookingAndBill();
+    JsonNode entry = rows().filter(row -> row.has("refused")).findAny().orElseThrow();
+    assertThat(entry.at("/body/calls/0/key").asString()).isIn(cards.ledger.keySet());
+
+    dismiss("booking", "a", "reconcile-repeat");
+    ask(Request.retry("booking", "a"));
+    restart();
+    assertThat(status("booking", "a")).isEqualTo("running");
+
+    dismiss("booking", "a", DECISION);
+    assertThat(status("booking", "a")).isEqualTo("completed");
+  }
+
+  @Test
+  void sameCourseLetsHeldWorkGoHoweverLateItIsAssumed() throws IOException {
+    holdBookingAndBill();
+    endRecovery(false);
+    pass(Duration.ofHours(2));
+
+    ask(new Request.ReleaseCalls(0, true));
+
+    assertThat(status("booking", "a")).isEqualTo("completed");
+    assertThat(status("bill", "b")).isEqualTo("completed");
+    assertThat(cards.ledger.values()).containsExactly(30, 40);
+  }
+
+  @Test
+  void forgettingTheLossNeitherSendsNorTimesOutWhatIsListed() throws IOException {
+    holdBookingAndBill();
+
+    endRecovery(true);
+    ask(new Request.ReleaseCalls(0, false));
+    restart();
+    pass(Duration.ofHours(5));
+
+    assertThat(status("booking", "a")).isEqualTo("running");
+    assertThat(status("bill", "b")).isEqualTo("running");
+    assertThat(listedCall().at("/body/amount").asInt()).isEqualTo(40);
+    assertThat(cards.ledger.values()).containsExactly(30);
+  }
+
+  @Test
+  void retrySendsNoHeldCall() throws IOException {
+    holdBookingAndBill();
+
+    assertThat(ask(Request.retry("bill", "b")).path("notSent")).hasSize(1);
+
+    assertThat(cards.ledger.values()).containsExactly(30);
+  }
+
+  @Test
+  void callThatWasNotMadeIsSentAndItsSagaThenWaits() throws IOException {
+    holdBookingAndBill();
+
+    resolve(Map.of("applied", false, "repeat", true));
+
+    assertThat(cards.ledger.values()).containsExactly(30, 40);
+    assertThat(status("bill", "b")).isEqualTo("running");
+    dismiss("bill", "b", DECISION);
+    assertThat(status("bill", "b")).isEqualTo("completed");
+  }
+
+  @Test
+  void newWorkAndSagasOfObjectsAloneNeedNoOperator() throws IOException {
+    holdBookingAndBill();
+    assertThat(pay("free", "c", 0)).isEqualTo("completed");
+
+    endRecovery(false);
+
+    assertThat(pay("bill", "d", 50)).isEqualTo("completed");
+    assertThat(cards.ledger.values()).containsExactly(30, 50);
+  }
+
+  /** The booking has been charged, and waits to decide. The bill's call waits to be sent. */
+  private void holdBookingAndBill() throws IOException {
+    pay("booking", "a", 30);
+    restore(backUp());
+    ask(Request.signal("booking", "a", "hurry", Json.write(true)));
+    pay("bill", "b", 40);
   }
 
   @Test
@@ -203,11 +309,11 @@ class LostPaymentsTest {
     restore(backup);
     pass(Duration.ofMinutes(1));
 
-    expectTwoCharges("a restored schedule fires as it was before it was changed");
+    assertSecondChargeWaits();
   }
 
   @Test
-  void aNewerBackupRepeatsNoCallOfAnOlderOneWhoseRestoreLeftNoMark() throws IOException {
+  void aNewerBackupRepeatsNoCallOfAnOlderOne() throws IOException {
     Snapshot older = backUp();
     cards.failing = true;
     tell("thank", new Member.Thank());
@@ -225,18 +331,53 @@ class LostPaymentsTest {
     restore(newer);
     pass(Duration.ofMinutes(1));
 
-    expectTwoCharges("a restore trusts its keys unless it finds the mark of an older backup's");
+    assertSecondChargeWaits();
   }
 
   private void tell(String handler, Event<Member> event) {
     ask(Request.call("member", "ada", handler, Json.write(event), ""));
   }
 
-  private void expectTwoCharges(String bug) {
-    OpenBug.expect(
-        bug,
-        () -> assertThat(cards.ledger.values()).containsExactly(30),
-        () -> assertThat(cards.ledger.values()).containsExactly(30, 30));
+  private void assertSecondChargeWaits() {
+    pass(Duration.ofHours(2));
+    assertThat(cards.ledger.values()).containsExactly(30);
+    assertThat(listedCall().at("/body/amount").asInt()).isEqualTo(30);
+  }
+
+  private Stream<JsonNode> rows() {
+    return ask(new Request.ListStalled(0, "", 10)).path("stalled").valueStream();
+  }
+
+  private List<String> listed() {
+    return rows().map(row -> row.path("what").asString()).toList();
+  }
+
+  private JsonNode listedCall() {
+    return rows().filter(row -> row.has("call")).findAny().orElseThrow();
+  }
+
+  private void resolve(Map<String, Object> finding) {
+    JsonNode row = listedCall();
+    ask(
+        Request.resolve(
+            row.path("type").asString(),
+            row.path("key").asString(),
+            row.path("call").asString(),
+            Json.write(finding)));
+  }
+
+  private void dismiss(String saga, String id, String entry) {
+    ask(new Request.Dismiss(new Address(saga, id), entry));
+  }
+
+  private void endRecovery(boolean all) {
+    ask(new Request.EndRecovery(0, 0, all));
+  }
+
+  private void restart() {
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
   }
 
   private Cluster start(@Nullable Snapshot backup) {
@@ -245,6 +386,8 @@ class LostPaymentsTest {
             .object("member", new Member())
             .saga(BILL)
             .saga(BOOKING)
+            .saga(FREE)
+            .saga(TOUR)
             .service(
                 Service.of("cards", Cards.class, cards)
                     .withKeys(
@@ -262,7 +405,7 @@ class LostPaymentsTest {
   private void restore(Snapshot backup) {
     cluster = start(backup);
     cluster.time().skip(600_000);
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, false));
   }
 
   private void pass(Duration duration) {

@@ -596,7 +596,7 @@ class RestoreTest {
 
   private void restoreAndRelease(Snapshot backup, Duration later) {
     restore(backup, later);
-    cluster.topology().shards().forEach(shard -> ask(new Request.ReleaseCalls(shard.id())));
+    cluster.topology().shards().forEach(shard -> ask(new Request.ReleaseCalls(shard.id(), true)));
   }
 
   @Test
@@ -866,7 +866,7 @@ class RestoreTest {
 
     assertThat(cluster.ask(cluster.node(0), new Request.EndRecovery(0, 0, false)).status())
         .isEqualTo(409);
-    assertThat(ask(new Request.ReleaseCalls(0)).path("recovering").asInt()).isOne();
+    assertThat(ask(new Request.ReleaseCalls(0, true)).path("recovering").asInt()).isOne();
   }
 
   @Test
@@ -880,10 +880,10 @@ class RestoreTest {
     long stopsAt = cluster.time().trueMillis() + keyLifetime.toMillis() / 10 * 9;
     restore(backup, Duration.ofHours(1));
 
-    assertThat(ask(new Request.ReleaseCalls(0)).path("recoveryDeadlineMillis").asLong())
+    assertThat(ask(new Request.ReleaseCalls(0, true)).path("recoveryDeadlineMillis").asLong())
         .isBetween(stopsAt - 10_000, stopsAt);
     endRecovery();
-    assertThat(ask(new Request.ReleaseCalls(0)).path("recovering").asInt()).isZero();
+    assertThat(ask(new Request.ReleaseCalls(0, true)).path("recovering").asInt()).isZero();
   }
 
   @Test
@@ -920,7 +920,7 @@ class RestoreTest {
     String call = ask(new Request.ListStalled(0, "", 10)).findValue("call").asString();
     ask(Request.resolve("buy", "lost", call, Json.write(Map.of("applied", false, "newKey", true))));
     troubles.add(new Refusal("bad token"));
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
     pass(Duration.ofMinutes(3));
 
     assertThat(status("buy", "lost")).isEqualTo("completed");
@@ -952,8 +952,9 @@ class RestoreTest {
     write();
     restore(backUp(), Duration.ofDays(2));
     pass(Duration.ofSeconds(5));
-    assertThat(ask(Request.retry("door", "front")).path("notSent").toString()).contains("held");
-    ask(new Request.ReleaseCalls(0));
+    assertThat(ask(Request.retry("door", "front")).path("notSent").toString())
+        .contains("release-calls");
+    ask(new Request.ReleaseCalls(0, true));
 
     assertThat(stalled()).contains("forget its key");
   }
@@ -970,7 +971,7 @@ class RestoreTest {
     cluster.time().runFor(5000);
     assertThat(keys).isEmpty();
 
-    List<Request> commands = new ArrayList<>(List.of(new Request.ReleaseCalls(0)));
+    List<Request> commands = new ArrayList<>(List.of(new Request.ReleaseCalls(0, true)));
     if (doubtIsForgotten) {
       commands.add(new Request.EndRecovery(0, 0, true));
     }
@@ -1017,7 +1018,7 @@ class RestoreTest {
     restore(backUp(), Duration.ofHours(1));
     ask(start);
     pass(Duration.ofHours(1));
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
     pass(Duration.ofHours(1));
 
     assertThat(status("linger", "l")).isEqualTo("completed");
@@ -1450,7 +1451,7 @@ class RestoreTest {
     buy("lost");
     String key = keys.getLast();
     restore(first, Duration.ofMinutes(1));
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
     buy("lost");
 
     assertThat(keys).containsExactly(key);
@@ -1465,7 +1466,7 @@ class RestoreTest {
     restore(backup, Duration.ofHours(1));
     press();
     pass(RETENTION);
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
 
     assertThat(stalled()).contains(before).doesNotContain("under another key");
   }
@@ -1519,7 +1520,7 @@ class RestoreTest {
     assertThat(ask(new Request.ListStalled(0, "", 10)).findValuesAsString("call"))
         .containsExactlyInAnyOrderElementsOf(before);
 
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
     assertThat(keys).containsExactlyInAnyOrderElementsOf(before);
     assertThat(ask(Request.inspect("buy", "lost")).path("status").asString())
         .isEqualTo("completed");
@@ -1531,7 +1532,7 @@ class RestoreTest {
     ask(Request.start("buy", "slow", Json.write(true), 0));
     restore(backUp(), Duration.ofDays(3));
     cluster.time().runFor(2000);
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
     ask(Request.signal("buy", "slow", "go", Json.write(true)));
 
     assertThat(keys).as("calls under a key that the service may have forgotten").isEmpty();

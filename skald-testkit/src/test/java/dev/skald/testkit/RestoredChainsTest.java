@@ -529,7 +529,7 @@ class RestoredChainsTest {
     cluster = start(backup, 2);
     cluster.time().skip(now + later.toMillis() - cluster.time().trueMillis());
     keys.clear();
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
   }
 
   private JsonNode ask(Request request) {

@@ -136,7 +136,7 @@ class RestoredChildTimeTest {
     Cluster cluster = start(app, null);
     if (restored) {
       cluster = start(app, new Snapshot.Taker(cluster).take());
-      ask(cluster, new Request.ReleaseCalls(0));
+      ask(cluster, new Request.ReleaseCalls(0, true));
     }
     cluster.time().runFor(600_000); // A release gives sagas some minutes more.
     ask(cluster, Request.start("trip", "t", Json.write("g"), 0));

@@ -159,7 +159,7 @@ class RestoredCoursesTest {
   private void restore(Snapshot backup) {
     cluster = start(cluster.app(), backup);
     cluster.time().skip(600_000);
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
   }
 
   private void restartOn(App build) {
@@ -358,7 +358,7 @@ class RestoredCoursesTest {
     assertThat(stalled().findValues("stands")).isEmpty();
 
     cluster.time().skip(600_000);
-    ask(new Request.ReleaseCalls(0));
+    ask(new Request.ReleaseCalls(0, true));
 
     assertThat(pay("a")).isEqualTo("compensated");
     assertThat(stalled().at("/0/body/calls"))

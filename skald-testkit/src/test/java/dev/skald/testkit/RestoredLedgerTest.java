@@ -111,7 +111,7 @@ class RestoredLedgerTest {
     Collections.shuffle(repeats, random);
     int early = random.nextInt(repeats.size());
     repeats.subList(0, early).forEach(this::send);
-    cluster.topology().shards().forEach(shard -> send(new Request.ReleaseCalls(shard.id())));
+    cluster.topology().shards().forEach(shard -> send(new Request.ReleaseCalls(shard.id(), true)));
     pass(random.nextInt(60));
     resolve(2);
     repeats.subList(early, repeats.size()).forEach(this::send);

@@ -75,7 +75,7 @@ class BackupTest {
         assertThat(stalled(dir).path(0).path("reason").asString()).contains("release-calls");
         assertThat(old.providerSummary().path("calls").asInt()).isEqualTo(3);
 
-        Cli.succeed("release-calls", "--dir", dir);
+        Cli.succeed("release-calls", "--same-course", "--dir", dir);
         assertThat(restored.runSaga("checkout/lost", CART)).isEqualTo("completed");
         assertThat(restored.runSaga("checkout/new", CART)).isEqualTo("completed");
         assertThat(old.providerSummary().path("netAmount").asInt()).isEqualTo(4 * 7);

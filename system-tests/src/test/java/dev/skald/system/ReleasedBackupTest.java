@@ -66,17 +66,19 @@ class ReleasedBackupTest {
       }
       Map<String, JsonNode> held = heldCalls(dir);
       assertThat(held.get("doubted").path("call").asString()).isEqualTo(DOUBTED_KEY);
-      assertThat(held.get("doubted").path("reason").asString())
-          .as("its provider has moved")
-          .contains("at another host");
+      assertThat(held.get("doubted").path("reason").asString()).contains("under another key");
       assertThat(held.get("lost").path("reason").asString()).contains("under another key");
       assertThat(Cli.run("status", "--dir", dir).out())
-          .contains("RECOVERING", "Only the keys in the backup");
+          .contains("RECOVERING", "a new purchase's too, waits");
 
       for (Map.Entry<String, JsonNode> call : held.entrySet()) {
         String saga = "checkout/" + call.getKey();
         String key = call.getValue().path("call").asString();
         Cli.succeed("resolve", "--dir", dir, saga, key, "--applied", "--result", "\"ch\"");
+        while (!Cli.run("saga", "--dir", dir, saga).out().contains("ready to complete")) {
+          Thread.sleep(100);
+        }
+        Cli.succeed("dismiss", "--dir", dir, saga, "reconcile-decision");
         assertThat(cluster.runSaga(saga, CART)).isEqualTo("completed");
       }
       assertThat(cluster.state("stock/pen"))

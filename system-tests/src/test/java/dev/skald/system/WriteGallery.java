@@ -23,7 +23,7 @@ class WriteGallery {
       Cli.succeed("restore", "--from", first, "--dir", dir, "--port", RealCluster.freePorts());
       try (RealCluster cluster = new RealCluster(dir)) {
         Cli.succeed("up", "--dir", dir);
-        Cli.succeed("release-calls", "--dir", dir);
+        Cli.succeed("release-calls", "--same-course", "--dir", dir);
         leaveWork(cluster, "recovering");
         out.saveBackups(cluster, store);
         leaveWork(cluster, "logged");

@@ -1,28 +1,39 @@
 package dev.skald.simulation.load;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Bill;
 import dev.skald.simulation.lab.Post;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.SecondLook;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** An operator after a restore, who looks up at the services what is listed, and nothing else. */
 public final class Reconciler {
   private static final List<String> CHARGING_SAGAS =
       List.of("checkout", "trip", "approvedTrip", "bill");
+  private static final int MOST_ROUNDS = 40;
+  private static final int ROUNDS_OF_RECOVERY = 3;
   private static final Map<String, Object> REFUSED = Map.of("applied", false);
   private static final Map<String, Object> REPEAT = Map.of("applied", false, "repeat", true);
 
   private final Client client;
   private final Provider provider;
   private final Post post;
+
+  /** Whether the operator has let work in doubt go on unchecked. */
+  private boolean sameCourse;
 
   /** Whether the lists say that a charge is to stand, by its key or the id of its child saga. */
   private final Map<String, Boolean> corrections = new HashMap<>();
@@ -36,6 +47,42 @@ public final class Reconciler {
     this.post = post;
   }
 
+  /** Runs {@code skald release-calls}, with {@code --same-course} if that is to be assumed. */
+  public void release(boolean assumeSameCourse) {
+    sameCourse |= assumeSameCourse;
+    tellShards(hash -> new Request.ReleaseCalls(hash, assumeSameCourse));
+  }
+
+  public void endRecovery() {
+    tellShards(hash -> new Request.EndRecovery(hash, 0, false));
+  }
+
+  private void tellShards(IntFunction<Request> command) {
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      hash = client.askOk(command.apply(hash)).path("end").asInt();
+    }
+  }
+
+  /** Works through the list, round after round, until no work is left in the cluster. */
+  public void finishWork(Cluster cluster) {
+    Pace pace = new Pace(cluster);
+    for (int round = 0;
+        !(client.idle() && pace.drain(Duration.ofMinutes(2)) && noCallIsListed());
+        round++) {
+      Invariant.EVERYTHING_ENDS.require(
+          round < MOST_ROUNDS, () -> "Work is left after a restore: " + client.stalled());
+      resolveCalls();
+      if (!sameCourse && round >= ROUNDS_OF_RECOVERY && client.idle()) {
+        endRecovery(); // Until then, a saga whose signal never comes does not time out.
+      }
+      cluster.time().runFor(500);
+    }
+  }
+
+  private boolean noCallIsListed() {
+    return client.stalled().stream().noneMatch(row -> row.has("call"));
+  }
+
   /** Deals with all that waits. A finding that is turned down is made again in the next round. */
   public void resolveCalls() {
     for (JsonNode row : client.stalled()) {
@@ -47,7 +94,23 @@ public final class Reconciler {
         }
       } else if (row.path("what").asString().startsWith("reconcile-step")) {
         correct(row);
+      } else if (row.path("what").asString().equals("reconcile-decision")) {
+        decide(row);
       }
+    }
+  }
+
+  /** Lets a saga complete, unless a charge of its own or of a child has been refunded. */
+  private void decide(JsonNode row) {
+    String id = row.path("key").asString();
+    boolean refunded =
+        provider.references().stream()
+            .filter(reference -> reference.matches(Pattern.quote(id) + "(-card|-spare|~.*)?"))
+            .anyMatch(reference -> !provider.charges(reference).getFirst().stands());
+    if (refunded) {
+      client.ask(Request.cancel(row.path("type").asString(), id));
+    } else {
+      client.dismiss(row);
     }
   }
 
@@ -110,6 +173,9 @@ public final class Reconciler {
   private void audit(String reference) {
     List<Provider.Charge> charges = provider.charges(reference);
     Invariant.STEPS_APPLY_ONCE.requireEqual("The charges of " + reference, charges.size(), 1);
+    Invariant.SAGAS_ARE_ATOMIC.require(
+        sameCourse || charges.getFirst().stands() || !isDue(reference),
+        () -> "A saga has completed, though " + charges + " was refunded");
     String key = resolvedUnder.getOrDefault(reference, provider.keys(reference).iterator().next());
     boolean stands =
         corrections.getOrDefault(

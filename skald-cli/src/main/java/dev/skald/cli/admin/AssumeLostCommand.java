@@ -7,6 +7,7 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.node.setup.NodeSetup;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -16,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 @CommandLine.Command(
     name = "assume-lost",
     description = {
-      "Let shards restart without a node that will never return.",
+      "Let shards restart without nodes that will never return.",
+      "Every other node must answer.",
       "",
       AssumeLostCommand.RISK
     })
@@ -26,25 +28,31 @@ public final class AssumeLostCommand extends ClusterCommand {
           + " the other two disks. If one of those is an old copy, or is empty, whatever only the"
           + " lost node still held is gone for good. If the node can be started, start it instead.";
 
-  @Parameters(index = "0", paramLabel = "NODE", description = "The lost node's name, such as n3.")
-  private String node = "";
+  @Parameters(
+      index = "0",
+      paramLabel = "NODES",
+      description = "The lost node's name, such as n3, or several, such as n3,n7.")
+  private String nodes = "";
 
   @Option(
       names = "--confirm",
-      paramLabel = "NODE",
-      description = "The node's name again, to accept the risk.")
+      paramLabel = "NODES",
+      description = "The same again, to accept the risk.")
   private String confirmed = "";
 
   @Override
   protected JsonNode ask(Transport cluster) {
     err().line(RISK);
-    if (node.isEmpty() || !confirmed.equals(node)) {
-      throw new IllegalArgumentException("Nothing was done. To go ahead, add --confirm " + node);
+    if (nodes.isEmpty() || !confirmed.equals(nodes)) {
+      showWhatWaits(err());
+      throw new IllegalArgumentException("Nothing was done. To go ahead, add --confirm " + nodes);
     }
-    if (connection.answers(node)) {
-      throw new Refused(node + " still answers this machine, so it is not lost");
+    for (String node : lost()) {
+      if (connection.answers(node)) {
+        throw new Refused(node + " still answers this machine, so it is not lost");
+      }
     }
-    JsonNode answer = cluster.send(HttpCall.of("POST", "v1", "admin", "assume-lost", node)).join();
+    JsonNode answer = cluster.send(HttpCall.of("POST", "v1", "admin", "assume-lost", nodes)).join();
     int depth = answer.path("knownHistory").asInt(0);
     try {
       NodeSetup.noteHistory(connection.nodeFiles(), depth);
@@ -66,15 +74,20 @@ public final class AssumeLostCommand extends ClusterCommand {
 
   @Override
   protected void show(JsonNode answer, Screen screen) {
-    screen.line("These nodes now take " + node + " to be lost: " + names(answer, "told"));
-    screen.line(
-        "Shards that had waited for it hold their outside calls. Run: skald release-calls. Once"
-            + " clients have stopped repeating lost requests, run: skald end-recovery");
+    screen.line("These nodes now take " + nodes + " to be lost: " + names(answer, "told"));
+    showWhatWaits(screen);
     if (exitCode(answer) != OK) {
-      screen.line(
-          "Unless they are lost too, repeat this once these can be reached: "
-              + names(answer, "unreachable"));
+      screen.line("Repeat this once these can be reached: " + names(answer, "unreachable"));
     }
+  }
+
+  private static void showWhatWaits(Screen screen) {
+    screen.line("Each shard that restarts so recovers as from a backup. On those shards:");
+    Recovery.choices("").lines().forEach(screen::line);
+  }
+
+  private List<String> lost() {
+    return List.of(nodes.split(",", -1));
   }
 
   private String names(JsonNode answer, String field) {
@@ -82,7 +95,7 @@ public final class AssumeLostCommand extends ClusterCommand {
         .path(field)
         .valueStream()
         .map(Text::of)
-        .filter(name -> !name.equals(node))
+        .filter(name -> !lost().contains(name))
         .collect(Collectors.joining(", "));
   }
 }

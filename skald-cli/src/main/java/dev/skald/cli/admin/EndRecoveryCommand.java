@@ -47,7 +47,8 @@ public final class EndRecoveryCommand extends ClusterCommand {
   @Override
   protected void show(JsonNode answer, Screen screen) {
     if (all) {
-      screen.line("No work is in doubt. Calls that were listed still wait in: skald stalled");
+      screen.line(
+          "No work is in doubt. Calls and sagas that were listed still wait in: skald stalled");
     } else if (answer.path("ended").asInt() == 0) {
       screen.line("The cluster is not recovering.");
     } else {

@@ -13,17 +13,27 @@ import tools.jackson.databind.node.JsonNodeFactory;
 @CommandLine.Command(
     name = "release-calls",
     description = {
-      "Let a restored cluster make outside calls.",
-      "Stop the cluster that was backed up for good first."
+      "Let a cluster make outside calls after restore or assume-lost.",
+      "Stop the cluster that was backed up for good first. Calls and sagas in doubt go on waiting"
+          + " in skald stalled, unless you give --same-course."
     })
 public final class ReleaseCallsCommand extends ClusterCommand {
+  @CommandLine.Option(
+      names = "--same-course",
+      description =
+          "Send calls in doubt under their old keys, and let sagas in doubt complete. A saga that"
+              + " was refunded in the lost work can then complete. A call can be made twice if its"
+              + " id, name, key, schedule or host has changed since the backup, or if another"
+              + " restored cluster has made calls. After a deploy, you must give it again.")
+  private boolean sameCourse;
+
   @Override
   protected JsonNode ask(Transport cluster) {
     int released = 0;
     Recovery recovery = Recovery.NONE;
     for (int hash = 0; hash < Topology.HASHES; ) {
       HttpCall call = HttpCall.of("POST", "v1", "admin", "release-calls", Integer.toString(hash));
-      JsonNode shard = cluster.send(call).join();
+      JsonNode shard = cluster.send(call.query("same-course", sameCourse ? "true" : "")).join();
       released += shard.path("released").asInt();
       recovery = recovery.and(Recovery.of(shard));
       hash = shard.path("end").asInt();
@@ -33,7 +43,7 @@ public final class ReleaseCallsCommand extends ClusterCommand {
 
   @Override
   protected void show(JsonNode answer, Screen screen) {
-    if (answer.path("released").asInt() == 0) {
+    if (answer.path("released").asInt() == 0 && !sameCourse) {
       screen.line("No shard was holding its calls.");
     }
     Recovery.of(answer).show(screen);

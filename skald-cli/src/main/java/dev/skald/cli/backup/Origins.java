@@ -21,21 +21,13 @@ final class Origins {
 
   /**
    * {@code builds} come from {@link RunningCode}. A restore runs the first, which has been checked
-   * to read what the others store. Their files are saved too, so it is not taken for all the code
-   * that ran.
+   * to read what the others store.
    */
   static BackupStore.Origin save(ClusterFile cluster, List<List<Path>> builds, BackupFolder folder)
       throws IOException {
     NodeConfig config = NodeConfig.load(Path.of(cluster.model().config()));
     ApplicationCode code =
         ApplicationCode.save(builds.isEmpty() ? List.of() : builds.getFirst(), folder::add);
-    Map<String, String> files = new TreeMap<>(code.files());
-    for (int i = 1; i < builds.size(); i++) {
-      String prefix = "other-" + i + "/";
-      ApplicationCode.save(builds.get(i), folder::add)
-          .files()
-          .forEach((path, name) -> files.put(prefix + path, name));
-    }
     boolean builtIn = !builds.isEmpty() && code.classpath().isEmpty();
     Map<String, String> app = new TreeMap<>(config.app());
     if (cluster.provider() != null) {
@@ -50,14 +42,7 @@ final class Origins {
         app,
         builtIn ? null : JavaCommand.mainClassOf(cluster.byBuild().getLast().command()),
         code.classpath(),
-        files);
-  }
-
-  /** Whether a cluster has the very files of the application that the backup has. */
-  static boolean hasSameCode(BackupStore.Origin origin, ClusterFile cluster) throws IOException {
-    return ApplicationCode.save(RunningCode.entriesOf(cluster.model()), BackupStore::hashOf)
-        .contents()
-        .equals(new ApplicationCode(origin.classpath(), origin.code()).contents());
+        code.files());
   }
 
   /** Writes the application's code under {@code into}, and gives its class path. */

@@ -2,17 +2,15 @@ package dev.skald.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.cli.admin.Recovery;
 import dev.skald.cli.jvm.Example;
-import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.cli.local.AotCache;
 import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.ClusterOptions;
 import dev.skald.cli.local.FolderCommand;
 import dev.skald.cli.local.Preflight;
-import dev.skald.core.backup.Restores;
 import dev.skald.core.port.DamagedException;
 import dev.skald.model.deploy.Manifest;
-import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.BucketAccess;
@@ -26,9 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -42,7 +38,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Make a new cluster from a backup, or from a copy of a stopped one.",
-      "Its outside calls are held until skald release-calls.",
+      "Its outside calls, and the sagas that make them, wait: see skald release-calls.",
       "Its code, settings and number of nodes are the backup's, unless options say otherwise."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -85,24 +81,6 @@ public final class RestoreCommand extends FolderCommand {
           "Take a --classpath that can't read or finish all that is stored, or can't be checked.")
   private boolean force;
 
-  @Option(
-      names = "--same-names",
-      description =
-          "Say that every build since the backup, and that of --classpath, gives steps and calls the same names. Otherwise --classpath has the calls in doubt listed.")
-  private boolean sameNames;
-
-  @Option(
-      names = "--same-hosts",
-      description =
-          "Say that --app and --provider move no service to a host that lacks the old keys. Otherwise a changed setting has the calls in doubt listed.")
-  private boolean sameHosts;
-
-  @Option(
-      names = "--no-calls-since",
-      description =
-          "Say that no cluster that was restored from an older backup has had its calls released. Otherwise such a restore has the calls in doubt listed.")
-  private boolean noCallsSince;
-
   @Mixin private BucketOptions bucketOptions = new BucketOptions();
 
   @Mixin private SettingsKey settingsKey = new SettingsKey();
@@ -111,8 +89,6 @@ public final class RestoreCommand extends FolderCommand {
 
   /** The data folders that this run has made its own. They may lie outside {@code dir}. */
   private final List<Path> claimed = new ArrayList<>();
-
-  private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
 
   private boolean ownsDir;
 
@@ -160,9 +136,7 @@ public final class RestoreCommand extends FolderCommand {
   private Restored fromFolder(Path from) throws IOException, InterruptedException {
     try (BackupFolder folder = BackupFolder.forReading(from)) {
       String chosen = choose(folder);
-      BackupStore.Contents backup = folder.read(chosen);
-      allowForOlderRestores(folder, backup);
-      return marked(folder, chosen, backup, restoreHere(backup, folder));
+      return new Restored("backup " + chosen, restoreHere(folder.read(chosen), folder));
     }
   }
 
@@ -170,9 +144,8 @@ public final class RestoreCommand extends FolderCommand {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
       String chosen = choose(bucket);
       BackupStore.Contents backup = bucket.read(chosen);
-      allowForOlderRestores(bucket, backup);
       if (!nodesDownload()) {
-        return marked(bucket, chosen, backup, restoreHere(backup, bucket));
+        return new Restored("backup " + chosen, restoreHere(backup, bucket));
       }
       ClusterFile cluster = prepare(backup, bucket);
       RestoreFile file =
@@ -181,31 +154,8 @@ public final class RestoreCommand extends FolderCommand {
       for (ClusterFile.Node node : cluster.nodes()) {
         file.writeBeside(Path.of(node.config()));
       }
-      return marked(bucket, chosen, backup, complete(cluster));
+      return new Restored("backup " + chosen, complete(cluster));
     }
-  }
-
-  private void allowForOlderRestores(BackupStore store, BackupStore.Contents backup)
-      throws IOException {
-    List<String> older = noCallsSince ? List.of() : new RestoreMarks(store).olderThan(backup);
-    if (!older.isEmpty()) {
-      changes.add(Restores.Change.KEYS);
-      say(
-          "The older backup %s has been restored before, and that cluster may have made any call under another key. So every call in doubt will be listed and not sent. If its calls were never released, you can restore with --no-calls-since."
-              .formatted(older.getLast()));
-    }
-  }
-
-  private Restored marked(
-      BackupStore store, String chosen, BackupStore.Contents backup, ClusterFile cluster) {
-    try {
-      new RestoreMarks(store).add(chosen, backup);
-    } catch (IOException | ConfigException readOnly) {
-      warn(
-          "This restore could not be recorded among the backups. Once its calls are released, never restore a newer one from there, which could make them again: "
-              + readOnly.getMessage());
-    }
-    return new Restored("backup " + chosen, cluster);
   }
 
   private boolean nodesDownload() {
@@ -239,17 +189,8 @@ public final class RestoreCommand extends FolderCommand {
       say(
           "It takes no backups by itself until its nodes have a [backup] with a prefix of its own.");
     }
-    say(
-        "Its outside calls are held. Make sure that the old cluster is stopped, then run: skald release-calls --dir "
-            + dir);
-    if (changes.contains(Restores.Change.NAMES)) {
-      say(
-          "Code that is not the backup's may have named calls otherwise. So the cluster lists each call in doubt whose key is not in the backup. If no name has changed, you can restore again with --same-names.");
-    }
-    if (changes.contains(Restores.Change.HOSTS)) {
-      say(
-          "A setting of the application has changed, and another host may not know the old keys. So calls in doubt are listed and not sent, unless their service's hosts share keys. If no service has moved, you can restore again with --same-hosts.");
-    }
+    say("It makes no outside call yet. First make sure that the old cluster is stopped for good.");
+    say(Recovery.choices(" --dir " + dir));
   }
 
   private String choose(BackupStore store) throws IOException {
@@ -312,31 +253,17 @@ public final class RestoreCommand extends FolderCommand {
   private ClusterFile prepare(BackupStore.Contents backup, BackupStore store) throws IOException {
     BackupStore.Origin origin = settingsKey.open(backup.origin(), options.givenApp().keySet());
     Path code = claimDir().toRealPath().resolve("code-from-backup");
-    if (!sameHosts && options.changesAppOf(origin)) {
-      changes.add(Restores.Change.HOSTS);
-    }
     boolean deployed = options.namesCode();
     options.inherit(origin, deployed ? "" : Origins.unpack(origin, store, code), example);
     options.keepGrowing(origin, backup.shards().size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
-    // Even the backup's own code may have come back by a rollback, after other builds have run.
-    if (!sameNames && (deployed || !Origins.hasSameCode(origin, cluster))) {
-      changes.add(Restores.Change.NAMES);
-    }
     return cluster;
   }
 
   private RestorePlan plan(ClusterFile cluster, BackupStore.Contents backup)
       throws IOException, InterruptedException {
-    Manifest build = options.namesCode() ? buildToCheck(cluster, backup.format()) : null;
-    // On separate machines, the nodes may get their code from an image.
-    String classpath = JavaCommand.classpathOf(cluster.model().command());
-    Long code =
-        cluster.separateHosts()
-            ? null
-            : ApplicationCode.hashOf(ApplicationCode.installedIn(classpath));
-    return new RestorePlan(List.copyOf(changes), build, code);
+    return new RestorePlan(options.namesCode() ? buildToCheck(cluster, backup.format()) : null);
   }
 
   private ClusterFile restoreHere(BackupStore.Contents backup, BackupStore store)

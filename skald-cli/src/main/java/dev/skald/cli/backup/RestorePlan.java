@@ -1,6 +1,5 @@
 package dev.skald.cli.backup;
 
-import dev.skald.core.backup.Restores;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.RestoreCheck;
@@ -18,11 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a backup becomes the data of a new cluster's nodes. It must be the same for them all.
  *
- * @param changes how the new cluster may differ from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
- * @param code the hash of the code that the nodes will start on, or null if that is not known
  */
-record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build, @Nullable Long code) {
+record RestorePlan(@Nullable Manifest build) {
   /**
    * Fills these nodes' data folders, which have been claimed. Fails if the build meets an obstacle.
    */
@@ -48,10 +45,6 @@ record RestorePlan(List<Restores.Change> changes, @Nullable Manifest build, @Nul
             config.clusterMap().nodes().subList(0, config.founders()),
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
-    restore.allowFor(Set.copyOf(changes));
-    if (code != null) {
-      restore.expect(code);
-    }
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
         new RestoredFolder(

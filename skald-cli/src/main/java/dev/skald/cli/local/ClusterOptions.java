@@ -135,17 +135,6 @@ public final class ClusterOptions {
     return given;
   }
 
-  /** Whether an option gives a setting that the backup's cluster is not known to have had. */
-  public boolean changesAppOf(BackupStore.Origin origin) {
-    Map<String, String> given = givenApp();
-    boolean sealed = origin.sealed() != null && origin.sealed().names().contains("provider");
-    // A backup names no provider if that was simulated, and so holds no charge to repeat.
-    if (!app.containsKey("provider") && !origin.app().containsKey("provider") && !sealed) {
-      given.remove("provider");
-    }
-    return !origin.app().entrySet().containsAll(given.entrySet());
-  }
-
   /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */
   public void inherit(BackupStore.Origin origin, String classpath, Example example)
       throws IOException {

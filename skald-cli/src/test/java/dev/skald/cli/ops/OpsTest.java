@@ -276,6 +276,7 @@ class OpsTest {
     Run run = run("assume-lost", "n3", "--confirm", "n3");
     assertThat(requests).containsExactly("POST /v1/admin/assume-lost/n3");
     assertThat(run.out()).contains("to be lost: n1", "can be reached: n2");
+    assertThat(run.out()).contains("WHAT WAITS", "release-calls --same-course", "RISK");
     assertThat(run.exit()).isEqualTo(1);
   }
 

@@ -7,12 +7,11 @@ import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
-import java.util.OptionalLong;
 
 /**
  * The build that last led a shard: the hash of its code, the digest of its manifest, and whether it
- * has gone through the shard's work. A restore stores at most the first of those. Every release
- * only compares these bytes, so one that wrote others just counts as another build.
+ * has gone through the shard's work. Every release only compares these bytes, so one that wrote
+ * others just counts as another build.
  */
 public final class LastBuild {
   private static final Key KEY = Key.of(Table.LAST_BUILD.key());
@@ -20,7 +19,7 @@ public final class LastBuild {
 
   private LastBuild() {}
 
-  /** Whether the shard was last led by another build, or was restored for one. */
+  /** Whether the shard was last led by another build. */
   public static boolean differs(Rows rows, Catalog build) {
     byte[] last = stored(rows);
     int known = Math.min(last.length, NAME_BYTES);
@@ -35,20 +34,12 @@ public final class LastBuild {
     rows.put(KEY, new Row.Raw(encode(build, goneThrough)));
   }
 
-  /** For a restore, which has itself judged how {@code code} differs from the lost cluster's. */
-  public static void expect(Rows rows, OptionalLong code) {
-    code.ifPresentOrElse(
-        hash -> rows.put(KEY, new Row.Raw(new Output(Long.BYTES).i64(hash).toBytes())),
-        () -> rows.delete(KEY));
-  }
-
   private static byte[] stored(Rows rows) {
     Row.Raw last = rows.get(KEY, Row.Raw::read);
     return (last == null ? Row.Raw.EMPTY : last).bytes();
   }
 
   private static byte[] encode(Catalog build, boolean goneThrough) {
-    // A restore can't foresee the class path, so that goes with the manifest.
     long rest = build.digest() ^ build.classPath().forNames();
     Output out = new Output(NAME_BYTES + 1).i64(build.code()).i64(rest);
     return out.bool(goneThrough).toBytes();

@@ -10,7 +10,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The times that a shard has lost its latest work, as by a restore, and how far it has recovered.
@@ -20,11 +20,17 @@ import java.util.Set;
  * last loss whose recovery had ended when a client or a schedule began its chain of work. Each
  * later loss puts it in doubt. So a restore rewrites no work, and doubt follows a chain to any
  * shard, however long that takes, until an operator has the losses {@linkplain #forget forgotten}.
+ *
+ * <p>Work in doubt {@linkplain #holds waits} for an operator before it calls out or completes,
+ * unless the operator has said that it takes the {@linkplain #assumeSameCourse same course}.
  */
 public final class Restores {
-  /** Why a held call is listed as stalled. */
-  public static final String HELD =
-      "it is held since a restore, and may have been made after the backup; skald release-calls sends it under its old key";
+  /** Why a call is listed until calls are released, though it is not in doubt. */
+  public static final String HELD = "it is held since a restore, until skald release-calls";
+
+  /** Why a call that this {@link #holds} is listed. */
+  public static final String IN_DOUBT =
+      "it may have been made in what was lost, even under another key: look it up at the service by what it does and resolve it, or see skald release-calls --same-course";
 
   /** Why a call that {@link CallKey.Status#MAY_HAVE_ANOTHER} key is not sent. */
   public static final String KEY_UNKNOWN =
@@ -44,31 +50,21 @@ public final class Restores {
   private static final int NUMBERS_A_RESTORE = 256;
 
   /** How long a saga has to catch up once its calls may go, whatever its deadline. */
-  private static final long GRACE_MILLIS = 300_000;
-
-  /** How the cluster may differ from the one that was lost. */
-  public enum Change {
-    /** Its code may give calls other names. */
-    NAMES,
-    /** Its services may be at other hosts, which need not know the old keys. */
-    HOSTS,
-    /** Another cluster may have made any call under another key, even one that the backup holds. */
-    KEYS
-  }
+  public static final long GRACE_MILLIS = 300_000;
 
   /**
    * @param since a time up to which nothing was lost
-   * @param namesKept whether names still give the keys that they gave in what was lost
-   * @param moved whether what was lost may have called other hosts
+   * @param namesKept whether the shard had the secret that turns names into keys
+   * @param held false while an operator's word stands that its work takes the same course
    * @param endedAt when its recovery was ended
    */
-  private record Loss(int number, long since, boolean namesKept, boolean moved, long endedAt) {
-    Loss renamed() {
-      return new Loss(number, since, false, moved, endedAt);
+  private record Loss(int number, long since, boolean namesKept, boolean held, long endedAt) {
+    Loss held(boolean waits) {
+      return new Loss(number, since, namesKept, waits, endedAt);
     }
 
     Loss endedBy(long time) {
-      return new Loss(number, since, namesKept, moved, Math.min(endedAt, time));
+      return new Loss(number, since, namesKept, held, Math.min(endedAt, time));
     }
   }
 
@@ -94,7 +90,7 @@ public final class Restores {
               out.varint(loss.number)
                   .varint(loss.since)
                   .bool(loss.namesKept)
-                  .bool(loss.moved)
+                  .bool(loss.held)
                   .varint(loss.endedAt));
       out.varint(epoch).varint(releasedAt).i64(history);
     }
@@ -113,22 +109,19 @@ public final class Restores {
    * Records that whatever the shard did after {@code since} is lost. It holds its calls until
    * {@link #release}, and is recovering until {@link #end}. It writes one row.
    */
-  public void begin(long since, Set<Change> changes) {
-    begin(lastRestore() + NUMBERS_A_RESTORE, since, changes);
+  public void begin(long since) {
+    begin(lastRestore() + NUMBERS_A_RESTORE, since);
   }
 
-  private void begin(int number, long since, Set<Change> changes) {
-    boolean anyKey = changes.contains(Change.KEYS);
-    boolean namesKept = !anyKey && Names.haveSecret(rows) && !changes.contains(Change.NAMES);
-    boolean moved = anyKey || changes.contains(Change.HOSTS);
-    add(new Loss(number, Math.max(1, since), namesKept, moved, NOT_YET), NOT_YET);
+  private void begin(int number, long since) {
+    add(new Loss(number, Math.max(1, since), Names.haveSecret(rows), true, NOT_YET), NOT_YET);
   }
 
   /**
    * The same for writes that went with a node in the history of that depth, and not by a restore.
    */
   public void beginAlone(long since, int depth) {
-    begin(Math.max(latest() + 1, lastRestore() + depth), since, Set.of());
+    begin(Math.max(latest() + 1, lastRestore() + depth), since);
   }
 
   private int lastRestore() {
@@ -151,12 +144,45 @@ public final class Restores {
     save(new State(losses, state.epoch, releasedAt, state.history));
   }
 
-  /** Another build leads the shard, and may not name calls as they were in what was lost. */
-  public void buildChanged() {
-    if (state.losses.stream().anyMatch(Loss::namesKept)) {
-      List<Loss> losses = state.losses.stream().map(Loss::renamed).toList();
-      save(new State(losses, state.epoch, state.releasedAt, state.history));
+  /**
+   * Takes an operator's word that work in doubt makes the same calls, and ends as it did in what
+   * was lost. It releases calls too, and gives the sagas that have waited time to catch up.
+   */
+  public void assumeSameCourse(long now) {
+    if ((any() || latest() > 0) && !takesSameCourse()) {
+      save(new State(allHeld(false), state.epoch, now, state.history));
     }
+  }
+
+  /** Whether an operator's word stands, or stood when the losses were forgotten. */
+  public boolean takesSameCourse() {
+    return wasReleased() && !holdsAny();
+  }
+
+  /** Another build leads the shard, and the operator's word did not cover that one. */
+  public void buildChanged() {
+    if (state.losses.stream().anyMatch(loss -> !loss.held)) {
+      save(new State(allHeld(true), state.epoch, state.releasedAt, state.history));
+    }
+  }
+
+  private List<Loss> allHeld(boolean held) {
+    return state.losses.stream().map(loss -> loss.held(held)).toList();
+  }
+
+  /** Whether work of that epoch must wait for an operator before it calls out or completes. */
+  public boolean holds(int epoch) {
+    return doubts(epoch)
+        && state.losses.stream().anyMatch(loss -> loss.held && epoch < loss.number);
+  }
+
+  public boolean holdsAny() {
+    return holds(Integer.MIN_VALUE);
+  }
+
+  /** Why a call of that epoch may not be sent, or null. */
+  public @Nullable String whyHeld(int epoch) {
+    return holds(epoch) ? IN_DOUBT : holdsCalls() ? HELD : null;
   }
 
   /** Tells a restored cluster from every other with the same past, or is 0. */
@@ -186,7 +212,7 @@ public final class Restores {
     return state.releasedAt;
   }
 
-  /** Lets outside calls go on, now that nothing else can make them. */
+  /** Lets the calls go that it no longer {@link #holds}, now that nothing else can make them. */
   public void release(long now) {
     if (holdsCalls()) {
       save(new State(state.losses, state.epoch, now, state.history));
@@ -211,10 +237,13 @@ public final class Restores {
     }
   }
 
-  /** Takes all work as new, since only an operator can say so of an endless chain. */
+  /**
+   * Takes all work as new, since only an operator can say so of an endless chain. What is listed as
+   * held goes on waiting, so that no longer counts as released.
+   */
   public void forget() {
     if (any()) {
-      save(new State(List.of(), latest(), state.releasedAt, state.history));
+      save(new State(List.of(), latest(), holdsAny() ? 0 : state.releasedAt, state.history));
     }
   }
 
@@ -263,17 +292,6 @@ public final class Restores {
             && state.losses.stream().allMatch(loss -> loss.namesKept || loss.number <= epoch));
   }
 
-  /**
-   * Whether a service may not know the key with which a call of that epoch is stored, though it has
-   * had the call. A loss that has kept neither names nor hosts vouches for no key.
-   */
-  public boolean doubtsStoredKey(int epoch, boolean hostsShareKeys) {
-    return doubts(epoch)
-        && state.losses.stream()
-            .anyMatch(
-                loss -> epoch < loss.number && loss.moved && !(hostsShareKeys && loss.namesKept));
-  }
-
   /** Marks a key that has just been chosen, if the call may have had another in what was lost. */
   public CallKey judge(CallKey key, boolean named, int epoch) {
     boolean sole = named ? keepsNames(epoch) : !doubts(epoch);
@@ -286,8 +304,8 @@ public final class Restores {
    * The earliest that a saga may time out, or 0 if a restore has not held it up. The lost cluster
    * may well have completed it.
    */
-  public long earliestDeadline(int epoch, long startedAt, boolean waitsForListedCall, long now) {
-    if (holdsCalls() || (waitsForListedCall && doubts(epoch))) {
+  public long earliestDeadline(int epoch, long startedAt, boolean awaitsOperator, long now) {
+    if (holdsCalls() || awaitsOperator) {
       return now + GRACE_MILLIS;
     }
     return startedAt <= state.releasedAt && doubts(epoch) ? state.releasedAt + GRACE_MILLIS : 0;

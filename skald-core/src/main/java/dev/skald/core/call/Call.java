@@ -143,7 +143,8 @@ public record Call(
     Successor successor = call.history.trail().successor();
     byte[] body = successor == null ? call.body : successor.body();
     boolean doubted =
-        context.restores.doubts(call.epoch) || call.id.status() == CallKey.Status.MAY_HAVE_ANOTHER;
+        call.epoch < context.restores.latest()
+            || call.id.status() == CallKey.Status.MAY_HAVE_ANOTHER;
     return doubted && body.length <= MOST_SHOWN ? Stored.json(body) : Bytes.EMPTY;
   }
 

@@ -47,9 +47,6 @@ public final class Calls implements CallIntake {
   private static final long DEADLINE_CHECK_MILLIS = 200;
   private static final int MOST_WARMED = 32;
 
-  /** A release makes held calls due at once. This is for those that it misses. */
-  private static final long HELD_RECHECK_MILLIS = 120_000;
-
   /** Hears what becomes of calls, in the batch that records it. */
   public interface Listener {
     void applied(String service, Call call, byte[] result);
@@ -284,15 +281,10 @@ public final class Calls implements CallIntake {
       outcomes.refused(calls, call, false, "a call with its name was already made", listener);
       return;
     }
-    if (context.restores.holdsCalls() && !ages.mayHaveAnotherKey(call)) {
+    String held = context.restores.whyHeld(call.epoch());
+    if (held != null && !ages.mayHaveAnotherKey(call)) {
       calls.remove(slot);
-      outcomes.list(
-          calls,
-          CallQueue.FAILING,
-          context.time.after(HELD_RECHECK_MILLIS),
-          call,
-          Restores.HELD,
-          listener);
+      outcomes.list(calls, CallQueue.FAILING, Outcomes.FOR_GOOD, call, held, listener);
       return;
     }
     if (from.holdsOnlyUntried()

@@ -145,8 +145,9 @@ final class Resolutions {
     if (ages.mayHaveAnotherKey(calls.get(row))) {
       return Restores.KEY_UNKNOWN;
     }
-    if (context.restores.holdsCalls()) {
-      return "calls are held since a restore, until skald release-calls";
+    String held = context.restores.whyHeld(calls.get(row).epoch());
+    if (held != null) {
+      return held;
     }
     return ages.mayBeForgotten(calls, calls.get(row))
         ? calls.name + " may have forgotten its key: look it up there, and resolve it"

@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Retry;
-import dev.skald.core.backup.Restores;
 import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
-import dev.skald.core.identity.CallKey;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
@@ -285,13 +283,7 @@ final class ServiceQueue implements Row {
 
   /** A cluster that was lost may have made it, whatever was stored. */
   Call get(Slot slot) {
-    Call call = slot.call;
-    Restores restores = context.restores;
-    if (restores.doubtsStoredKey(call.epoch(), keys().sharedByHosts())
-        && call.id().status() == CallKey.Status.SOLE) {
-      call = call.with(call.id().with(CallKey.Status.MAY_HAVE_ANOTHER));
-    }
-    return call.doubtedSince(restores.doubtedSince(call.epoch()));
+    return slot.call.doubtedSince(context.restores.doubtedSince(slot.call.epoch()));
   }
 
   KeyPolicy keys() {

@@ -1,6 +1,5 @@
 package dev.skald.core.host;
 
-import dev.skald.core.backup.LastBuild;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.MapUpdate;
@@ -22,18 +21,13 @@ import dev.skald.core.state.UpperHalf;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
 
 /** Turns the shards of a backup into those of a new cluster, whose nodes have not yet started. */
 public final class Restore {
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
   private final long history;
-  private OptionalLong code = OptionalLong.empty();
-  private final Set<Restores.Change> changes = EnumSet.noneOf(Restores.Change.class);
 
   /**
    * @param founding the new cluster's shards by its configuration. They must be as many as the old
@@ -57,16 +51,6 @@ public final class Restore {
       throw new IllegalArgumentException("The backup lacks a shard");
     }
     backupAt = cuts.stream().mapToLong(ShardCut::time).min().orElseThrow();
-  }
-
-  /** Says how the new cluster may differ from the old one. */
-  public void allowFor(Set<Restores.Change> differences) {
-    changes.addAll(differences);
-  }
-
-  /** Says which code its changes were judged by, so that a shard notices if it starts on other. */
-  public void expect(long hashOfCode) {
-    code = OptionalLong.of(hashOfCode);
   }
 
   /** In the order of the backup's. */
@@ -96,9 +80,8 @@ public final class Restore {
     rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.
     OldRestoration.takeOver(rows, backupAt);
     Restores restores = new Restores(rows);
-    restores.begin(backupAt, changes);
+    restores.begin(backupAt);
     restores.setHistory(history);
-    LastBuild.expect(rows, code);
     new Lineage(rows).restored();
     Position last = state.position();
     state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));

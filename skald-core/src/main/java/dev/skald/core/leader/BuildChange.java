@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /**
  * Goes through a shard once whenever another build leads it. Stalled work is tried again at once,
  * since this build may have what it lacked. Running sagas whose plan this build lacks are listed as
- * stalled, even those that only wait for a signal. Calls in doubt no longer trust their names.
+ * stalled, even those that only wait for a signal. Work in doubt waits for an operator again.
  */
 final class BuildChange {
   private static final int ROWS_PER_TICK = 128;

@@ -10,33 +10,41 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a restored shard through its recovery. Releasing its calls makes those that were held due.
- * No row says how far that has got, so every later leader looks through the stalled list once.
+ * Takes a restored shard through its recovery. A release lets the work go on that it no longer
+ * holds. No row says how far that has got, so every later leader looks through the stalled list
+ * once.
  */
 final class CallRelease {
   private static final int ROWS_PER_TICK = 256;
 
   private final Context context;
   private final Consumer<StalledWork.Item> retry;
+  private final Consumer<StalledWork.Item> dismiss;
   private @Nullable TableWalk walk;
 
-  CallRelease(Context context, Consumer<StalledWork.Item> retry) {
+  CallRelease(
+      Context context, Consumer<StalledWork.Item> retry, Consumer<StalledWork.Item> dismiss) {
     this.context = context;
     this.retry = retry;
+    this.dismiss = dismiss;
     if (context.restores.wasReleased()) {
       walk = newWalk();
     }
   }
 
-  Response release() {
+  Response release(Request.ReleaseCalls request) {
     JsonObject answer = new JsonObject().number("released", context.restores.holdsCalls() ? 1 : 0);
     context.restores.release(context.now());
+    if (request.sameCourse()) {
+      context.restores.assumeSameCourse(context.now());
+    }
     walk = newWalk();
     describe(answer::number);
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
@@ -66,6 +74,7 @@ final class CallRelease {
     number.accept("recovering", restores.recovering() ? 1L : 0L);
     number.accept("workInDoubt", restores.any() ? 1L : 0L);
     number.accept("callsHeld", restores.holdsCalls() ? 1L : 0L);
+    number.accept("workHeld", restores.holdsAny() ? 1L : 0L);
     number.accept("recoveryNamesLost", restores.keepsNames(restores.epoch()) ? 0L : 1L);
     number.accept("recoveryDeadlineMillis", restores.recovering() ? deadline() : 0);
   }
@@ -86,15 +95,22 @@ final class CallRelease {
   }
 
   private TableWalk newWalk() {
-    return new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::retryIfHeld);
+    return new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::releaseIfFree);
   }
 
-  private void retryIfHeld(Key key) {
+  private void releaseIfFree(Key key) {
     StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
-    if (item != null
-        && item.kind() == StalledWork.Kind.CALL
-        && item.reason().endsWith(Restores.HELD)) {
-      retry.accept(item);
+    if (item == null) {
+      return;
+    }
+    boolean sameCourse = context.restores.takesSameCourse();
+    if (item.kind() == StalledWork.Kind.CALL) {
+      if (item.reason().endsWith(Restores.HELD)
+          || (sameCourse && item.reason().endsWith(Restores.IN_DOUBT))) {
+        retry.accept(item);
+      }
+    } else if (sameCourse && Reconciliation.DECISION.matches(item)) {
+      dismiss.accept(item);
     }
   }
 }

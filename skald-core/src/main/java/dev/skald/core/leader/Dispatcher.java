@@ -78,7 +78,7 @@ final class Dispatcher {
     commands = new RepeatedCommands(context);
     events = new EventLedger(context);
     retries = new Retries(context);
-    callRelease = new CallRelease(context, this::retry);
+    callRelease = new CallRelease(context, this::retry, item -> dismiss(item.owner(), item.name()));
   }
 
   /** Draws what these messages will need into the processor's cache. It changes nothing. */
@@ -187,7 +187,7 @@ final class Dispatcher {
                   this::describeStalled));
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
-      case Request.ReleaseCalls unused -> answer.accept(callRelease.release());
+      case Request.ReleaseCalls release -> answer.accept(callRelease.release(release));
       case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
       case Request.ListNeeds page ->
           answer.accept(new Needs(context, calls, sagas, objects, outbox).page(page.cursor()));
@@ -242,8 +242,12 @@ final class Dispatcher {
 
   private Response dismiss(Request.Dismiss request) throws Failure {
     Address owner = request.address();
-    int count = sagas.dismiss(owner, () -> refused.dismiss(owner, request.id())) ? 1 : 0;
+    int count = dismiss(owner, request.id()) ? 1 : 0;
     return Response.ok(new JsonObject().number("dismissed", count).toBytes());
+  }
+
+  private boolean dismiss(Address owner, String id) {
+    return sagas.dismiss(owner, id, () -> refused.dismiss(owner, id));
   }
 
   private Response call(Request.Call call) throws Failure {

@@ -598,7 +598,12 @@ public sealed interface Request {
    * Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}} with
    * its gauges of the recovery.
    */
-  record ReleaseCalls(int hash) implements Request {
+  record ReleaseCalls(int hash, boolean sameCourse) implements Request {
+    @Override
+    public int format() {
+      return sameCourse ? Format.V6 : Format.oldestWritten();
+    }
+
     @Override
     public void check() {}
   }

@@ -42,7 +42,8 @@ public final class RequestCodec {
     OPEN_EVENT,
     SETTLE_OFFER,
     RECALL_EVENT,
-    KEYED_START
+    KEYED_START,
+    SAME_COURSE
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -104,7 +105,8 @@ public final class RequestCodec {
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
       case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
-      case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
+      case Request.ReleaseCalls r ->
+          out.u8((r.sameCourse() ? Tag.SAME_COURSE : Tag.RELEASE_CALLS).ordinal()).i32(r.hash());
       case Request.EndRecovery r ->
           out.u8(Tag.END_RECOVERY.ordinal()).i32(r.hash()).varint(r.epoch()).bool(r.all());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
@@ -166,7 +168,8 @@ public final class RequestCodec {
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case CUT -> new Request.Cut(in.i32(), in.varlong());
       case HOLD -> new Request.Hold(in.i32(), in.varlong());
-      case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32());
+      case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32(), false);
+      case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true);
       case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint(), in.bool());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {

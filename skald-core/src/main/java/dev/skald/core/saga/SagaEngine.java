@@ -309,14 +309,14 @@ public final class SagaEngine {
   }
 
   /** Runs {@code dismissal}, and lets {@code owner} go on if it is a saga that waited for that. */
-  public boolean dismiss(Address owner, BooleanSupplier dismissal) {
+  public boolean dismiss(Address owner, String id, BooleanSupplier dismissal) {
     SagaRow saga = store.load(owner);
     boolean waited = saga != null && !saga.ended() && !machine.inDoubt.whyWaiting(saga).isEmpty();
     boolean dismissed = dismissal.getAsBoolean();
     if (saga != null && waited) {
       saga.restartDeadline(context.now());
       machine.save(saga);
-      wake(saga, false);
+      machine.inDoubt.afterDismissal(saga, id, () -> wake(saga, false));
     }
     return dismissed;
   }
@@ -556,6 +556,7 @@ public final class SagaEngine {
     SagaRow saga = running(call.owner());
     new SagaJournal(context, store, planner)
         .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
+    machine.inDoubt.giveTimeToCatchUp(saga);
     store.saveProgress(saga);
   }
 

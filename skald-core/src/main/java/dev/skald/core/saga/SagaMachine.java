@@ -330,12 +330,12 @@ final class SagaMachine {
   /** Ends the rests and waits that are due, which begins the deadline anew, before judging that. */
   private void expire(SagaRow saga) {
     tries.endDueRests(saga);
-    boolean listed =
-        saga.waitsForListedCall()
-            || (context.restores.doubts(saga.epoch) && family.hasHeldUpChild(saga))
-            || !inDoubt.whyWaiting(saga).isEmpty();
+    boolean awaitsOperator =
+        inDoubt.stopsTime(saga)
+            || (context.restores.doubts(saga.epoch) && family.hasHeldUpChild(saga));
     long earliest =
-        context.restores.earliestDeadline(saga.epoch, saga.startedAt, listed, context.now());
+        context.restores.earliestDeadline(
+            saga.epoch, saga.startedAt, awaitsOperator, context.now());
     if (earliest != 0) {
       saga.postponeTo(earliest);
     }
@@ -464,6 +464,7 @@ final class SagaMachine {
     saga.stall = "";
     saga.phaseAt = context.now();
     journal.decidedToUndo(saga);
+    inDoubt.turnedBack(saga);
   }
 
   private void decideToFinish(SagaRow saga) {
@@ -500,6 +501,7 @@ final class SagaMachine {
         saga.stall = "";
         return;
       }
+      inDoubt.holdAnyDecision(saga, model);
       if (!inDoubt.whyWaiting(saga).isEmpty()) {
         saga.stall = "";
         // Between final stages it has a timer, which must not be due again at once.

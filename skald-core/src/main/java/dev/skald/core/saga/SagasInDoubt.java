@@ -8,6 +8,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.wire.Bytes;
 import java.util.List;
@@ -19,21 +20,41 @@ import org.jspecify.annotations.Nullable;
  * functions. See journal/work-in-doubt.md.
  *
  * <ul>
+ *   <li>If it has dealt with the outside, it waits before it decides to complete: the lost cluster
+ *       may have undone it, and given the money back.
  *   <li>If it may have had another version of its plan, all its calls wait for an operator.
  *   <li>If a step is applied before its last try, the saga waits: a later try may stand too.
  *   <li>Any saga may have ended otherwise, which nothing here can show. So each that ends is listed
  *       with the keys of every course.
  * </ul>
  */
-record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornSagas torn) {
-  /** Nodes of an earlier format can't read a message whose epoch is {@link Restores#RENAMED}. */
-  private static final int RENAMES_FROM_FORMAT = 5;
-
+final class SagasInDoubt {
   /** A saga that waits is woken by the dismissal, so it need seldom look for itself. */
   static final long RECHECK_MILLIS = 300_000;
 
   private static final String COMPARE =
       ": once it has ended, see that just the calls which stand here are in effect at their services, and dismiss this";
+
+  private static final String MAY_BE_UNDONE =
+      "it is ready to complete, but may have been undone in what was lost: if its calls and its children's are still in effect at their services, dismiss this, and otherwise cancel it";
+
+  private final TurnContext context;
+  private final SagaStore store;
+  private final Planner planner;
+  private final TornSagas torn;
+
+  /**
+   * The saga whose decision an operator is allowing in this turn. That is not stored, so a saga
+   * that can't decide at once is listed again.
+   */
+  private @Nullable Address allowed;
+
+  SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornSagas torn) {
+    this.context = context;
+    this.store = store;
+    this.planner = planner;
+    this.torn = torn;
+  }
 
   /** Call it before a saga's first step. A child's plan is its parent's choice. */
   void begin(SagaRow saga, SagaModel plan) throws Failure {
@@ -43,10 +64,6 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornS
         || saga.parent != null
         || context.catalog.plansOf(plan.saga().name()).size() == 1) {
       return;
-    }
-    if (context.rows.format() < RENAMES_FROM_FORMAT) {
-      throw Failure.duringDeploy(
-          "it may repeat a lost saga of another plan, and waits until every node has this release");
     }
     saga.epoch = Restores.RENAMED;
     saga.recordedStatus = null; // Only a whole record has the epoch.
@@ -87,6 +104,78 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornS
     return branch.attempt != null && !branch.attempt.last();
   }
 
+  /**
+   * Call it before a saga goes on to its next stage. Only a root decides, so it waits for its whole
+   * tree. A signal counts too, since it may have brought a payment that an undo gave back.
+   */
+  void holdAnyDecision(SagaRow saga, SagaModel plan) {
+    if (context.restores.holds(saga.epoch)
+        && applies(saga)
+        && saga.parent == null
+        && saga.status == SagaRow.Status.RUNNING
+        && (saga.stages == plan.saga().firstFinalStage() || saga.stages == plan.stages())
+        && saga.branches.stream().anyMatch(branch -> branch.kind != Branch.Kind.OBJECT)
+        && !saga.address.equals(allowed)
+        && decisionOf(saga) == null) {
+      PossibleCalls calls = madeBy(saga, true);
+      if (saga.hasChildren) {
+        calls.leaveIncomplete();
+      }
+      Reconciliation.DECISION.list(
+          context.stalledWork, saga.address, MAY_BE_UNDONE, calls.toJson());
+    }
+  }
+
+  /** Wakes a saga that had waited, once an operator has dismissed its entry with that id. */
+  void afterDismissal(SagaRow saga, String id, Runnable wake) {
+    allowed = id.equals(Reconciliation.DECISION.id()) ? saga.address : null;
+    try {
+      wake.run();
+    } finally {
+      allowed = null;
+    }
+  }
+
+  /** Call it when a saga decides to undo itself. */
+  void turnedBack(SagaRow saga) {
+    if (predatesLoss(saga)) {
+      Reconciliation.DECISION.clear(context.stalledWork, saga.address);
+    }
+  }
+
+  private StalledWork.@Nullable Item decisionOf(SagaRow saga) {
+    return predatesLoss(saga)
+        ? Reconciliation.DECISION.find(context.stalledWork, saga.address)
+        : null;
+  }
+
+  /** This stays true once the loss is forgotten, when the saga may still be listed. */
+  private boolean predatesLoss(SagaRow saga) {
+    return saga.epoch < context.restores.latest();
+  }
+
+  /** Whether a saga waits for an operator, or for a client's repeat, and so must not time out. */
+  boolean stopsTime(SagaRow saga) {
+    Restores restores = context.restores;
+    if (!restores.doubts(saga.epoch)) {
+      return predatesLoss(saga)
+          && (decisionOf(saga) != null || saga.stalled(true).endsWith(Restores.IN_DOUBT));
+    }
+    return (restores.recovering() && restores.holds(saga.epoch) && applies(saga))
+        || saga.waitsForListedCall()
+        || !whyWaiting(saga).isEmpty();
+  }
+
+  /**
+   * Call it when an operator has resolved a call, which may be just before a postponed deadline.
+   */
+  void giveTimeToCatchUp(SagaRow saga) {
+    if (saga.status == SagaRow.Status.RUNNING && stopsTime(saga)) {
+      saga.postponeTo(context.now() + Restores.GRACE_MILLIS);
+      store.save(saga);
+    }
+  }
+
   /** Why a saga may go no further until an operator says so, or empty. */
   String whyWaiting(SagaRow saga) {
     if (context.restores.latest() == 0 || saga.status == SagaRow.Status.COMPENSATING) {
@@ -103,7 +192,7 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornS
         return item.reason();
       }
     }
-    return "";
+    return decisionOf(saga) == null ? "" : MAY_BE_UNDONE;
   }
 
   /** Call it when a saga has ended, while it still has its input and its branches. */
@@ -145,8 +234,8 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornS
         : callsOf(saga).toJson();
   }
 
-  private PossibleCalls callsOf(SagaRow saga) {
-    PossibleCalls calls = new PossibleCalls(context.names, saga.address, saga.ended());
+  private PossibleCalls madeBy(SagaRow saga, boolean settled) {
+    PossibleCalls calls = new PossibleCalls(context.names, saga.address, settled);
     for (int i = 0; i < saga.branches.size() && !calls.isFull(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.CALL && branch.hasDetail) {
@@ -157,6 +246,11 @@ record SagasInDoubt(TurnContext context, SagaStore store, Planner planner, TornS
         .filter(done -> done.branch().kind == Branch.Kind.CALL)
         .takeWhile(unused -> !calls.isFull())
         .forEach(done -> addMade(saga, done.branch(), done.detail(context.rows, saga), calls));
+    return calls;
+  }
+
+  private PossibleCalls callsOf(SagaRow saga) {
+    PossibleCalls calls = madeBy(saga, saga.ended());
     SagaModel own = planner.planOf(saga);
     if (own == null) {
       calls.leaveIncomplete();

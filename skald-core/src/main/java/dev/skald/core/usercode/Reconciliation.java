@@ -15,6 +15,9 @@ public record Reconciliation(String id) {
   /** A saga in doubt has ended. Nothing waits for this, so it shows once the recovery is over. */
   public static final Reconciliation ENDED_SAGA = new Reconciliation(PREFIX);
 
+  /** A saga in doubt is ready to complete, but may have been undone. It waits for this. */
+  public static final Reconciliation DECISION = new Reconciliation(PREFIX + "-decision");
+
   /** A saga in doubt has refused a cancel or a signal that the lost cluster may have taken. */
   public static final Reconciliation LATE_REPEAT = new Reconciliation(PREFIX + "-repeat");
 
@@ -41,6 +44,10 @@ public record Reconciliation(String id) {
 
   public static boolean is(StalledWork.Item item) {
     return item.kind() == StalledWork.Kind.REFUSED && item.name().startsWith(PREFIX);
+  }
+
+  public boolean matches(StalledWork.Item item) {
+    return is(item) && item.name().equals(id);
   }
 
   /** Whether to leave an item out of lists and counts, where it would bury the work that waits. */

@@ -6,7 +6,6 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.identity.Names;
 import dev.skald.core.state.Rows;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RestoresTest {
@@ -25,7 +24,7 @@ class RestoresTest {
     Restores restored = ofNewShard();
     Restores wentBack = ofNewShard();
 
-    restored.begin(3000, Set.of());
+    restored.begin(3000);
     wentBack.beginAlone(3000, 2);
 
     assertThat(restored.doubts(recovered.epoch())).isTrue();
@@ -33,15 +32,20 @@ class RestoresTest {
   }
 
   @Test
-  void anotherRestoredClusterPutsStoredKeysInDoubtEvenIfHostsShareThem() {
-    Restores moved = ofNewShard();
-    Restores second = ofNewShard();
+  void operatorsWordCoversNoLaterLossOrBuild() {
+    Restores restores = ofNewShard();
+    restores.begin(1000);
+    restores.release(2000);
+    assertThat(restores.holds(0)).isTrue();
+    assertThat(restores.holds(restores.latest())).isFalse();
 
-    moved.begin(1000, Set.of(Restores.Change.HOSTS));
-    second.begin(1000, Set.of(Restores.Change.KEYS));
+    restores.assumeSameCourse(3000);
+    assertThat(restores.holds(0)).isFalse();
+    restores.buildChanged();
+    assertThat(restores.holds(0)).isTrue();
 
-    assertThat(moved.doubtsStoredKey(0, true)).isFalse();
-    assertThat(second.doubtsStoredKey(0, true)).isTrue();
-    assertThat(second.doubtsStoredKey(second.latest(), false)).isFalse();
+    restores.assumeSameCourse(4000);
+    restores.beginAlone(5000, 1);
+    assertThat(restores.holds(0)).isTrue();
   }
 }

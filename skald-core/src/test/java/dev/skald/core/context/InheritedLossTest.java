@@ -8,7 +8,6 @@ import dev.skald.core.leader.Leader;
 import dev.skald.core.leader.Stoppages;
 import dev.skald.core.port.Observer;
 import dev.skald.core.state.Table;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +32,7 @@ class InheritedLossTest {
                 old -> {
                   old.restores.end(0, 2000);
                   old.lineage.restored();
-                  old.restores.begin(3000, Set.of());
+                  old.restores.begin(3000);
                 }))
         .isZero();
   }

@@ -13,7 +13,6 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** An earlier release had restored the cluster that is being upgraded, or backed it up. */
@@ -63,10 +62,10 @@ class OldRestorationTest {
   @Test
   void aLaterRestoreDoesNotBringBackTheNamesThatABackupLacked() {
     Restores restores = new Restores(rows);
-    restores.begin(BACKUP_AT, Set.of());
+    restores.begin(BACKUP_AT);
     int first = restores.latest();
     var unused = new Names(rows, loop);
-    restores.begin(5000, Set.of());
+    restores.begin(5000);
 
     assertThat(restores.keepsNames(restores.epoch())).isFalse();
     assertThat(restores.keepsNames(first)).as("work that began after the first recovery").isTrue();

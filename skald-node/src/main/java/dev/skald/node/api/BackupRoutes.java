@@ -33,7 +33,9 @@ final class BackupRoutes {
   }
 
   static Request releaseCalls(Incoming in) throws Rejection {
-    return new Request.ReleaseCalls((int) number(in.segment(3), Topology.HASHES - 1));
+    return new Request.ReleaseCalls(
+        (int) number(in.segment(3), Topology.HASHES - 1),
+        in.parameter("same-course").equals("true"));
   }
 
   static Request endRecovery(Incoming in) throws Rejection {

@@ -44,7 +44,8 @@ public interface Views {
 
   CompletableFuture<Answer> metrics();
 
-  CompletableFuture<Answer> assumeLost(String node);
+  /** Commas separate the names. */
+  CompletableFuture<Answer> assumeLost(String nodes);
 
   CompletableFuture<Answer> found(String volumes);
 }

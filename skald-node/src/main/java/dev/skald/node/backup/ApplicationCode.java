@@ -60,7 +60,7 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
    * Each file's hash, by its entry's position and its path within that. The order decides which of
    * two classes is loaded, but neither the entries' names nor empty entries decide anything.
    */
-  public Map<String, String> contents() {
+  private Map<String, String> contents() {
     Set<String> filled =
         files.keySet().stream().map(ApplicationCode::entryOf).collect(Collectors.toSet());
     List<String> entries = classpath.stream().filter(filled::contains).toList();

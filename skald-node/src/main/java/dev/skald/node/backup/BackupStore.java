@@ -45,7 +45,6 @@ import tools.jackson.databind.JsonNode;
 public abstract class BackupStore implements AutoCloseable {
   protected static final String LISTS = "backups/";
   protected static final String FILES = "files/";
-  private static final String RESTORED = "restored/";
   protected static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}(-[0-9]{1,18})?");
 
   private static final DateTimeFormatter NAMES =
@@ -347,15 +346,6 @@ public abstract class BackupStore implements AutoCloseable {
 
   private static boolean isOwn(String name) {
     return name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z");
-  }
-
-  /** The names of the marks that restores have left. */
-  public List<String> restoreMarks() throws IOException {
-    return list(RESTORED);
-  }
-
-  public void addRestoreMark(String name) throws IOException {
-    writeList(RESTORED + name, "{}\n");
   }
 
   /** One of the files that a backup names. */

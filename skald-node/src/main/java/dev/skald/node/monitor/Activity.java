@@ -18,7 +18,13 @@ record Activity(
     Map<String, Long> gauges, Map<String, Long> hot, Map<String, String> restrained, Work work) {
   private static final String DEADLINE = "recoveryDeadlineMillis";
   private static final Set<String> COUNTS =
-      Set.of("callsInFlight", "recovering", "workInDoubt", "callsHeld", "recoveryNamesLost");
+      Set.of(
+          "callsInFlight",
+          "recovering",
+          "workInDoubt",
+          "callsHeld",
+          "workHeld",
+          "recoveryNamesLost");
   private static final int MOST_HOT = 9;
   private static final int MOST_CAUSES = 20;
 

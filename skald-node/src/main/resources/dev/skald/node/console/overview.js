@@ -51,9 +51,12 @@ function recoveryNotice(led) {
   return el("p.banner.warn", el("strong", "Recovering from a restore. "),
     recovering.some((gauges) => gauges.callsHeld) &&
       el("span", "No outside call is made until ", el("code", "skald release-calls"), ". "),
-    recovering.some((gauges) => gauges.recoveryNamesLost)
-      ? "Every call whose key is not in the backup waits among the stalled work. "
-      : deadline < Infinity && `From ${instant(deadline)} UTC a service may have forgotten its keys, and its calls wait. `,
+    recovering.some((gauges) => gauges.workHeld)
+      ? el("span", "Every call, and every saga that has made one, waits among the stalled work, unless you accept the risk of ",
+        el("code", "skald release-calls --same-course"), ". ")
+      : recovering.some((gauges) => gauges.recoveryNamesLost)
+        ? "Every call whose key is not in the backup waits among the stalled work. "
+        : deadline < Infinity && `From ${instant(deadline)} UTC a service may have forgotten its keys, and its calls wait. `,
     "Once no client can repeat a lost request, run ", el("code", "skald end-recovery"), ".");
 }
 

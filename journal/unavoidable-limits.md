@@ -1,0 +1,80 @@
+# Limits that no design avoids
+
+A known issue is a bug unless it can be shown that no design avoids it. The proof has one form: **two histories that leave the cluster with the same bytes, and that
+need different actions.** Whatever the cluster does is then wrong in one of them. Waiting is an action too, so each proof also says why it can't wait.
+`docs/promises.md` lists these limits. The proofs were written by a model, and have not been checked by machine.
+
+## Writes that only lost disks held
+
+1. A deposit is confirmed on n1 and n3. Both disks are then destroyed, and n2 had been down.
+2. n2 is down, and both disks are destroyed. No deposit was sent.
+
+n2 is the same in both, so it shows one balance, which is wrong in one. It does wait, until an operator runs `assume-lost` or `restore`, and no wait brings the disks back.
+
+With `assume-lost`, other shards keep their later state. That shows *some* of what was lost, and Skald lists every saga that it can tell is torn. Mending them would need more:
+
+1. A saga's debit is applied and lost. A later, lost withdrawal had relied on the balance that was left.
+2. The same debit is lost, and a lost request had already given it back.
+
+Applying the debit again is right in the first and wrong in the second. A lost event from a client leaves no trace at all, so it can't even be listed.
+
+**What would shrink it:** five copies, or shipping the log off the cluster. Senders could keep confirmed parcels and send their steps again. That part is only hard, and
+is not done: it would put back the step, but none of what the lost object did around it.
+
+## A lost purchase that returns after the recovery
+
+1. A purchase is charged and lost. After `end-recovery` its client sends it again, under a new id.
+2. The same purchase is charged and lost. After `end-recovery` the customer buys the same again.
+
+The request and the cluster are the same, and so are the provider's records. The first must not be charged and the second must. Before `end-recovery` Skald does wait, for
+every purchase. Never ending the recovery would make every purchase wait for ever. With the lost id in place of a new one, the key is the old one, which
+protects the buyer until the service forgets it.
+
+**What would shrink it:** shipping each call's intent off the cluster before sending it. That would settle lost ids, but not new ones.
+
+## A refund that comes back
+
+1. The provider says that a refund has succeeded, and it stays so.
+2. It says the same, and the bank returns the money next week.
+
+Up to next week every answer is the same. `compensated` is final, so Skald could only wait, and providers give no time after which a refund can't fail.
+
+**What would shrink it:** a webhook for `refund.failed` that opens a case in the application.
+
+## A Kafka sink with a new name and new handlers
+
+1. A sink is renamed and given other handlers. It then replays a record that it had applied.
+2. A second sink, with those same handlers, begins to read the topic.
+
+Skald is sent the same calls. The first is a repeat, and the second is new work that a user asked for. Refusing both would forbid a topic to have two sinks.
+
+**What shrinks it:** `skald.former.handlers`, by which the operator says which it is.
+
+## Folders that are put back by hand
+
+1. The nodes stop on Monday, run again until Friday, and have Monday's folders put back.
+2. The nodes stop on Monday, and stay down until Friday.
+
+Every file is the same. The first needs a recovery, and the second is a restart, which must need no operator. The same holds for a majority alone, such as a node that
+`assume-lost` gave up beside an old disk, if neither has the `knownHistory` that the command wrote: they look like two nodes whose third has died.
+
+**What would shrink it:** a witness outside the disks, such as a counter in a bucket. Every start would then depend on that.
+
+## A copy that is made of different stops
+
+1. One shard's folders are from Monday's stop, and another's from Friday's. In between the first took writes, but no other node recorded its nodes' starts or had a message from it.
+2. All the folders are from Friday's stop, and the first shard's nodes had been down since Monday.
+
+The folders are the same. The second is a sound copy and must restore, and the first lacks acknowledged writes.
+Where no record of starts can tell, `restore --from-copy` asks for `--one-stop`, and what remains is that this word may be false.
+
+## Two clocks that disagree
+
+1. Two replicas run. The first clock is 0.8 s fast, and the second is right.
+2. The first is right, and the second is 0.8 s slow, 0.8 s later.
+
+Both replicas read the same numbers. Taking the later clock is 0.8 s ahead in the first, and taking the earlier is 0.8 s behind in the second, which would date a turn before
+one that it follows. Skald waits if they differ by over a second. It could wait at a smaller difference, but two real clocks always differ a little, so some bound remains.
+Nothing fires early either way, since that needs both clocks.
+
+**What would shrink it:** asking a node outside the shard, which helps only in a cluster that has one.
