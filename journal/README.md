@@ -24,6 +24,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Signed webhooks](webhooks.md) | A fresh signature does not make a fresh event, and 200 for a late one loses a payment. |
 | [Deploys](deploys.md) | "This build can't do it" must never be read as "the application said no". |
 | [Indexes](indexes.md) | An index is data, so any change to it is seen. Entries and the word that they are complete share a channel. |
+| [No gap is passed over](no-gap-is-passed-over.md) | An index, a client and a scan each had one exception that let them go on without something. |
 | [Finding things](finding-things.md) | Scans make searches slow, but cost a checkout no index rows. |
 | [States, outcomes and collections for other stores](states-in-the-feed.md) | Dropping one key erases a state from every block that shares it. |
 | [Outcomes and durations](business-metrics.md) | Counting by position, from times already read, costs a few nanoseconds. |
@@ -42,6 +43,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Clients for TypeScript and Python](other-languages.md) | A thin client can drop what saves time, but must keep every rule that decides an answer. |
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
 | [Connectors for Kafka](kafka.md) | A record may be passed over only if every repeat of it would be turned away too. |
+| [When a sink may take a partition](sink-admission.md) | Connect tells a connector of new offsets before it sets them, so only a task can know that they were set. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
 | [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn can be dated in the gap, and then need not wait. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
@@ -146,6 +148,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [The launcher](launcher.md) | A running node's jars must never be rewritten, so every build is a new copy. |
 | [Alerts](alerts.md) | Alerts must watch unfinished work, and must be tested like code. |
 | [The Helm chart](helm-chart.md) | A ready pod is not one that is safe to stop, so the disruption budget counts a guard too. |
+| [A scope for stored values](journal-scope.md) | Six routes showed what annotations hide, and one scope covers them all. |
+| [One gesture does one thing](console-gestures.md) | A proof that the operator has looked is worthless if the page supplies it. |
 | [Scoped tokens](scoped-tokens.md) | Tokens in files still work when the cluster is broken. |
 
 ## Checking

@@ -5,8 +5,10 @@ import dev.skald.cli.remote.Paging;
 import dev.skald.cli.remote.Screen;
 import dev.skald.cli.remote.Screen.Column;
 import dev.skald.cli.remote.Text;
+import dev.skald.client.SkaldException;
 import dev.skald.client.Transport;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -24,9 +26,16 @@ final class SagaCommand extends ClusterCommand {
   @Override
   protected JsonNode ask(Transport cluster) {
     ObjectNode answer = (ObjectNode) cluster.send(saga.saga("GET")).join();
-    JsonNode journal =
-        Paging.read(cluster, saga.saga("GET", "journal"), "entries", "", MAX_ENTRIES);
-    answer.putArray("timeline").addAll(journal.path("entries").valueStream().toList().reversed());
+    try {
+      JsonNode journal =
+          Paging.read(cluster, saga.saga("GET", "journal"), "entries", "", MAX_ENTRIES);
+      answer.putArray("timeline").addAll(journal.path("entries").valueStream().toList().reversed());
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof SkaldException failure && failure.status() == 403)) {
+        throw e;
+      }
+      err().line("skald: the timeline is left out. " + failure.getMessage());
+    }
     return answer;
   }
 

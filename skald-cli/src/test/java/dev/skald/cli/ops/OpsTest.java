@@ -233,13 +233,35 @@ class OpsTest {
   }
 
   @Test
-  void aListingJoinsShortPagesAndOwnsUpToMissingShards() {
+  void aSagaIsShownWithoutItsTimelineToATokenThatMayNotReadJournals() {
+    answer(200, "{'status': 'completed'}");
+    problem(403, "The token help lacks the scope journal:t");
+
+    Run run = run("saga", "t/1");
+
+    assertThat(run.out()).contains("t/1 is completed");
+    assertThat(run.err()).contains("timeline is left out", "journal:t");
+    assertThat(run.exit()).isZero();
+  }
+
+  @Test
+  void aListingAsksAgainForAShardThatDidNotAnswer() {
+    problem(503, "Shard 7 did not answer");
+    answer(200, "{'sagas': [{'type': 't', 'id': '1', 'status': 'running'}]}");
+
+    assertThat(run("running").out()).contains("t/1   running");
+    assertThat(requests).hasSize(2).containsOnly("GET /v1/admin/running?limit=50");
+  }
+
+  @Test
+  void aPartialListingJoinsShortPagesAndOwnsUpToMissingShards() {
     answer(200, "{'sagas': [], 'next': 'c1', 'unavailable': [7]}");
     answer(200, "{'sagas': [{'type': 't', 'id': '1', 'status': 'running'}], 'next': 'c2'}");
-    Run run = run("running", "--limit", "1");
+    Run run = run("running", "--limit", "1", "--partial");
     assertThat(requests)
         .containsExactly(
-            "GET /v1/admin/running?limit=1", "GET /v1/admin/running?limit=1&cursor=c1");
+            "GET /v1/admin/running?partial=true&limit=1",
+            "GET /v1/admin/running?partial=true&limit=1&cursor=c1");
     assertThat(run.out()).contains("t/1   running", "did not answer: [7]", "--cursor=c2");
     assertThat(run.exit()).isEqualTo(1);
   }

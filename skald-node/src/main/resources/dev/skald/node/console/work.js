@@ -16,7 +16,7 @@ export const statusBadge = (status) => badge(TONES[status], status);
 
 export const loadStalled = (cursor, limit = PAGE) => list(["admin", "stalled"], "stalled", limit, cursor, PARTIAL);
 
-const causeOf = ({ type, kind, service, reason }) => JSON.stringify([type, kind, service, reason]);
+const causeOf = (work) => JSON.stringify([work.type, work.kind, work.service, work.reason]);
 
 /** The leaders' counts of stalled work, added up by cause, with the commonest first. */
 export function stalledCauses(cluster) {
