@@ -33,10 +33,7 @@ public final class Json {
   /** The most that the result of a step may have while that can still be undone. */
   public static final int MAX_STEP_RESULT = 64 << 10;
 
-  /**
-   * The most bytes in a field's name or a map's key. Jackson remembers thousands of the names that
-   * it has parsed, so longer ones would let clients fill the heap.
-   */
+  /** The most bytes in a field's name or a map's key. */
   public static final int MAX_NAME = 1024;
 
   private static final byte[] EMPTY_OBJECT = {'{', '}'};

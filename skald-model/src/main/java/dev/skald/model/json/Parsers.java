@@ -1,24 +1,27 @@
 package dev.skald.model.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonFactoryBuilder;
 
 /**
- * A factory that takes a document of under four bytes to be UTF-8. JDK 25.0.3 miscompiles Jackson's
- * detection of the encoding: after many documents of two bytes, it reads past the end of one of
- * one.
+ * Makes parsers that share no table of names. Jackson's table is copied whenever a parser meets a
+ * new name, and senders choose the names. Without it Jackson would replace malformed UTF-8 unseen,
+ * so this class decodes the bytes.
  */
 final class Parsers extends JsonFactory {
   private static final long serialVersionUID = 1;
-  private static final int BYTES_TO_DETECT = 4;
-
-  private final JsonFactory ofUtf8;
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final char REPLACEMENT = '\uFFFD';
 
   Parsers(JsonFactoryBuilder settings) {
-    super(settings);
-    ofUtf8 = settings.disable(Feature.CHARSET_DETECTION).build();
+    super(settings.disable(Feature.CANONICALIZE_PROPERTY_NAMES));
   }
 
   @Override
@@ -28,8 +31,14 @@ final class Parsers extends JsonFactory {
 
   @Override
   public JsonParser createParser(ObjectReadContext context, byte[] json, int offset, int length) {
-    return length < BYTES_TO_DETECT
-        ? ofUtf8.createParser(context, json, offset, length)
-        : super.createParser(context, json, offset, length);
+    String text = new String(json, offset, length, UTF_8);
+    if (text.indexOf(REPLACEMENT) >= 0) {
+      try {
+        UTF_8.newDecoder().decode(ByteBuffer.wrap(json, offset, length));
+      } catch (CharacterCodingException malformed) {
+        throw new StreamReadException(null, "It is not UTF-8", malformed);
+      }
+    }
+    return createParser(context, text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
   }
 }

@@ -116,7 +116,7 @@ final class PlainReader {
 
   private @Nullable Object struct(Struct type, JsonParser in) {
     @Nullable Object[] values = new Object[type.fields().size()];
-    for (int at; (at = in.nextNameMatch(type.names())) != PropertyNameMatcher.MATCH_END_OBJECT; ) {
+    for (int at = -1; (at = nextField(type, at, in)) != PropertyNameMatcher.MATCH_END_OBJECT; ) {
       JsonToken token = in.nextToken();
       if (at == PropertyNameMatcher.MATCH_UNKNOWN_NAME && fields == Fields.ANY) {
         in.skipChildren();
@@ -131,6 +131,15 @@ final class PlainReader {
       }
     }
     return fillAbsent(type, values) ? construct(type, values) : null;
+  }
+
+  /** Fields mostly come in their declared order, and an expected name is matched in place. */
+  private static int nextField(Struct type, int last, JsonParser in) {
+    int next = Math.max(last + 1, 0);
+    if (next == type.fields().size()) {
+      return in.nextNameMatch(type.names());
+    }
+    return in.nextName(type.fields().get(next).name()) ? next : in.currentNameMatch(type.names());
   }
 
   /** Returns whether all that are missing or null may be so. */

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.Named;
 import tools.jackson.databind.JacksonSerializable;
@@ -39,7 +40,7 @@ sealed interface PlainType {
   record Struct(List<Field> fields, PropertyNameMatcher names, Constructor<?> constructor)
       implements PlainType {}
 
-  record Field(String name, PlainType type, boolean optional, Method accessor) {}
+  record Field(SerializedString name, PlainType type, boolean optional, Method accessor) {}
 
   /** Null unless it is plain. */
   static @Nullable PlainType of(JavaType type) {
@@ -106,7 +107,7 @@ sealed interface PlainType {
       if (plain == null || !accessor.trySetAccessible()) {
         return null;
       }
-      fields[i] = new Field(field.name(), plain, field.optional(), accessor);
+      fields[i] = new Field(new SerializedString(field.name()), plain, field.optional(), accessor);
     }
     List<Named> names = declared.stream().map(field -> Named.fromString(field.name())).toList();
     return new Struct(

@@ -1,9 +1,14 @@
 package dev.skald.model.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ParsersTest {
@@ -15,6 +20,39 @@ class ParsersTest {
         Json.fingerprint(empty);
       }
       System.out.print(Json.fingerprint("0".getBytes(UTF_8)));
+    }
+  }
+
+  @Test
+  void noParserGetsANameFromAnother() {
+    byte[] json = "{\"order-17\":1}".getBytes(UTF_8);
+    record Prices(Map<String, Integer> prices) {}
+    byte[] body = "{\"prices\":{\"order-17\":1}}".getBytes(UTF_8);
+
+    for (Supplier<Iterable<String>> names :
+        List.<Supplier<Iterable<String>>>of(
+            () -> Json.tree(json).propertyNames(),
+            () -> ClientJson.of(Prices.class).read(body).prices.keySet(),
+            () -> OutsideJson.read(body, Prices.class).prices.keySet())) {
+      assertThat(names.get().iterator().next())
+          .isEqualTo("order-17")
+          .isNotSameAs(names.get().iterator().next());
+    }
+  }
+
+  @Test
+  void malformedUtf8IsRefusedAndNeverReplaced() {
+    record Note(String text) {}
+    ClientJson<Note> notes = ClientJson.of(Note.class);
+
+    for (int padding : List.of(0, 100_000)) {
+      String start = "{\"text\":\"" + "x".repeat(padding);
+      byte[] malformed = (start + "\u00e9\"}").getBytes(ISO_8859_1);
+      assertThatThrownBy(() -> notes.read(malformed)).isInstanceOf(BadJsonException.class);
+      assertThatThrownBy(() -> OutsideJson.read(malformed, Note.class))
+          .isInstanceOf(BadJsonException.class);
+      assertThat(notes.read(("\uFEFF" + start + "\uFFFD\"}").getBytes(UTF_8)).text)
+          .endsWith("\uFFFD");
     }
   }
 
