@@ -32,7 +32,7 @@ public class Orders {
     public static void main(String[] args) {
       try (SkaldClient skald = SkaldClient.connect(APP, List.of(URI.create(args[0])), args[1])) {
         System.out.println(skald.state(Order.class, "o").limit());
-      } catch (IllegalStateException refused) {
+      } catch (IllegalArgumentException refused) {
         System.out.println("refused");
       }
     }

@@ -8,8 +8,9 @@ import java.util.regex.Pattern;
 public class Shop {
   public record Stock(long held, String regions, @JsonIgnore Pattern compiled) { // build 1
     public Stock { compiled = regions.isEmpty() ? null : Pattern.compile(regions); } // build 1
-  public record Stock(long held, String regions, @JsonIgnore String compiled) { // build 2
-    public Stock { compiled = regions.strip(); } // build 2
+  public record Stock(long held, String regions) { // build 2
+    Stock(long held, String regions, Pattern unused) { this(held, regions); } // build 2
+    Pattern compiled() { return Pattern.compile(regions); } // build 2
 
     public record Reserve() implements Step<Stock> {
       public Stock apply(Stock s, Turn<Stock> turn) { return new Stock(s.held + 1, "EU|UK", null); }

@@ -29,7 +29,7 @@ public class Accounts {
     static void print(Supplier<Object> read) {
       try {
         System.out.println(read.get());
-      } catch (IllegalStateException refused) {
+      } catch (IllegalArgumentException refused) {
         System.out.println("refused");
       }
     }

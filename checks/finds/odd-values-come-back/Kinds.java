@@ -22,7 +22,7 @@ public class Kinds {
   public record Flat(String id, @JsonUnwrapped Pair pair) {}
   public record Aliased(@JsonAlias("old") @JsonProperty("new_name") String name) {}
   public record Derived(long cents) { @JsonProperty("euros") public long euros() { return cents / 100; } }
-  public record Secret(String user, @JsonIgnore @Nullable String cache) {}
+  public record Secret(String user) { public Secret(String user, String cache) { this(user); } }
   public record Masked(String card) { public String card() { return card.toUpperCase(); } }
   public record Extra(String id, @JsonAnyGetter @JsonAnySetter Map<String, Object> rest) {}
   public record Sorted(SortedSet<String> names) {

@@ -15,6 +15,7 @@ import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.ReadableTypes;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +42,12 @@ import tools.jackson.databind.JsonNode;
 public final class AsyncClient {
   private static final Pattern FRESH_KEY = Pattern.compile("[\\w-]{20}\\.[0-9a-z]{1,13}");
 
+  /** How a handler's result is given to the caller. */
+  enum Form {
+    TYPED,
+    JSON
+  }
+
   private final Catalog catalog;
   private final AnswerTypes types;
   private final Transport transport;
@@ -64,29 +71,47 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<Void> send(Event<?> event, String key) {
-    return submit(event, key, freshKey(), true);
+    return submit(event, key, freshKey(), true, Form.TYPED);
   }
 
   public CompletableFuture<Void> send(Event<?> event, String key, String idempotencyKey) {
-    return underGivenKey(event, key, idempotencyKey);
+    return underGivenKey(event, key, idempotencyKey, Form.TYPED);
   }
 
   public <R> CompletableFuture<R> call(Command<?, R> command, String key) {
-    return submit(command, key, freshKey(), true);
+    return submit(command, key, freshKey(), true, Form.TYPED);
   }
 
   public <R> CompletableFuture<R> call(Command<?, R> command, String key, String idempotencyKey) {
-    return underGivenKey(command, key, idempotencyKey);
+    return underGivenKey(command, key, idempotencyKey, Form.TYPED);
   }
 
   /** The query sees every call to its object that was passed here before it. */
   public <R> CompletableFuture<R> call(Query<?, R> query, String key) {
-    return submit(query, key, "", false);
+    return submit(query, key, "", false, Form.TYPED);
+  }
+
+  public CompletableFuture<JsonNode> callJson(Command<?, ?> command, String key) {
+    return submit(command, key, freshKey(), true, Form.JSON);
+  }
+
+  public CompletableFuture<JsonNode> callJson(
+      Command<?, ?> command, String key, String idempotencyKey) {
+    return underGivenKey(command, key, idempotencyKey, Form.JSON);
+  }
+
+  public CompletableFuture<JsonNode> callJson(Query<?, ?> query, String key) {
+    return submit(query, key, "", false, Form.JSON);
   }
 
   /** The read doesn't wait for unanswered calls. */
   public <S> CompletableFuture<S> state(Class<S> type, String key) {
-    return requests.send(readObject(type, key)).thenApply(answer -> stateIn(answer, type));
+    Function<JsonNode, S> state = readerOf(type);
+    return requests.send(readObject(type, key)).thenApply(state);
+  }
+
+  public CompletableFuture<JsonNode> stateJson(Class<?> type, String key) {
+    return requests.send(readObject(type, key)).thenApply(AsyncClient::stateIn);
   }
 
   public CompletableFuture<JournalPage> journal(
@@ -101,15 +126,19 @@ public final class AsyncClient {
 
   public <S extends Record> CompletableFuture<IndexPage<S>> find(
       Index<S> index, List<?> values, String cursor, int limit) {
+    return find(index, values, cursor, limit, readerOf(index.stateType()));
+  }
+
+  public CompletableFuture<IndexPage<JsonNode>> findJson(
+      Index<? extends Record> index, List<?> values, String cursor, int limit) {
+    return find(index, values, cursor, limit, AsyncClient::stateIn);
+  }
+
+  private <S> CompletableFuture<IndexPage<S>> find(
+      Index<?> index, List<?> values, String cursor, int limit, Function<JsonNode, S> state) {
     return requests
         .send(lookUp(index, values).query("state", "true").page(cursor, limit))
-        .thenApply(
-            page ->
-                IndexPage.read(
-                    field(page, "objects"),
-                    page.path("next"),
-                    "key",
-                    row -> stateIn(row, index.stateType())));
+        .thenApply(page -> IndexPage.read(field(page, "objects"), page.path("next"), "key", state));
   }
 
   public CompletableFuture<IndexPage<SagaStatus>> findSagas(
@@ -135,6 +164,16 @@ public final class AsyncClient {
 
   public <S> CompletableFuture<FeedPage<FeedPage.Change<S>>> changes(
       Class<S> type, String cursor, int limit) {
+    return changes(type, cursor, limit, readerOf(type));
+  }
+
+  public CompletableFuture<FeedPage<FeedPage.Change<JsonNode>>> changesJson(
+      Class<?> type, String cursor, int limit) {
+    return changes(type, cursor, limit, AsyncClient::stateIn);
+  }
+
+  private <S> CompletableFuture<FeedPage<FeedPage.Change<S>>> changes(
+      Class<?> type, String cursor, int limit, Function<JsonNode, S> state) {
     return follow(
         catalog.objectOf(type).name(),
         cursor,
@@ -143,7 +182,7 @@ public final class AsyncClient {
             new FeedPage.Change<>(
                 field(json, "object").asString(),
                 JournalPage.entry(json),
-                json.optional("state").map(state -> stateIn(json, type)),
+                json.optional("state").map(present -> state.apply(json)),
                 json.path("error").stringValueOpt()));
   }
 
@@ -213,7 +252,7 @@ public final class AsyncClient {
   }
 
   private <R> CompletableFuture<R> underGivenKey(
-      Message<?> message, String key, String idempotencyKey) {
+      Message<?> message, String key, String idempotencyKey, Form form) {
     List<String> identity = List.of(key, HttpCall.checkIdempotencyKey(idempotencyKey));
     if (FRESH_KEY.matcher(idempotencyKey).matches()) {
       doubts.add(identity); // It can only have come from an exception, perhaps another process's.
@@ -221,14 +260,26 @@ public final class AsyncClient {
     return doubts.send(
         identity,
         () ->
-            submit(message, key, idempotencyKey, false, answer -> doubts.watch(identity, answer)));
+            submit(
+                message,
+                key,
+                idempotencyKey,
+                false,
+                form,
+                answer -> doubts.watch(identity, answer)));
   }
 
-  private <S> S stateIn(JsonNode answer, Class<S> type) {
+  /** Throws IllegalArgumentException, before anything is sent, if no answer could be read so. */
+  private <S> Function<JsonNode, S> readerOf(Class<S> type) {
+    ReadableTypes.require(type);
+    return answer -> types.<S>read(stateIn(answer), answer.path("typeHash").asString(""), type);
+  }
+
+  private static JsonNode stateIn(JsonNode answer) {
     if (answer.has("error")) {
       throw new SkaldException(answer.path("error").asString(), 500, false, "");
     }
-    return types.<S>read(field(answer, "state"), answer.path("typeHash").asString(""), type);
+    return field(answer, "state");
   }
 
   private HttpCall lookUp(Index<?> index, List<?> values) {
@@ -252,16 +303,16 @@ public final class AsyncClient {
   }
 
   <R> CompletableFuture<R> submit(
-      Message<?> message, String key, String idempotencyKey, boolean fresh) {
-    return submit(message, key, idempotencyKey, fresh, UnaryOperator.identity());
+      Message<?> message, String key, String idempotencyKey, boolean fresh, Form form) {
+    return submit(message, key, idempotencyKey, fresh, form, UnaryOperator.identity());
   }
 
-  @SuppressWarnings("NullAway") // An event has no result, which is null in a future of Void.
   private <R> CompletableFuture<R> submit(
       Message<?> message,
       String key,
       String idempotencyKey,
       boolean fresh,
+      Form form,
       UnaryOperator<CompletableFuture<R>> forCaller) {
     Handler handler = catalog.handlerOf(message);
     if (!handler.exposed()) {
@@ -270,7 +321,7 @@ public final class AsyncClient {
     }
     Address.checkKey("An object's key", key);
     Address address = catalog.address(handler.owner(), key);
-    JavaType type = handler.resultType();
+    Function<Answer, R> reader = readerOf(handler.resultType(), form);
     Call call =
         new Call(
             address,
@@ -279,14 +330,22 @@ public final class AsyncClient {
             idempotencyKey,
             fresh,
             transport.deadline());
-    CompletableFuture<R> told =
-        forCaller.apply(
-            call.result.thenApply(
-                result ->
-                    type == null ? null : types.<R>read(result.body(), result.typeHash(), type)));
+    CompletableFuture<R> told = forCaller.apply(call.result.thenApply(reader));
     call.told = told;
     batcher.submit(call);
     return told;
+  }
+
+  /** An event has no {@code type} of result, and gives the null of a future of Void. */
+  @SuppressWarnings({"unchecked", "NullAway"}) // The public methods tie R to the form.
+  private <R> Function<Answer, R> readerOf(@Nullable JavaType type, Form form) {
+    if (type == null) {
+      return result -> null;
+    } else if (form == Form.JSON) {
+      return result -> (R) result.body();
+    }
+    ReadableTypes.require(type);
+    return result -> types.<R>read(result.body(), result.typeHash(), type);
   }
 
   private CompletableFuture<SagaStatus> status(HttpCall call) {

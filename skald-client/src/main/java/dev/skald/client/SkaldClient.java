@@ -8,6 +8,7 @@ import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
+import dev.skald.client.AsyncClient.Form;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A blocking client for one application. Share one between all threads: calls that are made at the
@@ -51,7 +53,7 @@ public final class SkaldClient implements AutoCloseable {
 
   /** Returns once the event's effect on the object {@code key} is durable. */
   public void send(Event<?> event, String key) throws Refusal {
-    underFreshKey(event, key);
+    underFreshKey(event, key, Form.TYPED);
   }
 
   /** Sends under the caller's own key, so that a repeat from any process has no effect. */
@@ -61,7 +63,7 @@ public final class SkaldClient implements AutoCloseable {
 
   /** Returns the command's result once its effect is durable. */
   public <R> R call(Command<?, R> command, String key) throws Refusal {
-    return underFreshKey(command, key);
+    return underFreshKey(command, key, Form.TYPED);
   }
 
   /** Calls under the caller's own key, so that a repeat from any process gets the first answer. */
@@ -74,9 +76,30 @@ public final class SkaldClient implements AutoCloseable {
     return refusable(() -> async.call(query, key), "");
   }
 
+  /** Gives the result as the node wrote it, even if its type can't be read back. */
+  public JsonNode callJson(Command<?, ?> command, String key) throws Refusal {
+    return underFreshKey(command, key, Form.JSON);
+  }
+
+  /** The same, under the caller's own key. */
+  public JsonNode callJson(Command<?, ?> command, String key, String idempotencyKey)
+      throws Refusal {
+    return refusable(() -> async.callJson(command, key, idempotencyKey), idempotencyKey);
+  }
+
+  /** The same for a query. */
+  public JsonNode callJson(Query<?, ?> query, String key) throws Refusal {
+    return refusable(() -> async.callJson(query, key), "");
+  }
+
   /** An object's state, which reflects every call answered before this one was made. */
   public <S> S state(Class<S> type, String key) {
     return read(() -> async.state(type, key));
+  }
+
+  /** As {@link #state}, as the node wrote it. */
+  public JsonNode stateJson(Class<?> type, String key) {
+    return read(() -> async.stateJson(type, key));
   }
 
   /** Up to {@code limit} entries, from {@link JournalPage#NEWEST} or a page's {@code next}. */
@@ -97,6 +120,12 @@ public final class SkaldClient implements AutoCloseable {
   public <S extends Record> IndexPage<S> find(
       Index<S> index, List<?> values, String cursor, int limit) {
     return read(() -> async.find(index, values, cursor, limit));
+  }
+
+  /** As {@link #find}, with the states as the node wrote them. */
+  public IndexPage<JsonNode> findJson(
+      Index<? extends Record> index, List<?> values, String cursor, int limit) {
+    return read(() -> async.findJson(index, values, cursor, limit));
   }
 
   /** As {@link #find}, for an index of sagas. */
@@ -120,6 +149,11 @@ public final class SkaldClient implements AutoCloseable {
    */
   public <S> FeedPage<FeedPage.Change<S>> changes(Class<S> type, String cursor, int limit) {
     return read(() -> async.changes(type, cursor, limit));
+  }
+
+  /** As {@link #changes}, with the states as the node wrote them. */
+  public FeedPage<FeedPage.Change<JsonNode>> changesJson(Class<?> type, String cursor, int limit) {
+    return read(() -> async.changesJson(type, cursor, limit));
   }
 
   /** The same for the outcomes of a saga that {@link App#addToFeed} names. */
@@ -167,12 +201,13 @@ public final class SkaldClient implements AutoCloseable {
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The public methods tie R to the message.
-  private <R> R underFreshKey(Message<?> message, String key) throws Refusal {
+  private <R> R underFreshKey(Message<?> message, String key, Form form) throws Refusal {
     if (Thread.currentThread().isInterrupted()) {
       throw new SkaldException("Interrupted before anything was sent", 503, false, "");
     }
     String idempotencyKey = async.freshKey();
-    return refusable(() -> async.<R>submit(message, key, idempotencyKey, true), idempotencyKey);
+    return refusable(
+        () -> async.<R>submit(message, key, idempotencyKey, true, form), idempotencyKey);
   }
 
   /** Only a query has no key. */

@@ -64,6 +64,20 @@ class CallsTest {
   }
 
   @Test
+  void aResultThatCannotBeReadBackIsRefusedUnsentButCanBeHadAsJson() throws Refusal {
+    try (SkaldClient client = connect()) {
+      assertThatThrownBy(() -> client.call(new Notebook.Audit(7), "a", "k"))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContainingAll("Count.hidden", "callJson");
+      assertThat(cluster.seen).isEmpty();
+
+      assertThat(client.callJson(new Append(7), "a", "k")).hasToString("1");
+      assertThat(client.callJson(new Notebook.Numbers(), "a")).hasToString("[7]");
+      assertThat(client.callJson(new Notebook.Audit(7), "a").isMissingNode()).isFalse();
+    }
+  }
+
+  @Test
   void mistakesAreCaughtBeforeAnythingIsSent() {
     try (SkaldClient client = connect()) {
       assertThatThrownBy(() -> client.send(new Notebook.Clear(), "a"))

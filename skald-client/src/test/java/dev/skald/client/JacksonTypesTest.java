@@ -10,14 +10,11 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.api.Added;
 import dev.skald.model.json.AnswerJson;
@@ -56,7 +53,7 @@ import tools.jackson.databind.annotation.JsonPOJOBuilder;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
-/** The client reads whatever plain Jackson reads, as the client of 0.2.0 did. */
+/** The client reads whatever plain Jackson reads back whole. */
 class JacksonTypesTest {
   record Address(String city, int zip) {}
 
@@ -70,11 +67,6 @@ class JacksonTypesTest {
   record Box<T>(T item) {}
 
   record Boxes(Box<Address> one, Box<List<Long>> many, Object any) {}
-
-  record Unwrapped(String name, @JsonUnwrapped Address address) {}
-
-  record Prefixed(
-      @JsonUnwrapped(prefix = "from_") Address from, @JsonUnwrapped(prefix = "to_") Address to) {}
 
   record Card(String last4) {}
 
@@ -131,31 +123,6 @@ class JacksonTypesTest {
 
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   record Named(String firstName, @JsonProperty("n") @JsonAlias("number") int count) {}
-
-  record Hidden(
-      int n,
-      @JsonIgnore String cache,
-      @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String secret) {
-    @JsonProperty("twice")
-    int twice() {
-      return 2 * n;
-    }
-  }
-
-  @JsonIgnoreProperties("city")
-  record Ignoring(String city, int zip) {}
-
-  @JsonIncludeProperties("zip")
-  record Including(String city, int zip) {}
-
-  record HidingText(
-      @JsonIgnoreProperties("city") Address one,
-      @JsonIncludeProperties("zip") Address two,
-      @JsonIgnoreProperties("city") List<Address> many,
-      Address whole) {}
-
-  record IgnoringInside(
-      @JsonIgnoreProperties("zip") Address one, @JsonIncludeProperties("city") Address two) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Sparse(String text, @Nullable List<String> list, int n) {
@@ -248,8 +215,6 @@ class JacksonTypesTest {
         new Containers(
             List.of(lisbon), Map.of(1, Set.of("a")), Optional.empty(), OptionalInt.empty()),
         new Boxes(new Box<>(lisbon), new Box<>(List.of(1L)), Map.of("a", new BigDecimal("0.10"))),
-        new Unwrapped("Ada", lisbon),
-        new Prefixed(lisbon, new Address("Oslo", 2)),
         new TaggedField(new Card("4242")),
         new TagBeside(new Card("4242")),
         new Shapes(List.of(new Circle(1)), new Right(2)),
@@ -259,10 +224,6 @@ class JacksonTypesTest {
         new Formatted(LocalDate.EPOCH, new BigDecimal("1.50"), 5L),
         new Keyed(Map.of(new Id("a"), new Id("b"))),
         new Named("Ada", 1),
-        new Hidden(1, null, null),
-        new Ignoring(null, 1),
-        new Including(null, 1),
-        new HidingText(noCity, noCity, List.of(noCity), lisbon),
         new Sparse(null, null, 1),
         new Defaults(0, false, null, Optional.empty()),
         new Open(1, Map.of("more", "text")),
@@ -336,8 +297,6 @@ class JacksonTypesTest {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Capped(@Added("5") Long cap) {}
 
-  record Flattened(@JsonUnwrapped(prefix = "z_") Zeros zeros) {}
-
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   record Page<T>(T items) {}
 
@@ -348,7 +307,6 @@ class JacksonTypesTest {
     return Stream.of(
         zeros,
         new Zeros(null, null, null, null, 0),
-        new Flattened(zeros),
         new Empties(
             new UUID(0, 0),
             Json.mapper().createObjectNode(),
@@ -455,7 +413,7 @@ class JacksonTypesTest {
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   @JsonSerialize(using = SlipWriter.class)
-  record Slip(long cents, String note) {}
+  record Slip(long cents, @Nullable String note) {}
 
   static final class SlipWriter extends ValueSerializer<Slip> {
     @Override
@@ -485,19 +443,16 @@ class JacksonTypesTest {
   }
 
   @Test
-  void aNumberThatItsHolderHidesIsNotReadAsZero() {
-    Address oslo = new Address("Oslo", 150);
-
-    assertThatThrownBy(
-            () -> OtherBuildsTest.read(new IgnoringInside(oslo, oslo), IgnoringInside.class))
-        .hasMessageContainingAll("can't read", "one.zip");
+  void aRequiredFieldThatAnOwnSerializerOmitsIsNotMadeUp() {
+    assertThatThrownBy(() -> OtherBuildsTest.read(new OldSlip(5, "kept"), OldSlip.class))
+        .hasMessageContainingAll("can't read", "note");
   }
 
   @Test
   void aRenameIsNoticedInARecordWithItsOwnSerializer() {
     assertThat(OtherBuildsTest.read(new Slip(500, ""), Slip.class).cents()).isEqualTo(500);
     assertThatThrownBy(() -> OtherBuildsTest.read(new OldSlip(5, ""), Slip.class))
-        .hasMessageContainingAll("can't read", "Slip");
+        .hasMessageContainingAll("can't read", "cents");
   }
 
   private static <T> T read(String json, Class<T> type) {

@@ -1,5 +1,6 @@
 package dev.skald.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Command;
 import dev.skald.api.Event;
@@ -42,6 +43,17 @@ record Notebook(List<Integer> numbers) {
     @Override
     public List<Long> read(Notebook state, View view) {
       return state.numbers.stream().map(Long::valueOf).toList();
+    }
+  }
+
+  record Count(int shown, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String hidden) {}
+
+  /** Its result can't be read back from an answer. */
+  @Exposed
+  record Audit(int number) implements Command<Notebook, Count> {
+    @Override
+    public Reply<Notebook, Count> apply(Notebook state, Turn<Notebook> turn) {
+      return turn.reply(state, new Count(number, "secret"));
     }
   }
 

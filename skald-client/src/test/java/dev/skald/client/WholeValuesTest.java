@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -22,7 +20,6 @@ import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
-import dev.skald.testsupport.OpenBug;
 import java.net.URI;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -63,8 +60,8 @@ class WholeValuesTest {
 
   @Test
   void aFieldThatIsOnlyInAnswersIsRead() {
-    Account account = new Account(500, Optional.empty());
-    assertThat(answered(account)).isEqualTo(account);
+    record Balance(@JsonProperty(access = JsonProperty.Access.READ_ONLY) long cents) {}
+    assertThat(answered(new Balance(500))).isEqualTo(new Balance(500));
   }
 
   @Test
@@ -91,24 +88,6 @@ class WholeValuesTest {
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   record Terms(String owner, long debt) {}
-
-  @Test
-  void whatItsHolderHidesIsNotTakenForOmitted() {
-    record Card(@JsonIgnoreProperties("debt") Terms terms) {}
-    record Loans(@JsonIncludeProperties("owner") List<Terms> terms) {}
-    record Flat(@JsonUnwrapped(prefix = "t_") @JsonIgnoreProperties("debt") Terms terms) {}
-    record Nameless(@JsonIgnoreProperties("owner") Terms hidden, Terms whole) {}
-    record Shown(@JsonIgnoreProperties(value = "debt", allowGetters = true) Terms terms) {}
-    Terms owing = new Terms("ann", 500);
-    Terms blank = new Terms("", 0);
-
-    for (Object holder : List.of(new Card(owing), new Loans(List.of(owing)), new Flat(owing))) {
-      assertThatThrownBy(() -> answered(holder), "%s", holder).hasMessageContaining("debt");
-    }
-    assertThat(answered(new Nameless(new Terms("ann", 0), blank)))
-        .isEqualTo(new Nameless(new Terms(null, 0), blank));
-    assertThat(answered(new Shown(blank))).isEqualTo(new Shown(blank));
-  }
 
   @Test
   void aFreeFormValueIsSentAsItsJson() {
@@ -173,7 +152,6 @@ class WholeValuesTest {
             new Booking(1, null, null, null),
             new Booking(1, new Name("ann"), null, new Terms("bob", 5)),
             new Booking(1, null, new Seat(1, "A"), null))) {
-      assertThat(answered(booking)).isEqualTo(booking);
       assertThat(codec.fromClient(codec.toNode(booking))).isEqualTo(booking);
     }
     assertThatThrownBy(() -> codec.fromClient("{\"guests\":1,\"out_row\":1}".getBytes(UTF_8)))
@@ -207,41 +185,16 @@ class WholeValuesTest {
             new Gift(Optional.of(new Terms("bob", 5))),
             new Loan(null),
             new Loan(new Terms("bob", 5)))) {
-      assertThat(answered(value)).isEqualTo(value);
       assertThat(Codec.of(value.getClass()).fromClient(Json.writeRequest(value))).isEqualTo(value);
     }
   }
 
   @Test
-  void inAnAnswerSoIsAnyThatWouldHaveShownAField() {
-    record Note(String text) {}
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Sparse(@Nullable String hint) {}
-    record Leg(@JsonUnwrapped(prefix = "s_") Seat seat, @JsonUnwrapped Note note) {}
-    record Tour(@JsonUnwrapped Leg leg, @JsonUnwrapped Sparse sparse) {}
+  void anyOtherIsRequired() {
+    record Leg(@JsonUnwrapped(prefix = "s_") Seat seat) {}
 
-    for (Tour tour :
-        List.of(
-            new Tour(new Leg(new Seat(1, "A"), null), new Sparse(null)),
-            new Tour(new Leg(null, new Note("x")), new Sparse("y")))) {
-      assertThat(answered(tour)).isEqualTo(tour);
-    }
     assertThatThrownBy(() -> Codec.of(Leg.class).fromClient("{}".getBytes(UTF_8)))
         .hasMessageContaining("required");
-  }
-
-  @Test
-  void oneThatIsUnwrappedInsideAPrefixIsNotLost() {
-    record Street(String name) {}
-    record Place(@JsonUnwrapped Street street) {}
-    record Parcel(@JsonUnwrapped(prefix = "to_") Place to) {}
-    record Letter(@JsonUnwrapped(suffix = "_to") @Nullable Place to) {}
-    Place place = new Place(new Street("Storgata"));
-
-    assertThatThrownBy(() -> answered(new Parcel(place)))
-        .hasMessageContainingAll("Place", "prefix");
-    assertThatThrownBy(() -> answered(new Letter(place)))
-        .hasMessageContainingAll("Place", "suffix");
   }
 
   @Test
@@ -260,6 +213,8 @@ class WholeValuesTest {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Reading {
     record Angle(double degrees) implements Reading {}
+
+    record Many(List<Reading> all, float[] more, long whole, Object any) implements Reading {}
   }
 
   @Test
@@ -270,13 +225,14 @@ class WholeValuesTest {
         .isEqualTo(negative);
     assertThat(codec.fromClient("{\"degrees\":-0.0,\"@type\":\"Angle\"}".getBytes(UTF_8)))
         .isEqualTo(negative);
+    assertThat(codec.fromClient("{\"degrees\":-0,\"@type\":\"Angle\"}".getBytes(UTF_8)))
+        .isEqualTo(negative);
 
-    Reading late = codec.fromClient("{\"degrees\":-0,\"@type\":\"Angle\"}".getBytes(UTF_8));
-
-    OpenBug.expect(
-        "Jackson holds what precedes a tag as a whole number",
-        () -> assertThat(late).isEqualTo(negative),
-        () -> assertThat(late).isEqualTo(new Reading.Angle(0)));
+    String nested =
+        "{'all':[{'degrees':-0,'@type':'Angle'}],'more':[-0,0],'whole':-0,'any':[-0],'@type':'Many'}";
+    assertThat(codec.fromClient(nested.replace('\'', '"').getBytes(UTF_8)))
+        .usingRecursiveComparison()
+        .isEqualTo(new Reading.Many(List.of(negative), new float[] {-0f, 0f}, 0, List.of(0)));
   }
 
   @Test

@@ -46,10 +46,15 @@ public final class SagaRun<O> {
 
   /** Waits for the end, and gives the result. Fails the test if the saga was undone. */
   public O result(Class<O> resultType) {
+    return AnswerJson.value(resultJson(), resultType);
+  }
+
+  /** The same as clients see it, even if its type can't be read back from that. */
+  public JsonNode resultJson() {
     if (await() != Status.COMPLETED) {
       throw new AssertionError("Saga " + type + "/" + id + " was undone: " + reason());
     }
-    return AnswerJson.value(report().path("result"), resultType);
+    return report().path("result");
   }
 
   /** A result that the plan publishes, if it is known and the saga is running. */

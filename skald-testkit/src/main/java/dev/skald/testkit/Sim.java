@@ -24,6 +24,7 @@ import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.deploy.PlanRoutes;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.ReadableTypes;
 import dev.skald.model.wire.Bytes;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
@@ -49,6 +50,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -217,22 +219,32 @@ public final class Sim {
 
   /** Runs a command on the object with that key. */
   public <R> R call(Command<?, R> command, String key) throws Refusal {
-    return AnswerJson.value(
-        resultOf(command, key), Json.typeArgument(command.getClass(), Command.class, 1));
+    JavaType result = Json.typeArgument(command.getClass(), Command.class, 1);
+    ReadableTypes.require(result);
+    return AnswerJson.value(callJson(command, key), result);
   }
 
   /** Runs a query on the object with that key. */
   public <R> R call(Query<?, R> query, String key) throws Refusal {
-    return AnswerJson.value(
-        resultOf(query, key), Json.typeArgument(query.getClass(), Query.class, 1));
+    JavaType result = Json.typeArgument(query.getClass(), Query.class, 1);
+    ReadableTypes.require(result);
+    return AnswerJson.value(callJson(query, key), result);
+  }
+
+  /** Runs a command or a query, and gives its result as clients see it. */
+  public JsonNode callJson(Message<?> message, String key) throws Refusal {
+    return requireNonNull(AnswerJson.tree(handle(message, key)));
   }
 
   /** The state of the object with that key. */
   public <S> S state(Class<S> stateType, String key) {
-    JsonNode answer =
-        caller.expectSuccess(
-            Request.read(find(catalog -> catalog.objectOf(stateType)).name(), key));
-    return AnswerJson.value(answer.path("state"), stateType);
+    return AnswerJson.value(stateJson(stateType, key), stateType);
+  }
+
+  /** The same as clients see it, even if its type can't be read back from that. */
+  public JsonNode stateJson(Class<?> stateType, String key) {
+    String type = find(catalog -> catalog.objectOf(stateType)).name();
+    return caller.expectSuccess(Request.read(type, key)).path("state");
   }
 
   /**
@@ -452,10 +464,6 @@ public final class Sim {
   private AssertionError stuck(String what) {
     List<JsonNode> stalled = caller.stalled().stream().limit(STALLED_SHOWN).toList();
     return new AssertionError("Gave up waiting for " + what + ". Stalled: " + stalled);
-  }
-
-  private JsonNode resultOf(Message<?> message, String key) throws Refusal {
-    return requireNonNull(AnswerJson.tree(handle(message, key)));
   }
 
   private byte[] handle(Message<?> message, String key) throws Refusal {

@@ -6,6 +6,7 @@ import dev.skald.api.RecordMigration;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
+import dev.skald.model.value.IgnoredComponentException;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.value.ValueCodec;
@@ -71,6 +72,20 @@ final class Codecs {
   /** For a result that may only ever go to clients. It is refused only if a saga needs it. */
   Codec<Object> codecIfStorable(JavaType type, Role role) {
     return Codec.ifStorable(type, () -> stored(type, role));
+  }
+
+  /**
+   * The same for a command that is open to clients. An ignored component is refused at once, since
+   * a running saga may hold such a result from an earlier release.
+   */
+  Codec<Object> ofExposedResult(JavaType type) {
+    try {
+      return codec(type, Role.COMMAND_RESULT);
+    } catch (IgnoredComponentException refused) {
+      throw refused;
+    } catch (IllegalArgumentException onlyForClients) {
+      return codecIfStorable(type, Role.COMMAND_RESULT);
+    }
   }
 
   private ValueCodec stored(JavaType type, Role role) {

@@ -87,10 +87,9 @@ public record Handler(
   private static Codec<Object> resultCodec(
       Kind kind, boolean exposed, JavaType result, Codecs codecs) {
     return switch (kind) {
-      case COMMAND, QUERY ->
-          exposed || kind == Kind.QUERY
-              ? codecs.codecIfStorable(result, Role.COMMAND_RESULT)
-              : codecs.codec(result, Role.COMMAND_RESULT);
+      case COMMAND ->
+          exposed ? codecs.ofExposedResult(result) : codecs.codec(result, Role.COMMAND_RESULT);
+      case QUERY -> codecs.codecIfStorable(result, Role.COMMAND_RESULT);
       case STEP_WITH_RESULT -> codecs.codec(result, Role.STEP_RESULT);
       default -> codecs.codec(result, Role.MESSAGE);
     };

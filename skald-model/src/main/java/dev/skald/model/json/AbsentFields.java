@@ -2,14 +2,11 @@ package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.model.json.Inclusion.Omitted;
-import java.lang.reflect.Member;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
@@ -38,21 +35,11 @@ final class AbsentFields extends ValueDeserializerModifier {
   /** The attribute that holds {@link TypeHash#covered}. */
   static final Object COVERED = new Object();
 
-  /** What the fields that answers hide are read as. Its class names the attribute that holds it. */
-  enum Hidden {
-    NULL_OR_ZERO,
-    /** A null shows that a field is absent, but a zero would pass for its value. */
-    NULL,
-    REFUSED
-  }
-
   private AbsentFields() {}
 
   static JsonMapper.Builder addTo(JsonMapper.Builder mapper) {
     return mapper
         .annotationIntrospector(new SeeingEveryField())
-        .addModule(NestedUnwrapped.module())
-        .addModule(NullableUnwrapped.module(/* inAnswers= */ true))
         .addModule(new SimpleModule("absent").setDeserializerModifier(new AbsentFields()))
         .addHandler(new Renames());
   }
@@ -66,12 +53,6 @@ final class AbsentFields extends ValueDeserializerModifier {
     return builder;
   }
 
-  @Override
-  public ValueDeserializer<?> modifyDeserializer(
-      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
-    return bean.getType().isRecordType() ? new HeldRecordReader(standard) : standard;
-  }
-
   private static boolean fill(
       JavaType record,
       RecordField field,
@@ -82,12 +63,6 @@ final class AbsentFields extends ValueDeserializerModifier {
       return false;
     }
     Class<?> raw = record.getRawClass();
-    if (property.isIgnorable() || HeldRecordReader.hides(field.name(), context)) {
-      if (isRefusedIfHidden(field, context) && !isUnstored(raw, field)) {
-        throw hidden(record, field, context);
-      }
-      return false;
-    }
     boolean same = context.getAttribute(COVERED) instanceof Set<?> covered && covered.contains(raw);
     Omitted omitted = Inclusion.omitted(raw, field.name());
     String added = field.added();
@@ -97,37 +72,11 @@ final class AbsentFields extends ValueDeserializerModifier {
     } else if (!same && added != null) {
       given.assignParameter(
           property, context.readTreeAsValue(Json.tree(added.getBytes(UTF_8)), field.type()));
-    } else if (!same && omitted == Omitted.NOTHING && !field.optional()) {
+    } else if (property.isIgnorable() || (omitted == Omitted.NOTHING && !field.optional())) {
       throw Problems.field(context.getParser(), "is absent, and is neither optional nor @Added")
           .prependPath(record, field.name());
-    } else if (same && omitted == Omitted.NOTHING && isRefusedIfHidden(field, context)) {
-      throw hidden(record, field, context);
     }
     return !same;
-  }
-
-  /** Storage has checked that such a component is zero, or derived from the others. */
-  private static boolean isUnstored(Class<?> record, RecordField field) {
-    return Annotations.elements(record)
-        .anyMatch(
-            element ->
-                element.isAnnotationPresent(JsonIgnore.class)
-                    && element instanceof Member member
-                    && field.name().equals(RecordField.jsonNames(record).get(member.getName())));
-  }
-
-  private static boolean isRefusedIfHidden(RecordField field, DeserializationContext context) {
-    Object rule = context.getAttribute(Hidden.class);
-    return rule == Hidden.REFUSED || (rule == Hidden.NULL && field.type().isPrimitive());
-  }
-
-  private static JacksonException hidden(
-      JavaType record, RecordField field, DeserializationContext context) {
-    return Problems.field(
-            context.getParser(),
-            "is absent. If %s hides it from answers, box its type"
-                .formatted(record.getRawClass().getSimpleName()))
-        .prependPath(record, field.name());
   }
 
   /** Jackson tells of a record's unknown fields just after it has made the record. */

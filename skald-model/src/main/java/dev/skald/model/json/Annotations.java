@@ -15,6 +15,7 @@ import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,18 @@ final class Annotations {
   /** What Jackson would write of it. */
   static BeanDescription describe(JavaType type) {
     return classes().introspectForSerialization(type, classes().introspectClassAnnotations(type));
+  }
+
+  /** The names in Java of the properties that Jackson would read into it, or is told to ignore. */
+  static Set<String> namesReadOrIgnored(JavaType type) {
+    ClassIntrospector classes =
+        JsonMappers.LENIENT.deserializationConfig().classIntrospectorInstance();
+    BeanDescription bean =
+        classes.introspectForDeserialization(type, classes.introspectClassAnnotations(type));
+    Set<String> names = new HashSet<>();
+    bean.findProperties().forEach(property -> names.add(property.getInternalName()));
+    names.addAll(bean.getIgnoredPropertyNames());
+    return names;
   }
 
   private static ClassIntrospector classes() {

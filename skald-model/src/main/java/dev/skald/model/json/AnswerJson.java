@@ -2,7 +2,6 @@ package dev.skald.model.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.model.json.AbsentFields.Hidden;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.util.Set;
@@ -13,7 +12,6 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
@@ -43,8 +41,7 @@ public final class AnswerJson {
                       .maxNameLength(Json.MAX_BYTES)
                       .maxNumberLength(Json.MAX_BYTES)
                       .build())
-              .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
-              .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES));
+              .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER));
 
   private static final JsonMapper VALUES =
       AbsentFields.addTo(JsonMappers.exact(PARSERS))
@@ -78,6 +75,7 @@ public final class AnswerJson {
    * Reads a value of this build's own, without a hash of its type. {@link AnswerTypes} reads any.
    *
    * @throws IllegalStateException if it is in another form
+   * @throws IllegalArgumentException if {@link ReadableTypes} refuses its type
    */
   @SuppressWarnings("TypeParameterUnusedInFormals") // The caller's signature ties T to the type.
   public static <T> T value(JsonNode json, Type type) {
@@ -95,17 +93,10 @@ public final class AnswerJson {
   }
 
   static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered) {
-    return bind(json, type, covered, Hidden.NULL);
-  }
-
-  private static Object bind(JsonNode json, JavaType type, Set<Class<?>> covered, Hidden hidden) {
+    ReadableTypes.require(type);
     // From a tree, a float would be rounded twice, by way of a double.
     String text = Json.mapper().writeValueAsString(json);
-    ObjectReader reader =
-        VALUES
-            .readerFor(type)
-            .withAttribute(AbsentFields.COVERED, covered)
-            .withAttribute(Hidden.class, hidden);
+    ObjectReader reader = VALUES.readerFor(type).withAttribute(AbsentFields.COVERED, covered);
     try {
       return Json.reading(() -> reader.readValue(text));
     } catch (BadJsonException other) {

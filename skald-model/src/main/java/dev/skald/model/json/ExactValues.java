@@ -1,6 +1,5 @@
 package dev.skald.model.json;
 
-import dev.skald.model.json.AbsentFields.Hidden;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -49,12 +48,6 @@ final class ExactValues extends ValueDeserializerModifier {
           URI.class,
           Currency.class,
           Date.class);
-
-  /** Of one class's keys in one value. Each change makes a key, or costs an exception. */
-  private static final int MOST_CHANGES = 256;
-
-  /** The attribute that counts them. */
-  private record Changes(Class<?> keyType) {}
 
   /** A field of this type is written without the tag that an enum's interface may ask for. */
   private record Untagged(@Nullable Object value) {}
@@ -118,59 +111,20 @@ final class ExactValues extends ValueDeserializerModifier {
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
     KeyDeserializer checked = StrictScalars.checkingKeys(type, standard);
-    if (!KeyForm.isOneString(type.getRawClass())) {
+    if (!KeyForm.isOneString(type.getRawClass()) || KeyForm.declaresText(type.getRawClass())) {
       return checked;
     }
-    boolean declared = KeyForm.declaresText(type.getRawClass());
-    boolean mayMask = !declared || Masks.mayBeInAnnotationsOf(type.getRawClass());
+    // A final toString() looks like the compiler's, so only a key shows that it may be a mask.
     return new KeyDeserializer() {
       @Override
       public Object deserializeKey(String text, DeserializationContext context) {
         Object key = checked.deserializeKey(text, context);
-        if (!declared && !KeyForm.hasOwnText(key)) {
-          return key;
-        } else if (!isWrittenAs(key, text)) {
-          throw Problems.field(
-              context.getParser(), "has a key that would not be written as it came");
-        } else if (mayMask
-            && context.getAttribute(Hidden.class) == Hidden.NULL
-            && sharesText(key, text, context)) {
-          throw Problems.field(
-              context.getParser(),
-              "has a masked key, which stands for more than one %s. Make the key a string"
-                  .formatted(type.getRawClass().getSimpleName()));
+        if (KeyForm.hasOwnToString(key)) {
+          throw Problems.field(context.getParser(), "has a key whose text may be a mask");
         }
         return key;
       }
-
-      // A mask is often its own mask. A second key with that text proves that it is one.
-      private boolean sharesText(Object key, String text, DeserializationContext context) {
-        Changes changes = new Changes(type.getRawClass());
-        int made = context.getAttribute(changes) instanceof Integer count ? count : 0;
-        int end = Math.min(text.length(), MOST_CHANGES - made);
-        context.setAttribute(changes, made + end);
-        StringBuilder changed = new StringBuilder(text);
-        for (int at = 0; at < end; at++) {
-          changed.setCharAt(at, text.charAt(at) == '0' ? '1' : '0');
-          try {
-            Object other = standard.deserializeKey(changed.toString(), context);
-            if (other != null
-                && !other.equals(key)
-                && (declared ? isWrittenAs(other, text) : other.toString().equals(text))) {
-              return true;
-            }
-          } catch (RuntimeException noSuchKey) {
-            // It proves nothing.
-          }
-          changed.setCharAt(at, text.charAt(at));
-        }
-        return false;
-      }
     };
-  }
-
-  private static boolean isWrittenAs(Object key, String text) {
-    return Json.tree(Json.writeAnswer(Map.of(key, 0))).has(text);
   }
 
   private static final class Checked extends DelegatingDeserializer {

@@ -84,11 +84,6 @@ final class Inclusion extends JacksonAnnotationIntrospector {
     return OMITTED.get(record).getOrDefault(name, Omitted.NOTHING);
   }
 
-  /** Whether the record has a field that is neither hidden nor ever left out. */
-  static boolean keepsAField(Class<?> record) {
-    return OMITTED.get(record).containsValue(Omitted.NOTHING);
-  }
-
   private static Omitted omitted(Class<?> record, RecordField field, @Nullable JsonInclude own) {
     Include asked = asked(record, own);
     JavaType type = field.type();

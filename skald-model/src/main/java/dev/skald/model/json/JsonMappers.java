@@ -32,6 +32,7 @@ final class JsonMappers {
   /** Reads clients' bodies: nothing is guessed. */
   static final JsonMapper FROM_CLIENTS =
       exact(factory(MAX_CLIENT_DEPTH, Json.MAX_NAME))
+          .deserializationContexts(new SignedZeroBuffers())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
@@ -43,7 +44,7 @@ final class JsonMappers {
                       .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
-          .addModule(NullableUnwrapped.module(/* inAnswers= */ false))
+          .addModule(NullableUnwrapped.module())
           .addModule(new SimpleModule("items").setDeserializerModifier(new NullItems()))
           .addModule(new SimpleModule("records").setDeserializerModifier(new StrictRecords()))
           .addModule(CompositeKeys.module())

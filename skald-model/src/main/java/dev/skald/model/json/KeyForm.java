@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +47,29 @@ record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly, @Nullable S
       };
 
   /** Whether it is a record whose {@code toString()} is the application's. */
-  static boolean hasOwnText(Object key) {
+  static boolean hasOwnToString(Object key) {
     return key instanceof Record
         && (OVERRIDES_TO_STRING.get(key.getClass())
             || !key.toString().startsWith(key.getClass().getSimpleName() + "["));
   }
 
-  /** Whether answers show such a key's own {@code toString()}, which is read as its string. */
-  static boolean takesOwnTextForString(Class<?> type) {
-    return isOneString(type) && OVERRIDES_TO_STRING.get(type);
+  /** Whether answers show a key of that class as a text that the application makes. */
+  static boolean hasOwnText(Class<?> type) {
+    return declaresText(type)
+        ? !declaresItsOnlyComponent(type)
+        : type.isRecord() && OVERRIDES_TO_STRING.get(type);
+  }
+
+  /** As {@code record Sku(@JsonValue String id)} does, whose text is no other than its value. */
+  private static boolean declaresItsOnlyComponent(Class<?> type) {
+    return type.isRecord()
+        && type.getRecordComponents().length == 1
+        && Annotations.elements(type)
+            .filter(element -> Annotations.on(element).anyMatch(KeyForm::isText))
+            .allMatch(
+                element ->
+                    element instanceof Member member
+                        && member.getName().equals(type.getRecordComponents()[0].getName()));
   }
 
   /** {@code field} holds the map, and may name a reader for its keys. */
@@ -139,15 +155,15 @@ record KeyForm(@Nullable KeyDeserializer parser, boolean parserOnly, @Nullable S
 
   /** Whether the class's annotations say how it is written as a key. */
   static boolean declaresText(Class<?> type) {
-    return Annotations.elements(type)
-        .flatMap(Annotations::on)
-        .anyMatch(
-            annotation ->
-                switch (annotation) {
-                  case JsonSerialize write -> write.keyUsing() != ValueSerializer.None.class;
-                  case JsonKey key -> key.value();
-                  case JsonValue value -> value.value();
-                  default -> false;
-                });
+    return Annotations.elements(type).flatMap(Annotations::on).anyMatch(KeyForm::isText);
+  }
+
+  private static boolean isText(Annotation annotation) {
+    return switch (annotation) {
+      case JsonSerialize write -> write.keyUsing() != ValueSerializer.None.class;
+      case JsonKey key -> key.value();
+      case JsonValue value -> value.value();
+      default -> false;
+    };
   }
 }

@@ -70,7 +70,7 @@ final class KeyWriter extends ValueSerializer<Object> {
   @Override
   public void serialize(Object key, JsonGenerator out, SerializationContext context) {
     boolean fixed =
-        declared || (context.getAttribute(IN_ANSWER) != null && KeyForm.hasOwnText(key));
+        declared || (context.getAttribute(IN_ANSWER) != null && KeyForm.hasOwnToString(key));
     String text = fixed ? declaredText(key, context) : chosenText(key, context);
     if (text == null) {
       throw Problems.unwritable(
@@ -100,7 +100,7 @@ final class KeyWriter extends ValueSerializer<Object> {
     }
     String own = standardText(key, context);
     // This only orders the tries: a lenient parser may accept what the compiler's toString gives.
-    boolean generated = !KeyForm.hasOwnText(key);
+    boolean generated = !KeyForm.hasOwnToString(key);
     if (!generated && parsesBack(own, key)) {
       return own;
     }

@@ -2,7 +2,6 @@ package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.skald.model.json.AbsentFields.Hidden;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Parameter;
 import java.util.Collections;
@@ -27,30 +26,23 @@ import tools.jackson.databind.util.NameTransformer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Reads an unwrapped record as null if the JSON has none of its fields. It must be
- * {@code @Nullable} or in an {@code Optional}, or else be part of an answer that would have shown
- * one of its fields.
+ * Reads a client's unwrapped record as null if the JSON has none of its fields. It must be
+ * {@code @Nullable} or in an {@code Optional}.
  */
 final class NullableUnwrapped extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  private final boolean inAnswers;
-
-  private NullableUnwrapped(boolean inAnswers) {
-    this.inAnswers = inAnswers;
-  }
+  private NullableUnwrapped() {}
 
   /** Add it before other modifiers of records, since Jackson runs the first one last. */
-  static JacksonModule module(boolean inAnswers) {
-    return new SimpleModule("unwrapped").setDeserializerModifier(new NullableUnwrapped(inAnswers));
+  static JacksonModule module() {
+    return new SimpleModule("unwrapped").setDeserializerModifier(new NullableUnwrapped());
   }
 
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
-    return bean.getType().isRecordType()
-        ? new Reader(standard, NameTransformer.NOP, false)
-        : standard;
+    return bean.getType().isRecordType() ? new Reader(standard, NameTransformer.NOP) : standard;
   }
 
   /** A constructor that is written out need not repeat its component's {@code @Nullable}. */
@@ -70,24 +62,18 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
                             && component.getAnnotatedType().isAnnotationPresent(Nullable.class)));
   }
 
-  private static boolean alwaysShowsAField(Class<?> record) {
-    return Annotations.isPlain(record) && Inclusion.keepsAField(record);
-  }
-
-  private final class Reader extends DelegatingDeserializer {
+  private static final class Reader extends DelegatingDeserializer {
     private final NameTransformer prefix;
-    private final boolean optional;
     private volatile @Nullable Set<String> names;
 
-    Reader(ValueDeserializer<?> standard, NameTransformer prefix, boolean optional) {
+    Reader(ValueDeserializer<?> standard, NameTransformer prefix) {
       super(standard);
       this.prefix = prefix;
-      this.optional = optional;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new Reader(standard, prefix, optional);
+      return new Reader(standard, prefix);
     }
 
     @Override
@@ -95,8 +81,7 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
         DeserializationContext context, NameTransformer outer) {
       return new Reader(
           _delegatee.unwrappingDeserializer(context, outer),
-          NameTransformer.chainedTransformer(outer, prefix),
-          optional);
+          NameTransformer.chainedTransformer(outer, prefix));
     }
 
     /** It steps aside for a record in any other place. */
@@ -110,10 +95,7 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
           || !parameter.getAnnotation(JsonUnwrapped.class).enabled()) {
         return placed._delegatee;
       }
-      boolean declared = isOptional(parameter);
-      return declared || (inAnswers && alwaysShowsAField(handledType()))
-          ? new Reader(placed._delegatee, prefix, declared)
-          : placed._delegatee;
+      return isOptional(parameter) ? placed : placed._delegatee;
     }
 
     @Override
@@ -123,8 +105,7 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
         known = findNames();
         names = known;
       }
-      boolean mayBeNull = optional || context.getAttribute(Hidden.class) == Hidden.NULL;
-      if (!mayBeNull || known.isEmpty() || !parser.isExpectedStartObjectToken()) {
+      if (known.isEmpty() || !parser.isExpectedStartObjectToken()) {
         return _delegatee.deserialize(parser, context);
       }
       TokenBuffer fields = context.bufferAsCopyOfValue(parser);

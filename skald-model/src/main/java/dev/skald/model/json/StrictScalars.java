@@ -2,6 +2,7 @@ package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URI;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -328,7 +329,9 @@ final class StrictScalars extends ValueDeserializerModifier {
       }
       try {
         JsonParser tokens = form == Form.FLOATING ? new SignedZeros(parser) : parser;
-        return checked(_delegatee.deserialize(tokens, context), parser);
+        Object value = _delegatee.deserialize(tokens, context);
+        // Only the -0 that SignedZeroBuffers has kept comes as so small a BigInteger.
+        return checked(BigInteger.ZERO.equals(value) ? Integer.valueOf(0) : value, parser);
       } catch (NumberFormatException hugeExponent) {
         throw Problems.field(parser, "is out of range");
       }

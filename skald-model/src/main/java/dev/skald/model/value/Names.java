@@ -1,40 +1,31 @@
 package dev.skald.model.value;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategy;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
-import tools.jackson.databind.annotation.JsonSerialize;
-import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.ClassUtil;
 
-/** The only annotations of Jackson's that storage honours: names, tags and {@code @JsonIgnore}. */
+/** The only annotations of Jackson's that storage honours: names and tags. */
 public final class Names {
   /** The field that holds a choice's tag. */
   static final String TAG = "@type";
 
   /** Finds annotations as Jackson does, so also in supertypes and in bundles. */
   static final JsonMapper JACKSON = JsonMapper.shared();
-
-  private static final List<Class<? extends Annotation>> OWN_FORMS =
-      List.of(JsonCreator.class, JsonAnyGetter.class, JsonValue.class);
 
   private final AnnotatedClass annotated;
 
@@ -59,17 +50,6 @@ public final class Names {
             && reader.contentAs() == Void.class
             && (Containers.isMap(reader.as()) || Containers.isCollection(reader.as()));
     return (reader != null && !onlyPicksContainer) || find(component, JsonTypeInfo.class) != null;
-  }
-
-  /** Whether Jackson would write or read the class by other means than its components. */
-  boolean hasOwnForm() {
-    return annotated.hasAnnotation(JsonSerialize.class)
-        || Stream.<Stream<? extends Annotated>>of(
-                annotated.getConstructors().stream(),
-                annotated.getFactoryMethods().stream(),
-                StreamSupport.stream(annotated.memberMethods().spliterator(), false))
-            .flatMap(members -> members)
-            .anyMatch(member -> OWN_FORMS.stream().anyMatch(member::hasAnnotation));
   }
 
   public String of(RecordComponent component) {

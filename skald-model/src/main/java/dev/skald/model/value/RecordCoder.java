@@ -229,13 +229,6 @@ final class RecordCoder extends Coder {
         return coders.get(i).change(field.of(value), field.of(back)).in(field.name());
       }
     }
-    for (Field field : struct.ignored) {
-      if (!new IgnoredComponent(struct, field, handles.make()).same(value, back)) {
-        return new Fault(
-                "can't be stored: it has @JsonIgnore, so it would not come back equal. Remove that annotation, or make the component a method")
-            .in(field.name());
-      }
-    }
     return null;
   }
 }

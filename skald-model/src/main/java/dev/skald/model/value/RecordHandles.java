@@ -96,9 +96,6 @@ record RecordHandles(MethodHandle write, MethodHandle read, MethodHandle same, M
       sames.add(filterArguments(slot.handle("sameUnknown"), 0, get, get));
     }
     MethodHandle make = constructor.asSpreader(Object[].class, parameters.size());
-    for (Field field : struct.ignored) {
-      sames.add(bound(new IgnoredComponent(struct, field, make), "same"));
-    }
     MethodHandle no = answer(false);
     MethodHandle same =
         join(

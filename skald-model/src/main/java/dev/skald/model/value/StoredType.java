@@ -95,7 +95,7 @@ public sealed interface StoredType {
       implements StoredType {}
 
   /**
-   * One of a record's stored components.
+   * One of a record's components.
    *
    * @param index its place among all the components
    * @param added the JSON in its {@code @Added} annotation, if it has one
@@ -138,10 +138,6 @@ public sealed interface StoredType {
   final class Struct implements StoredType {
     private final Class<?> type;
     final List<Field> fields = new ArrayList<>();
-
-    /** Its components that have {@code @JsonIgnore}. They are compared, but not stored. */
-    final List<Field> ignored = new ArrayList<>();
-
     @Nullable Field unknown;
 
     Struct(Class<?> type) {
@@ -153,7 +149,7 @@ public sealed interface StoredType {
       return type;
     }
 
-    /** Its components, but for those that are {@code @JsonIgnore} or {@code Unknown}. */
+    /** Its components, but for an {@code Unknown}. */
     public List<Field> fields() {
       return Collections.unmodifiableList(fields);
     }

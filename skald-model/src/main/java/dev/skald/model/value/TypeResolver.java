@@ -163,7 +163,9 @@ public final class TypeResolver {
       String place = struct.type().getSimpleName() + "." + component.getName();
       if (component.getType() == Unknown.class && struct.unknown == null) {
         struct.unknown = field("", i, new Raw(Unknown.class), component, place);
-      } else if (!names.isIgnored(component)) {
+      } else if (names.isIgnored(component)) {
+        throw new IgnoredComponentException(place);
+      } else {
         JavaType declared = TYPES.resolveMemberType(component.getGenericType(), type.getBindings());
         Field field = field(names.of(component), i, of(declared, place), component, place);
         if (!taken.add(field.name())) {
@@ -175,13 +177,6 @@ public final class TypeResolver {
               "storage goes by its declared type, and not by the class that its annotation gives. Declare that class in place of Object");
         }
         struct.fields.add(field);
-      } else if (names.hasOwnForm()) {
-        throw refusal(
-            place,
-            "@JsonIgnore would drop it, though the record's own JSON form may rely on it. Remove that annotation, or declare the record with app.storeAs");
-      } else {
-        struct.ignored.add(
-            field(component.getName(), i, new Raw(component.getType()), component, place));
       }
     }
     return struct;

@@ -1,5 +1,7 @@
 package dev.skald.model.value;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.api.Conversion;
 import dev.skald.model.value.StoredType.Choice;
 import dev.skald.model.value.StoredType.Constants;
@@ -31,7 +33,7 @@ public final class ValueTypes {
   private final Map<Class<?>, Coder> undeclared = new ConcurrentHashMap<>();
 
   /** Those that are first met at run time may be met often. */
-  private final Map<JavaType, String> refusals = new ConcurrentHashMap<>();
+  private final Map<JavaType, IllegalArgumentException> refusals = new ConcurrentHashMap<>();
 
   private ValueTypes(Map<Class<?>, Conversion<?, ?>> conversions) {
     this.conversions = conversions;
@@ -67,10 +69,10 @@ public final class ValueTypes {
         compiled.put(type, built);
         return built;
       } catch (IllegalArgumentException refused) {
-        refusals.put(type, String.valueOf(refused.getMessage()));
+        refusals.put(type, refused);
       }
     }
-    throw new IllegalArgumentException(refusals.get(type));
+    throw requireNonNull(refusals.get(type));
   }
 
   private Compiled build(JavaType type) {

@@ -131,7 +131,7 @@ class CompositeKeysTest {
 
     assertThat(json).asString().contains("{\"" + text + "\":5}");
     assertThatThrownBy(() -> AnswerJson.value(Json.tree(json), value.getClass()))
-        .hasMessageContaining("can't read");
+        .hasMessageContaining("a text of its own");
   }
 
   @Test
@@ -200,7 +200,7 @@ class CompositeKeysTest {
 
     assertThat(json).asString().contains("{\"" + new Masked("4242").masked() + "\":1}");
     assertThatThrownBy(() -> AnswerJson.value(Json.tree(json), Wallet.class))
-        .hasMessageContaining("spent");
+        .hasMessageContaining("Masked");
     assertThat(texts(Derived.class, new Derived("4242"), new Derived(null)))
         .containsExactly("4242", "{'number':null}");
   }

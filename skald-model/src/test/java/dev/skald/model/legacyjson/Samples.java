@@ -2,7 +2,6 @@ package dev.skald.model.legacyjson;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -148,6 +147,7 @@ final class Samples {
     }
   }
 
+  /** When the releases wrote it, it also had a component with {@code @JsonIgnore}. */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Customized(
@@ -155,8 +155,7 @@ final class Samples {
       @JsonProperty("n") int count,
       Map<Sku, Sku> replacements,
       Point point,
-      Size size,
-      @JsonIgnore int cached) {
+      Size size) {
     @JsonProperty
     long checkedAt() {
       return System.nanoTime();
@@ -235,8 +234,7 @@ final class Samples {
                 1,
                 Map.of(new Sku("a"), new Sku("b")),
                 new Point(1, 2),
-                Size.SMALL,
-                0),
+                Size.SMALL),
             new Sparse(null, 0, List.of(new Sparse(null, 5, List.of()))),
             new Ordinary(money))) {
       all.put(sample.getClass().getSimpleName(), sample);

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -109,7 +108,7 @@ class OtherBuildsCodecTest {
   void aStateKeepsItsOwnUnknownFieldsWhateverItsAnnotationsSay() {
     record Newer(long balance, Set<String> tags, Object bonus, long total, long cache) {}
     @JsonIgnoreProperties(ignoreUnknown = true, value = "tags")
-    record Older(long balance, @JsonIgnore long cache) {
+    record Older(long balance) {
       @JsonProperty
       long total() {
         return 0;
@@ -118,7 +117,7 @@ class OtherBuildsCodecTest {
     ValueCodec newer = state(new Newer(0, Set.of(), 0, 0, 0));
     byte[] bytes = newer.write(new Newer(1, new TreeSet<>(Set.of("a")), 2L, 3, 4));
 
-    Newer back = (Newer) newer.read(turn(state(new Older(0, 0)), bytes, old -> new Older(9, 0)));
+    Newer back = (Newer) newer.read(turn(state(new Older(0)), bytes, old -> new Older(9)));
 
     assertThat(back).isEqualTo(new Newer(9, Set.of("a"), 2L, 3, 4));
     assertThat(back.tags).isInstanceOf(TreeSet.class);

@@ -20,7 +20,6 @@ import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
-import dev.skald.testsupport.OpenBug;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -33,13 +32,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -49,7 +46,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.FutureTask;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -149,8 +145,7 @@ class ValueCodecTest {
         @JsonFormat(pattern = "yyyy") LocalDateTime seenAt,
         @JsonProperty("n") int count,
         List<Grade> grades,
-        Sku sku,
-        @JsonIgnore @Nullable Thread cache) {
+        Sku sku) {
       @JsonProperty
       int derived() {
         return 1;
@@ -158,8 +153,7 @@ class ValueCodecTest {
     }
 
     assertStoredAs(
-        new Visit(
-            LocalDateTime.of(2030, 1, 2, 3, 4), 0, List.of(Grade.values()), new Sku("a"), null),
+        new Visit(LocalDateTime.of(2030, 1, 2, 3, 4), 0, List.of(Grade.values()), new Sku("a")),
         "{'seen_at':'2030-01-02T03:04','n':0,'grades':['good','FINE'],'sku':{'code':'a'}}");
   }
 
@@ -346,149 +340,31 @@ class ValueCodecTest {
   }
 
   @Test
-  void anIgnoredComponentIsRefusedUnlessItComesBackEqual() {
-    record Card(int loads, @JsonIgnore long cents, @JsonIgnore OptionalLong limit) {}
-    record Purse(List<Card> cards) {}
-    record Name(String text, @JsonIgnore int length) {
-      Name {
-        length = text.length();
+  void anIgnoredComponentIsRefusedByItsDeclaration() {
+    record Card(int loads, @JsonIgnore long cents) {}
+    record Purse(Map<String, List<Card>> cards) {}
+    record Name(String text, int length) {
+      @JsonIgnore
+      @Override
+      public int length() {
+        return text.length();
       }
     }
-    Card blank = new Card(1, 0, OptionalLong.empty());
-
-    assertRefused(new Card(1, 500, OptionalLong.empty()), "\"cents\"", "@JsonIgnore");
-    assertRefused(new Purse(List.of(blank, new Card(1, 0, OptionalLong.of(5)))), "cards[1].limit");
-    assertThat(roundTrip(blank)).isEqualTo(blank);
-    assertThat(roundTrip(new Name("ada", 0)).length()).isEqualTo(3);
-  }
-
-  @Test
-  void aDerivedComponentNeedsNoEquals() {
-    record Rule(
-        List<String> regions,
-        @JsonIgnore Pattern first,
-        @JsonIgnore Set<Pattern> all,
-        @JsonIgnore Predicate<String> test) {
-      Rule {
-        regions = regions.stream().sorted().toList();
-        first = first == null ? Pattern.compile(regions.getFirst()) : first;
-        all = new HashSet<>(regions.stream().map(Pattern::compile).toList());
-        test = first.asPredicate();
-      }
-    }
-    record Rules(Map<String, Rule> byName) {}
-    Rule rule = new Rule(List.of("UK", "EU"), null, null, null);
-
-    // The order of a set of patterns differs from one read to the next.
-    for (int i = 0; i < 100; i++) {
-      assertThat(roundTrip(new Rules(Map.of("a", rule))).byName.get("a").test).accepts("EU");
-    }
-    assertRefused(new Rule(List.of("UK"), Pattern.compile("US"), null, null), "\"first\"");
-  }
-
-  @Test
-  void aFreshDefaultDoesNotPassForADerivedComponent() {
-    record Till(@JsonIgnore ArrayDeque<Long> copied, @JsonIgnore Object kept) {
-      Till {
-        copied = copied == null ? new ArrayDeque<>() : new ArrayDeque<>(copied);
-        kept = kept == null ? new Object() : kept;
+    record Kept(@JsonIgnore(false) long cents) {
+      @JsonIgnore
+      @SuppressWarnings("UnusedMethod") // It only has to be declared.
+      boolean isEmpty() {
+        return cents == 0;
       }
     }
 
-    assertRefused(new Till(new ArrayDeque<>(List.of(5L)), null), "\"copied\"");
-    assertRefused(new Till(null, new Object()), "\"kept\"");
-  }
-
-  private static final class Cents {
-    final long cents;
-
-    Cents(long cents) {
-      this.cents = cents;
-    }
+    assertTypeRefused(Purse.class, "Card.cents", "@JsonIgnore", "Make it a method");
+    assertTypeRefused(Name.class, "Name.length", "@JsonIgnore");
+    assertThat(roundTrip(new Kept(5))).isEqualTo(new Kept(5));
   }
 
   @Test
-  void dataThatNothingCanCompareIsRefusedToo() {
-    record Till(@JsonIgnore Cents tally) {
-      Till {
-        tally = new Cents(tally == null ? 0 : tally.cents);
-      }
-    }
-
-    assertRefused(new Till(new Cents(5)), "\"tally\"");
-    assertThat(roundTrip(new Till(new Cents(0))).tally.cents).isZero();
-  }
-
-  private static final class Tally {
-    final Object lock = new Object();
-    final Tally self = this;
-    final List<Cents> entries = new ArrayList<>();
-
-    @Override
-    public String toString() {
-      return "a tally";
-    }
-  }
-
-  @Test
-  void dataThatItsTextHidesIsRefused() {
-    record Till(@JsonIgnore Tally tally) {
-      Till {
-        tally = tally == null ? new Tally() : tally;
-      }
-    }
-    Till till = new Till(null);
-    assertThat(roundTrip(till).tally.self.lock).isNotNull();
-
-    till.tally.entries.add(new Cents(5));
-
-    assertRefused(till, "\"tally\"");
-  }
-
-  private static final class Count {
-    transient long cents;
-
-    @Override
-    public String toString() {
-      return "a count";
-    }
-  }
-
-  @Test
-  void soIsDataThatLooksLikeAMemo() {
-    record Till(@JsonIgnore Count count) {
-      Till {
-        count = count == null ? new Count() : count;
-      }
-    }
-    Till till = new Till(null);
-    till.count.cents = 5;
-
-    OpenBug.expect(
-        "Nothing tells data in an ignored component from a memo",
-        () -> assertRefused(till, "\"count\""),
-        () -> assertThat(roundTrip(till).count.cents).isZero());
-  }
-
-  @Test
-  void aDerivedComponentMayChangeWithUse() {
-    record Till(long cents, @JsonIgnore Tally memo) {
-      Till {
-        memo = new Tally();
-      }
-    }
-    Till till = new Till(5, null);
-    till.memo.entries.add(new Cents(5));
-
-    assertThat(roundTrip(till).cents).isEqualTo(5);
-  }
-
-  @Test
-  void membersThatWouldMergeAndKeysThatJsonCannotHoldAreRefused() {
-    record Cached(String id, @JsonIgnore int hits) {}
-    record Cache(Set<Cached> all) {}
-
-    assertRefused(new Cache(Set.of(new Cached("a", 1), new Cached("a", 2))), "all[1]");
+  void keysThatJsonCannotHoldAreRefused() {
     assertRefused(new Index(Collections.singletonMap(null, 1)), "null key");
     assertRefused(new Index(Map.of("€".repeat(342), 1)), "1024 bytes");
     assertThat(roundTrip(new Index(Map.of("€".repeat(341), 1))).byName).hasSize(1);
