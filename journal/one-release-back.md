@@ -22,6 +22,9 @@ and a leader of 0.5.0 would pass it on to a node of 0.4.0.
 
 The node that was killed just before it saved format 5 is now turned away too. That costs time only: `skald upgrade` puts it back on the old release, where it hears of the agreement.
 
+**After the agreement.** A node of 0.5.0 that had been rebuilt away, or has an empty disk, does not know that the cluster has moved on. Until its first heartbeat was answered, it would read the mark of a field as a zero.
+So the oldest format that a node offers its peers is now the agreed one.
+
 **A wrong guess.** We deleted the comparison of two builds' manifests, as a part of the roll from 0.4.0. Reading `old-saga-gains-input` and `old-step-gains-result` showed that the stop needs it just as much: a stopped cluster is not checked,
 and 0.4.0's sagas would get null. It is back, as `cli.roll.Conversion`. Separate machines, and `--force`, still pass it by.
 

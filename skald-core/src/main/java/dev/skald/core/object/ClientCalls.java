@@ -31,7 +31,6 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.catalog.UnavailableCodeException;
-import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Codec;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
@@ -117,7 +116,7 @@ final class ClientCalls {
     if (request.idempotencyKey().isEmpty() || request.offer() != null) {
       return run(ObjectRow.load(context.rows, address), request, null);
     }
-    if (request.isFromWebhook() && context.rows.format() >= KeptKeys.LEDGER_FORMAT) {
+    if (request.isFromWebhook()) {
       // Another copy may have found no key here, and be on its way with an offer.
       throw new Failure(ResultCode.BUSY, "the cluster has just been upgraded");
     }
@@ -148,9 +147,7 @@ final class ClientCalls {
     Response response = runOrRefuse(object, request, body);
     Head entry = object.journal;
     long migrations = context.catalog.keptResults().migrationsHash();
-    boolean lookalike =
-        request.idempotencyKey().startsWith(Offer.CALLER)
-            && context.rows.format() >= KeptKeys.LEDGER_FORMAT;
+    boolean lookalike = request.idempotencyKey().startsWith(Offer.CALLER);
     context.rows.put(
         key,
         new Remembered(context.expiry(), body.digest(), response, entry, migrations, lookalike));

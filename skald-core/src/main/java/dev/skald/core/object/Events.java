@@ -83,11 +83,10 @@ final class Events {
   void deliverAgain(Envelope.Event event) {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
     CodeName code = codeOf(event);
-    if (context.rows.format() >= RetriedEvents.FORMAT
-        && (retries.any(object)
-            || mustWait(event)
-            || isPaused(event)
-            || isWorthAwaiting(parking.find(object, event.from())))) {
+    if (retries.any(object)
+        || mustWait(event)
+        || isPaused(event)
+        || isWorthAwaiting(parking.find(object, event.from()))) {
       retries.add(object, event, dueTime(code));
       throttleIfOverQuota(object, event);
     } else {

@@ -17,8 +17,6 @@ import dev.skald.model.wire.Output;
  * its own queue.
  */
 record RetriedEvents(Rows rows, Parking parking) {
-  /** Earlier releases would let a sender's later events pass those in this queue. */
-  static final int FORMAT = 5;
 
   /** Takes the place of the queue's sender. No type has such a name. */
   static final Address SENDER = new Address("retried events", "");

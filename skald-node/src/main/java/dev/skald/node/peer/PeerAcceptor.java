@@ -59,10 +59,13 @@ final class PeerAcceptor {
     channel.closeFuture().addListener(done -> known.trySuccess(null));
   }
 
-  private static String otherRelease(int oldest, int newest) {
+  private String otherRelease(int oldest, int newest) {
     if (oldest > Format.newest()) {
       return "it runs a newer release of Skald (format %d), which can't run beside this one (format %d). Upgrade this node"
           .formatted(oldest, Format.newest());
+    } else if (newest >= Format.oldestWritten() && !transport.isConverting()) {
+      return "it runs an older release of Skald (format %d), and the cluster has moved to format %d. Upgrade that node"
+          .formatted(newest, transport.oldestFormat());
     }
     return "it runs an older release of Skald (format %d), and its cluster had not moved to format %d, so it can't run beside this one. %s"
         .formatted(newest, Format.oldestWritten(), Format.routeFromOlder());

@@ -87,9 +87,13 @@ public final class Transport {
     return Math.max(1, clusterMap.nodes().size());
   }
 
-  /** The oldest format that a peer must know. */
+  /** The oldest format that a peer must know. One that knows less would misread added fields. */
   int oldestFormat() {
-    return clusterMap.isConverting() ? Format.newest() : Format.oldestWritten();
+    return isConverting() ? Format.newest() : clusterMap.agreement().format();
+  }
+
+  boolean isConverting() {
+    return clusterMap.isConverting();
   }
 
   boolean removed(int node) {

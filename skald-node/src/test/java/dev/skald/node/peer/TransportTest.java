@@ -10,8 +10,11 @@ import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.frame.Frames;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.Tls;
@@ -384,6 +387,16 @@ class TransportTest {
   void aNodeThatConvertsOlderDataTurnsTheLastReleaseAway() throws Exception {
     Peer b = start(1);
     b.clusterMap.beginConversion();
+    assertTurnedAway(b, "SKLD\4\5\0\0");
+  }
+
+  @Test
+  void soDoesOneWhoseClusterHasMovedToTheNewestFormat() throws Exception {
+    Peer b = start(1);
+    byte[] encoded = Agreement.INITIAL.writeTo(new Output(0)).toBytes();
+    encoded[0] = 1; // Its revision.
+    encoded[1] = (byte) Format.newest();
+    b.clusterMap.learn(Agreement.read(new Input(encoded)));
     assertTurnedAway(b, "SKLD\4\5\0\0");
   }
 
