@@ -1,5 +1,6 @@
 """A cluster of 0.5.0 with a secret under [app] is backed up by this release's command. No file may show the secret. Both
-releases must restore the backup, and neither may leave the secret out unasked."""
+releases must restore the backup, and neither may leave the secret out unasked. This release must also restore what 0.5.0's
+command saves of a cluster of 0.4.0, whose list has another form."""
 import pathlib
 from harness import BASE, CHECKOUT, TMP, Cluster, need, skald, verdict
 from operating import QUICK_JVM, release
@@ -25,6 +26,12 @@ need(code == 0, said)
 c.stop_all()
 showing = [file for file in folder.rglob("*") if file.is_file() and SECRET.encode() in file.read_bytes()]
 ends = [restore("a", CHECKOUT, *KEY), restore("b", old, *KEY), restore("c", old)]
-verdict(
-    not showing and ends == ["whole", "whole", "refused"], f"{len(showing)} file(s) show the secret; restores: {ends}"
-)
+
+oldest, folder = release("0.4.0"), pathlib.Path(TMP, "older-backups")
+c = Cluster("Till", compiled_for(oldest, "../Till.java", 1), nodes=1, options=given, jvm=QUICK_JVM, checkout=oldest)
+code, said = skald("backup", "--to", folder, "--dir", c.dir, *KEY, checkout=old)
+need(code == 0, said)
+c.stop_all()
+ends.append(restore("d", CHECKOUT, *KEY))
+right = not showing and ends == ["whole", "whole", "refused", "whole"]
+verdict(right, f"{len(showing)} file(s) show the secret; restores: {ends}")

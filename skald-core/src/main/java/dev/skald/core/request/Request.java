@@ -2,7 +2,6 @@ package dev.skald.core.request;
 
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
@@ -187,11 +186,6 @@ public sealed interface Request {
     }
 
     @Override
-    public int format() {
-      return offer == null ? Format.oldestWritten() : KeptKeys.LEDGER_FORMAT;
-    }
-
-    @Override
     public boolean repeatable() {
       return !idempotencyKey.isEmpty();
     }
@@ -371,11 +365,6 @@ public sealed interface Request {
       return new Signal(address, name, body, caller, mayBeEarly, planVersion, made, ifUnused);
     }
 
-    @Override
-    public int format() {
-      return planVersion == 0 ? Format.oldestWritten() : KeptKeys.LEDGER_FORMAT;
-    }
-
     /** The saga has that signal with another body, has passed it over, or is being undone. */
     @Override
     public boolean isSettledBy(ResultCode code) {
@@ -402,12 +391,7 @@ public sealed interface Request {
   }
 
   /** What a node asks in order to deliver a webhook's event once. */
-  sealed interface OfEvent extends Request {
-    @Override
-    default int format() {
-      return KeptKeys.LEDGER_FORMAT;
-    }
-  }
+  sealed interface OfEvent extends Request {}
 
   /**
    * Gives an id's latest round of offers at each webhook that may be this one, with the route's own

@@ -22,9 +22,6 @@ import dev.skald.model.wire.Input;
  * FamilyInbox} takes them in. See journal/child-sagas.md.
  */
 record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWindow window) {
-  /** The first format that has {@link ChildReport.News#RESUMED}. */
-  static final int RESUMING_FORMAT = 5;
-
   ChildRows childrenOf(SagaRow saga, int branch) {
     return new ChildRows(context.rows, saga, branch);
   }

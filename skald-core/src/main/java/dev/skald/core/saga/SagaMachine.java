@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * which does all that has become possible and saves the saga, within the same batch.
  */
 final class SagaMachine {
-  /** Earlier releases would take a result that was not kept for null. */
-  private static final int LACKING_RESULTS_FORMAT = 5;
-
   private final TurnContext context;
   private final SagaStore store;
   private final SagaJournal journal;
@@ -367,9 +364,7 @@ final class SagaMachine {
    * held up, whose call may be listed, until that child has had its time and is no longer held up.
    */
   private void reachDeadline(SagaRow saga) {
-    boolean awaited =
-        saga.parent != null && saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch);
-    if (saga.parent == null || (awaited && context.rows.format() < Family.RESUMING_FORMAT)) {
+    if (saga.parent == null) {
       decideToUndo(
           saga,
           currentStep(saga),
@@ -377,7 +372,7 @@ final class SagaMachine {
     } else {
       long age = Math.max(0, context.now() - saga.startedAt);
       saga.restartDeadline(context.now() + age); // So that it wakes ever more rarely.
-      if (awaited) {
+      if (saga.parent.saidHeldUp() && context.restores.doubts(saga.epoch)) {
         family.reportIfResumed(saga);
       }
     }
@@ -551,9 +546,7 @@ final class SagaMachine {
     try {
       saga.result = planner.result(saga, model);
     } catch (Failure failure) {
-      if (failure.code() != ResultCode.TOO_LARGE
-          || saga.status != SagaRow.Status.FINISHING
-          || context.rows.format() < LACKING_RESULTS_FORMAT) {
+      if (failure.code() != ResultCode.TOO_LARGE || saga.status != SagaRow.Status.FINISHING) {
         throw failure;
       }
       store.putReason(saga, "", failure.reason());

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.port.Growth;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
@@ -28,7 +27,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -129,30 +127,10 @@ public abstract class BackupStore implements AutoCloseable {
     public Origin with(Map<String, String> own, Map<String, String> plain, @Nullable Sealed rest) {
       return new Origin(cluster, nodes, shards, own, plain, mainClass, classpath, code, rest);
     }
-
-    /**
-     * What a release that knows of no sealed settings is shown. It would run the application
-     * without them, so it is given a value that it refuses, and quotes, until an option replaces
-     * it.
-     */
-    private Origin forEarlierRelease(Sealed missing) {
-      Map<String, String> barred = new TreeMap<>(settings);
-      barred.put(
-          "rebuildAfter",
-          "this backup's settings %s are encrypted: give each with --app, and add --set rebuildAfter=%s"
-              .formatted(
-                  missing.names(),
-                  settings.getOrDefault(
-                      "rebuildAfter", Growth.DEFAULT_REBUILD_AFTER.toSeconds() + "s")));
-      return new Origin(cluster, nodes, shards, barred, app, mainClass, classpath, code);
-    }
   }
 
   /** Settings of the application whose values are encrypted, together. */
-  public record Sealed(List<String> names, String values) {
-    /** The first format whose release knows of them. */
-    public static final int FORMAT = 5;
-  }
+  public record Sealed(List<String> names, String values) {}
 
   /** The backups that are too old to keep, and the files that none of the others needs. */
   protected record Unneeded(List<String> backups, List<String> files) {}
@@ -288,7 +266,7 @@ public abstract class BackupStore implements AutoCloseable {
       @Nullable Contents contents,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FullOrigin full) {}
 
-  /** Replaces the origin in a list of an earlier format, whose own release passes over this. */
+  /** Replaces the origin in a list of format 4 that 0.5.0 wrote. It is only read. */
   private record FullOrigin(Origin origin, String checksum) {}
 
   private static Contents verified(@Nullable Contents contents, String checksum) {
@@ -299,13 +277,7 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   private static Signed signed(Contents contents) {
-    Origin origin = contents.origin();
-    if (origin.sealed() == null || contents.format() >= Sealed.FORMAT) {
-      return new Signed(contents.format(), checksum(contents), contents, null);
-    }
-    Contents shown = contents.with(origin.forEarlierRelease(origin.sealed()));
-    return new Signed(
-        shown.format(), checksum(shown), shown, new FullOrigin(origin, checksum(contents)));
+    return new Signed(contents.format(), checksum(contents), contents, null);
   }
 
   private static String checksum(Contents contents) {
