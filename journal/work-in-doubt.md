@@ -74,3 +74,13 @@ The simulation's restores run both ways, and also give the word late. By default
   [took unknown work for equal](bugs/plans-that-use-results-look-alike.md).
 - **One key for a step in every plan.** That needs a guess at which steps are the same.
 - **Listing children's keys with their parent.** Each shard has its own secret. The parent's entry names the children instead.
+
+## Three leads, tested
+
+| lead | test | what it showed |
+| --- | --- | --- |
+| `--keep` on a bucket whose later backups have no code | `BackupBucketTest.keepSparesTheLatestCodeUntilALaterBackupHasSome` | It was right, wherever the backup died. |
+| Two losses that 0.4.0 had recorded | `InheritedLossTest.twoLossesAreListedFromTheEarlier` | Only the later was listed. The entry now begins at the earlier. |
+| A child's report that it has resumed | `HeldTreeTest` | That was right. But a root whose held child had just prepared kept only what was left of its last postponement, and timed out in two of five timings. It now gets five minutes. |
+
+On three real nodes of a crowded machine, the manual's bulk commands settled 3,000 held checkouts in 19 s (`thousands-wait-after-restore`, one run).

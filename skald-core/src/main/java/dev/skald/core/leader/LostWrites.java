@@ -46,19 +46,20 @@ final class LostWrites {
     this.torn = torn;
     this.surveys = surveys;
     if (context.lineage.wentBack()) {
-      record(latestLoss());
+      record(lossAfter(context.restores.latest() - 1));
     } else if (context.rows.committedFormat() < SEARCH_FORMAT
         && context.lineage.hasGoneBack()
         && context.restores.recovering()) {
-      list(latestLoss(), NO_SEARCH);
+      list(lossAfter(context.restores.epoch()), NO_SEARCH);
     }
     if (context.lineage.era() > 0) {
       noteWhetherStepsAreAwaited();
     }
   }
 
-  private Loss latestLoss() {
-    long since = context.restores.doubtedSince(context.restores.latest() - 1);
+  /** All that was lost after work of that epoch began. */
+  private Loss lossAfter(int epoch) {
+    long since = context.restores.doubtedSince(epoch);
     return new Loss(context.shard.id(), context.shard.end(), since, context.now());
   }
 

@@ -101,6 +101,9 @@ record FamilyInbox(
       }
       case PREPARED -> {
         if (saga.status == SagaRow.Status.RUNNING) {
+          if (child.state() == State.HELD_UP && context.restores.doubts(saga.epoch)) {
+            SagasInDoubt.giveTimeToCatchUp(saga, context.now());
+          }
           children.set(number, State.PREPARED, report.detail());
           journal.child(saga, index, child.address(), Entry.Verdict.APPLIED, report.detail());
           saga.messageBytes += report.detail().length;

@@ -556,7 +556,7 @@ public final class SagaEngine {
     SagaRow saga = running(call.owner());
     new SagaJournal(context, store, planner)
         .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
-    machine.inDoubt.giveTimeToCatchUp(saga);
+    machine.inDoubt.resolved(saga);
     store.saveProgress(saga);
   }
 

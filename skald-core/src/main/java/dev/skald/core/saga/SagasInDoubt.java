@@ -166,14 +166,17 @@ final class SagasInDoubt {
         || !whyWaiting(saga).isEmpty();
   }
 
-  /**
-   * Call it when an operator has resolved a call, which may be just before a postponed deadline.
-   */
-  void giveTimeToCatchUp(SagaRow saga) {
+  /** Call it when an operator has resolved one of a saga's calls. */
+  void resolved(SagaRow saga) {
     if (saga.status == SagaRow.Status.RUNNING && stopsTime(saga)) {
-      saga.postponeTo(context.now() + Restores.GRACE_MILLIS);
+      giveTimeToCatchUp(saga, context.now());
       store.save(saga);
     }
+  }
+
+  /** A wait may end just before the time to which the saga's deadline was last put off. */
+  static void giveTimeToCatchUp(SagaRow saga, long now) {
+    saga.postponeTo(now + Restores.GRACE_MILLIS);
   }
 
   /** Why a saga may go no further until an operator says so, or empty. */

@@ -8,6 +8,7 @@ import dev.skald.core.leader.Leader;
 import dev.skald.core.leader.Stoppages;
 import dev.skald.core.port.Observer;
 import dev.skald.core.state.Table;
+import dev.skald.core.usercode.StalledWork;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,25 @@ class InheritedLossTest {
         .isZero();
   }
 
+  @Test
+  void twoLossesAreListedFromTheEarlier() {
+    Context next =
+        leadAfter(
+            old -> {
+              assertThat(old.lineage.elected(History.FIRST.without(1).without(2))).isTrue();
+              old.restores.beginAlone(5000, 2);
+            });
+
+    assertThat(next.rows.keys(Table.STALLED.key(), 10))
+        .map(key -> next.rows.require(key, StalledWork.Item::read).name())
+        .containsExactly("reconcile-loss-1000");
+  }
+
   private int listedAfter(Consumer<Context> later) {
+    return leadAfter(later).rows.keys(Table.STALLED.key(), 10).size();
+  }
+
+  private Context leadAfter(Consumer<Context> later) {
     Context old = shard.newContext();
     assertThat(old.lineage.elected(History.FIRST.without(1))).isTrue();
     old.restores.beginAlone(1000, 1);
@@ -46,6 +65,6 @@ class InheritedLossTest {
 
     Context next = shard.newContext();
     var unused = new Leader(next, new Stoppages(0, shard, Observer.NONE));
-    return next.rows.keys(Table.STALLED.key(), 10).size();
+    return next;
   }
 }

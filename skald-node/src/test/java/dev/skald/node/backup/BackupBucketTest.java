@@ -48,6 +48,9 @@ class BackupBucketTest {
   private final List<String> warnings = new CopyOnWriteArrayList<>();
   private final BackupBucket bucket = bucket(NO_FAULT);
 
+  /** What the next backup says of the cluster and its code. */
+  private Origin origin = ORIGIN;
+
   @Test
   void aBackupUploadsWhatIsNewAndDeletesWhatIsNoLongerNeeded() throws IOException {
     backUp("ab", 1, 0, NO_FAULT);
@@ -209,6 +212,44 @@ class BackupBucketTest {
     assertThatThrownBy(() -> bucket.claim("c")).hasMessageContaining("cluster is missing");
   }
 
+  @Test
+  void keepSparesTheLatestCodeUntilALaterBackupHasSome() throws IOException {
+    bucket.claim(ORIGIN.cluster());
+    backUpWithCode('e');
+    String withCode = backUpWithCode('f');
+    origin = new Origin("c", 3, 1, Map.of(), Map.of(), "Shop", List.of(), Map.of());
+    for (int steps = 0; steps <= STEPS; steps++) {
+      AtomicInteger left = new AtomicInteger(steps);
+      tryBackUp(
+          "bc",
+          0,
+          () -> {
+            if (left.getAndDecrement() <= 0) {
+              throw new IOException("the node has died");
+            }
+          });
+      assertThat(bucket.names()).contains(withCode);
+      assertSomeListedAndAllWhole();
+    }
+    String without = backUp("bc", 1, 0, NO_FAULT);
+    assertThat(bucket.names()).containsExactly(withCode, without);
+    assertThat(warnings).anyMatch(warning -> warning.contains("no later one holds the code"));
+
+    String latest = backUpWithCode('d');
+
+    assertThat(bucket.names()).containsExactly(latest);
+    assertThat(bucket.list("files/"))
+        .containsExactlyInAnyOrderElementsOf(bucket.read(latest).files());
+  }
+
+  private String backUpWithCode(char letter) throws IOException {
+    String jar =
+        bucket.add(String.valueOf(letter).repeat(64), latestCut.get() + 1, out -> out.write(1));
+    origin =
+        new Origin("c", 3, 1, Map.of(), Map.of(), "Shop", List.of("a.jar"), Map.of("a.jar", jar));
+    return backUp("a", 1, 0, NO_FAULT);
+  }
+
   private void assertSomeListedAndAllWhole() throws IOException {
     assertThat(bucket.names()).isNotEmpty();
     for (String name : bucket.names()) {
@@ -243,7 +284,7 @@ class BackupBucketTest {
             throw new IOException("overtaken");
           }
         };
-    Contents contents = new Contents(4, ORIGIN, List.of(shard));
+    Contents contents = new Contents(4, origin, List.of(shard));
     return own.complete(Instant.ofEpochSecond(clock), contents, keep, fence, warnings::add);
   }
 
