@@ -36,17 +36,17 @@ Schedules that no turn awaits still fire by `passed`.
 
 | case | answer |
 | --- | --- |
-| The owed handler is slow | It must not run on the loop. Its firing joins the object's line, and a client's call waits behind it. A call yields only once, or an interval that can't keep up would hold the line. |
+| The owed handler is slow | It must not run on the loop. Its firing joins the object's line, and a client's call waits behind it. A call yields for only 250 ms, or an interval that can't keep up would hold the line. |
 | The time slice ends between two owed firings | 0.5.0 answered 429. A turn may now cause 16 firings, and more within 25 ms. |
 | A late firing sets its own interval again | It counted from the present, and so skipped what an outage had left. It counts from `dueAt()` if the schedule that it replaces is due. |
-| A firing replaces an occurrence of the same instant, or an earlier one that threw | It gives way. Of two that replace each other, the second goes ahead. |
+| A firing replaces an occurrence of the same instant, or an earlier one that threw | It gives way. Of several that replace each other, the one that would close the circle goes ahead. |
 | A step or an undo sets a schedule whose deletion its saga puts off | **The one exception.** The deletion waits for the undo, so if the undo waited too the saga would never end. It replaces the deletion, and what that would have dropped. Clients and events wait. |
 | A signal that passed a put-off deletion | Deleted, with its trial run and its search of the journal. It could cancel the deletion, so that bills ran on. The saga now times out, and the wait is listed. |
 
 Rows with 0.5.0's lists of changes are still read and fired (`StoredChangesTest`, `ReleasedDepotTest`). No turn adds to such a list.
 
 **Wrong guesses.** We took the slow clock to need either the list of changes or a wait of 10 s, until we saw that the floor was already there. And a first draft let an undo's equal cron
-go on from its held occurrences, which billed three past periods at the new price.
+go on from its held occurrences, which billed three past periods at the new price. Reading it again showed a loop with no end, when a renewal awaited a firing that awaited a handler that threw.
 
 ## Inverted tests and checks
 
@@ -61,4 +61,5 @@ go on from its held occurrences, which billed three past periods at the new pric
 | `aSignalPassesTheDeletion*` | A case of `norDoesASignal` |
 | The checks `paused-time-out-cannot-slide`, `lagging-interval-cannot-be-slowed`, `reordered-event-drops-late-bills`, `full-schedule-refuses-its-mending`, `many-changes-drop-failed-bills` | `owed-occurrence-holds-its-renewal` demands the 429 with its mend, and then every bill. |
 | `random-cron-drops-late-bill` | Exactly those that owe a bill get 429, and all are billed. |
+| `missed-occurrences-fire-separately` | Its probe of the cluster set a paused schedule again, and now uses a new object. Its verdict is unchanged. |
 | `put-off-ending-holds-saga-signal`, `put-off-ending-holds-parents-signal` | The first demands the listing, the time-out and then the deletion. |

@@ -208,6 +208,10 @@ final class Run {
         loads.add(kinds.get(i).get());
       }
     }
+    if (recipe.faults().contains(Fault.CLOCK_STEP)
+        && loads.stream().noneMatch(AlarmLoad.class::isInstance)) {
+      loads.add(new AlarmLoad(client, dice, time)); // A wrong clock shows best in schedules.
+    }
     if (!world.cluster().app().indexes().isEmpty()) {
       loads.add(new IndexLoad(client, world.cluster()));
     }

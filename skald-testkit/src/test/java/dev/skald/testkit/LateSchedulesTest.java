@@ -298,13 +298,16 @@ class LateSchedulesTest {
       }
     }
 
-    /** A bill, and a firing of the same time that replaces it. Their names give their order. */
+    /** A bill, and firings of its time that each replace the last. Names give their order. */
     @Exposed
-    record Tie(String bill, String replacer) implements Event<Plan> {
+    record Tie(List<String> names) implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
-        turn.schedule(bill, turn.now().plusSeconds(10), new Bill("a"));
-        turn.schedule(replacer, turn.now().plusSeconds(10), new Replace(bill, 30));
+        Instant at = turn.now().plusSeconds(10);
+        for (int i = 0; i < names.size(); i++) {
+          turn.schedule(
+              names.get(i), at, i == 0 ? new Bill("a") : new Replace(names.get(i - 1), 30));
+        }
         return plan;
       }
     }
@@ -326,13 +329,14 @@ class LateSchedulesTest {
       }
     }
 
-    /** Sets two schedules for one time, each of which does the same. */
+    /** Sets three schedules for one time, each of which does the same. */
     @Exposed
     record Rearm() implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
         turn.schedule("one", turn.now().plusSeconds(10), this);
         turn.schedule("two", turn.now().plusSeconds(10), this);
+        turn.schedule("three", turn.now().plusSeconds(10), this);
         return new Plan(plan.bills + "r", false);
       }
     }
@@ -616,16 +620,16 @@ class LateSchedulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a,b", "b,a"})
-  void anOccurrenceFiresBeforeAFiringOfTheSameTimeThatReplacesIt(String bill, String replacer) {
-    send("tie", new Plan.Tie(bill, replacer));
+  @CsvSource({"abc", "acb", "bac", "bca", "cab", "cba"})
+  void anOccurrenceFiresBeforeAFiringOfTheSameTimeThatReplacesIt(String names) {
+    send("tie", new Plan.Tie(List.of(names.split(""))));
 
-    assertThat(billsAfter(20_000)).isEqualTo("a/");
-    assertThat(billsAfter(30_000)).isEqualTo("a/b");
+    assertThat(billsAfter(20_000)).isEqualTo("a//");
+    assertThat(billsAfter(30_000)).isEqualTo("a//bb");
   }
 
   @Test
-  void firingsOfTheSameTimeThatReplaceEachOtherDoNotBothWait() {
+  void firingsOfTheSameTimeThatReplaceEachOtherDoNotAllWait() {
     send("rearm", new Plan.Rearm());
 
     assertThat(billsAfter(35_000)).isEqualTo("rrrr");
@@ -637,6 +641,7 @@ class LateSchedulesTest {
     send("repriceIn", new Plan.RepriceIn(25));
     assertThat(billsAfter(40_000)).isEqualTo("/");
     assertThat(stalled()).contains("waits for the schedule often");
+    assertThat(refusalOf("repriceIn", new Plan.RepriceIn(1000))).contains("often", "not yet");
 
     send("mend", new Plan.Mend());
 

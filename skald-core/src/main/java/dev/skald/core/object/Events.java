@@ -39,9 +39,9 @@ final class Events {
   private final Outbox outbox;
   private final RefusedMessages refused;
   private final SlowTurns slow;
-  private final Spacing spacing;
-  private final Cascades cascades = new Cascades();
-  private final Parking parking;
+  private final RetrySpacing spacing;
+  private final EventFloods floods = new EventFloods();
+  private final ParkedMessages parking;
   private final Steps steps;
   private final RetriedEvents retries;
 
@@ -56,8 +56,8 @@ final class Events {
       Outbox outbox,
       RefusedMessages refused,
       SlowTurns slow,
-      Spacing spacing,
-      Parking parking,
+      RetrySpacing spacing,
+      ParkedMessages parking,
       Steps steps) {
     this.refused = refused;
     this.slow = slow;
@@ -95,7 +95,7 @@ final class Events {
   }
 
   private void deliver(ObjectRow object, Envelope.Event event, boolean retried) {
-    Parking.Queue queue = parking.find(object, event.from());
+    ParkedMessages.Queue queue = parking.find(object, event.from());
     CodeName code = codeOf(event);
     if (queue != null) {
       parking.append(object, queue, event);
@@ -114,7 +114,7 @@ final class Events {
 
   private boolean mustWait(Envelope.Event event) {
     CodeName code = codeOf(event);
-    return cascades.isDemoted(code) || slow.mustQueue(event.to(), code);
+    return floods.isDemoted(code) || slow.mustQueue(event.to(), code);
   }
 
   private boolean isPaused(Envelope.@Nullable ForHandler message) {
@@ -122,7 +122,7 @@ final class Events {
   }
 
   /** Retried events wait for a slow or a paused handler, but not for an event that throws. */
-  private boolean isWorthAwaiting(Parking.@Nullable Queue queue) {
+  private boolean isWorthAwaiting(ParkedMessages.@Nullable Queue queue) {
     return queue != null && (queue.failures() == 0 || isPaused(parking.first(queue)));
   }
 
@@ -146,7 +146,7 @@ final class Events {
   /** When to run a parked event that has not failed. */
   private long dueTime(CodeName code) {
     long now = context.passed();
-    return cascades.multiplies(code) ? spacing.next(code, now, now) : now;
+    return floods.multiplies(code) ? spacing.next(code, now, now) : now;
   }
 
   /** Runs the event's turn, and returns null, unless it fails. A refused one is set aside. */
@@ -162,7 +162,7 @@ final class Events {
           object,
           done,
           new Entry(sender, event.handler(), "", event.body(), Entry.Verdict.APPLIED, Bytes.EMPTY));
-      cascades.handled(codeOf(event), done.turn().effects());
+      floods.handled(codeOf(event), done.turn().effects());
     } catch (Refusal refusal) {
       turns.record(
           object,
@@ -226,12 +226,12 @@ final class Events {
 
   /** Tries the parked messages whose time has come. */
   void run() {
-    for (Parking.Queue queue; (queue = parking.firstDue()) != null && context.hasRoom(); ) {
+    for (ParkedMessages.Queue queue; (queue = parking.firstDue()) != null && context.hasRoom(); ) {
       unpark(queue);
     }
   }
 
-  private void unpark(Parking.Queue queue) {
+  private void unpark(ParkedMessages.Queue queue) {
     Envelope.ForHandler message = parking.first(queue);
     if (queue.from().equals(RetriedEvents.SENDER)) {
       unparkRetried(queue, (Envelope.Event) Objects.requireNonNull(message));
@@ -264,9 +264,9 @@ final class Events {
   }
 
   /** Handles the first of an object's {@link RetriedEvents}, or moves it to its sender's queue. */
-  private void unparkRetried(Parking.Queue queue, Envelope.Event event) {
+  private void unparkRetried(ParkedMessages.Queue queue, Envelope.Event event) {
     ObjectRow object = ObjectRow.load(context.rows, queue.to());
-    Parking.Queue own = parking.find(object, event.from());
+    ParkedMessages.Queue own = parking.find(object, event.from());
     boolean retried = retries.firstWasRetried(queue, event.from());
     CodeName code = codeOf(event);
     Failure failure = null;
@@ -297,11 +297,11 @@ final class Events {
     retries.removeFirst(object, queue, event.from(), dueTime(code));
   }
 
-  private void waitInLine(Parking.Queue queue, CodeName code) {
+  private void waitInLine(ParkedMessages.Queue queue, CodeName code) {
     Runnable attempt =
         () -> {
           // An operator's retry may have rescheduled it meanwhile.
-          Parking.Queue current = parking.findTaken(queue.to(), queue.from());
+          ParkedMessages.Queue current = parking.findTaken(queue.to(), queue.from());
           if (current != null) {
             unpark(current);
           }
@@ -315,14 +315,13 @@ final class Events {
   }
 
   void tick(boolean inboxCongested) {
-    cascades.tick(
-        inboxCongested, code -> !anyDue() && !spacing.hasBookings(code, context.passed()));
-    cascades.demoted().forEach(context.counters::demoted);
+    floods.tick(inboxCongested, code -> !anyDue() && !spacing.hasBookings(code, context.passed()));
+    floods.demoted().forEach(context.counters::demoted);
   }
 
   /** Makes one sender's parked events due now. */
   void retry(Address to, Address from) {
-    Parking.Queue queue =
+    ParkedMessages.Queue queue =
         Objects.requireNonNull(parking.find(to, from), "stalled events have no queue");
     parking.reschedule(queue, context.passed(), queue.failures());
   }

@@ -56,7 +56,7 @@ final class Firings {
   private final ScheduleBook schedules;
   private final ScheduleOrder order;
   private final SlowTurns slow;
-  private final Spacing spacing;
+  private final RetrySpacing spacing;
 
   /** How many more firings have had their objects read. */
   private int readAhead;
@@ -68,7 +68,7 @@ final class Firings {
       ScheduleBook schedules,
       ScheduleOrder order,
       SlowTurns slow,
-      Spacing spacing) {
+      RetrySpacing spacing) {
     this.order = order;
     this.slow = slow;
     this.spacing = spacing;
@@ -193,7 +193,7 @@ final class Firings {
       recurrence = schedule.recurrence();
       if (recurrence != null) {
         occurrence = Occurrences.placedAgain(recurrence, occurrence, schedule.offset());
-        if (occurrence > Math.max(schedule.occurrence(), context.passed())) {
+        if (occurrence > schedule.occurrence()) {
           schedules.replace(
               timer, schedule, schedule.forOccurrence(recurrence, occurrence, context.passed()));
           return OVER;
@@ -202,7 +202,7 @@ final class Firings {
       Turns.Done done = runHandler(object, schedule, recurrence, occurrence);
       Due owed = order.firstOwed(object, done.turn(), timer);
       if (owed != null) {
-        order.noteYield(due);
+        order.noteYield(due, owed);
         return new Result.Replaces(owed);
       }
       stall = Stall.WAITS_TO_DELETE;

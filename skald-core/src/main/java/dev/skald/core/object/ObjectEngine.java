@@ -51,8 +51,8 @@ public final class ObjectEngine {
     reader = new ObjectReader(context, journal, schedules);
     purger = new Purger(context, schedules, refused);
     slow = new SlowTurns(context);
-    Spacing spacing = new Spacing();
-    Parking parking = new Parking(context);
+    RetrySpacing spacing = new RetrySpacing();
+    ParkedMessages parking = new ParkedMessages(context);
     stepKeys = new StepKeys(context);
     warmer = new StepWarmer(context.rows, stepKeys.resident);
     ScheduleOrder order = new ScheduleOrder(context, schedules);

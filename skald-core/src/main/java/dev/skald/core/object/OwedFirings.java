@@ -37,7 +37,6 @@ final class OwedFirings {
   /** Fires what is owed before the turn, and gives the time at which to run its handler again. */
   long fireBefore(ObjectRow object, BufferedTurn turn) throws Failure {
     long began = context.loop.nanos();
-    Due next = null;
     for (int tries = 0; ; tries++) {
       Due owed = order.firstOwed(object, turn, null);
       if (owed == null) {
@@ -49,9 +48,24 @@ final class OwedFirings {
       if (tries > 0 && !hasRoom(tries, began)) {
         throw ScheduleOrder.mustFireFirst(owed, "its object's schedules are still catching up");
       }
-      Due first = next != null ? next : order.firstOfItsObject(owed);
-      next = first == null ? null : fire(object, first, owed, turn);
+      Due first = order.firstOfItsObject(owed);
+      try {
+        Due next = first == null ? null : fire(object, first);
+        while (next != null && hasRoom(++tries, began)) {
+          next = fire(object, next);
+        }
+      } catch (Failure failure) {
+        // Later schedules pass one that has thrown, and sagas pass a deletion that is put off.
+        Due still = order.firstOwed(object, turn, null);
+        if (still != null && isSame(order.firstOfItsObject(still), first)) {
+          throw ScheduleOrder.mustFireFirst(owed, failure.reason());
+        }
+      }
     }
+  }
+
+  private static boolean isSame(@Nullable Due one, @Nullable Due other) {
+    return one != null && other != null && one.timer().equals(other.timer());
   }
 
   private boolean hasRoom(int tries, long began) {
@@ -67,23 +81,20 @@ final class OwedFirings {
     return owed.occurrence() - 1;
   }
 
-  /** Fires {@code first}, which is {@code owed} or precedes it. Gives what must precede that. */
-  private @Nullable Due fire(ObjectRow object, Due first, Due owed, BufferedTurn turn)
-      throws Failure {
-    String name = "the schedule \"" + first.timer().name() + "\"";
-    if (context.slowCode.isSlow(first.code(), object.address)) {
-      slow.putAhead(object.address, first.code(), () -> firings.fireIfUnchanged(first));
-      throw ScheduleOrder.mustFireFirst(owed, name + " has a slow handler");
+  /** Fires an occurrence, unless it would replace another that is owed, which it then gives. */
+  private @Nullable Due fire(ObjectRow object, Due due) throws Failure {
+    String name = "the schedule \"" + due.timer().name() + "\"";
+    if (context.slowCode.isSlow(due.code(), object.address)) {
+      if (order.stallOf(due) != null) {
+        throw Failure.notNow(name + " is stalled");
+      }
+      slow.putAhead(object.address, due.code(), () -> firings.fireIfUnchanged(due));
+      throw Failure.notNow(name + " has a slow handler");
     }
     try {
-      return firings.fireNow(object, first);
+      return firings.fireNow(object, due);
     } catch (Failure failure) {
-      Due still = order.firstOwed(object, turn, null);
-      Due blocking = still == null ? null : order.firstOfItsObject(still);
-      if (blocking != null && blocking.timer().equals(first.timer())) {
-        throw ScheduleOrder.mustFireFirst(owed, name + " is stalled: " + failure.reason());
-      }
-      return null; // The failure has taken it out of the way.
+      throw Failure.notNow(name + " is stalled: " + failure.reason());
     }
   }
 }

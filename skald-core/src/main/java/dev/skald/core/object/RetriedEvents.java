@@ -16,7 +16,7 @@ import dev.skald.model.wire.Output;
  * the order of refusal. A sender's later events follow its retried ones through it, on their way to
  * its own queue.
  */
-record RetriedEvents(Rows rows, Parking parking) {
+record RetriedEvents(Rows rows, ParkedMessages parking) {
 
   /** Takes the place of the queue's sender. No type has such a name. */
   static final Address SENDER = new Address("retried events", "");
@@ -43,7 +43,7 @@ record RetriedEvents(Rows rows, Parking parking) {
 
   /** If the event begins the queue, that is first tried at {@code due}. */
   void add(ObjectRow object, Envelope.Event retried, long due) {
-    Parking.Queue queue = parking.find(object, SENDER);
+    ParkedMessages.Queue queue = parking.find(object, SENDER);
     long number = queue == null ? 0 : queue.tail();
     rows.put(key(retried.to(), retried.from()), new Places(number, number));
     if (queue == null) {
@@ -55,17 +55,17 @@ record RetriedEvents(Rows rows, Parking parking) {
 
   /** Adds a new event of a sender that has some here. */
   void addLater(ObjectRow object, Envelope.Event event) {
-    Parking.Queue queue = requireNonNull(parking.find(object, SENDER));
+    ParkedMessages.Queue queue = requireNonNull(parking.find(object, SENDER));
     Key key = key(event.to(), event.from());
     rows.put(key, new Places(queue.tail(), rows.require(key, Places::read).lastRetried));
     parking.append(object, queue, event);
   }
 
-  boolean firstWasRetried(Parking.Queue queue, Address sender) {
+  boolean firstWasRetried(ParkedMessages.Queue queue, Address sender) {
     return queue.head() <= rows.require(key(queue.to(), sender), Places::read).lastRetried;
   }
 
-  void removeFirst(ObjectRow object, Parking.Queue queue, Address sender, long due) {
+  void removeFirst(ObjectRow object, ParkedMessages.Queue queue, Address sender, long due) {
     Key key = key(queue.to(), sender);
     if (rows.require(key, Places::read).last == queue.head()) {
       rows.delete(key);

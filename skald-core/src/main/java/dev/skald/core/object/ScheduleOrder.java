@@ -45,14 +45,17 @@ final class ScheduleOrder {
     }
   }
 
+  /** A firing at {@code time} has let the schedule {@code to} go first. */
+  private record Yield(long time, Timer to) {}
+
   private final TurnContext context;
   private final ScheduleBook schedules;
 
   /**
-   * The occurrences that have lately let one of the same time go first. Two that replace each other
-   * would otherwise both wait. If an entry is forgotten, they only change places again.
+   * The latest yields, by the schedule that waits. Firings of one time that replace each other
+   * would otherwise all wait. If an entry is forgotten, they only change places again.
    */
-  private final SequencedMap<Timer, Long> yields = new LinkedHashMap<>();
+  private final SequencedMap<Timer, Yield> yields = new LinkedHashMap<>();
 
   ScheduleOrder(TurnContext context, ScheduleBook schedules) {
     this.context = context;
@@ -100,7 +103,10 @@ final class ScheduleOrder {
             && (first == null || stored.occurrence() < first.occurrence())) {
           cancelled = cancelled == null ? cancelledBy(turn) : cancelled;
           Due due = new Due(timer, stored);
-          first = cancelled.contains(set.name()) || waitsFor(turn, due) ? first : due;
+          boolean waitsForTurn = firing != null ? hasYielded(due, firing) : awaitsSaga(due, turn);
+          if (!cancelled.contains(set.name()) && !waitsForTurn) {
+            first = due;
+          }
         }
       }
     }
@@ -117,12 +123,25 @@ final class ScheduleOrder {
     return names;
   }
 
-  /** Whether the occurrence may be waiting for that turn, which then can't wait for it. */
-  private boolean waitsFor(BufferedTurn turn, Due due) {
-    if (turn.isFiring()) {
-      return due.occurrence() == turn.actsAt()
-          && yields.getOrDefault(due.timer(), -1L) == due.occurrence();
+  /** Whether the occurrence waits for that firing, directly or through others. */
+  private boolean hasYielded(Due due, Timer firing) {
+    Yield next = yields.get(due.timer());
+    for (int hops = 0;
+        next != null && next.time == due.occurrence() && hops < MOST_YIELDS;
+        hops++) {
+      if (next.to.equals(firing)) {
+        return true;
+      }
+      next = yields.get(next.to);
     }
+    return false;
+  }
+
+  /**
+   * Whether the turn is a saga's, and the occurrence is a deletion that sagas put off, or is behind
+   * one. If the turn waited for it, neither might ever go on.
+   */
+  private boolean awaitsSaga(Due due, BufferedTurn turn) {
     if (!turn.isStep() && !turn.isUndo()) {
       return false;
     }
@@ -132,8 +151,8 @@ final class ScheduleOrder {
   }
 
   /** Notes that a firing lets an occurrence go first, since it would replace that. */
-  void noteYield(Due due) {
-    yields.putLast(due.timer(), due.occurrence());
+  void noteYield(Due firing, Due owed) {
+    yields.putLast(firing.timer(), new Yield(firing.occurrence(), owed.timer()));
     if (yields.size() > MOST_YIELDS) {
       yields.pollFirstEntry();
     }

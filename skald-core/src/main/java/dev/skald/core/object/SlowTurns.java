@@ -40,6 +40,9 @@ final class SlowTurns implements SideTurn.Listener {
   /** A side turn's effects may be this much larger than expected, though the node has no room. */
   private static final int UNEXPECTED_BYTES = 64 << 10;
 
+  /** A turn lets others go ahead for this long. A lagging interval would hold its line for ever. */
+  private static final long YIELDING_MILLIS = Congestion.LIMIT_MILLIS / 4;
+
   /** Unwinds an attempt whose handler has been started off the loop. */
   private static final class Suspended extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -62,9 +65,6 @@ final class SlowTurns implements SideTurn.Listener {
 
     long sideBytes;
     int runsAside;
-
-    /** The last waiter that has let a turn go ahead of it. */
-    @Nullable Waiter yielded;
 
     Line(Address object) {
       this.object = object;
@@ -156,15 +156,13 @@ final class SlowTurns implements SideTurn.Listener {
 
   /**
    * Queues a turn for which the present one must wait, if there is room. If the present one is at
-   * the head of the line, it is unwound and comes second. That happens only once, or a schedule
-   * that can't keep up would hold the line for ever.
+   * the head of the line, it is unwound and comes second, unless it has waited long already.
    */
   void putAhead(Address object, CodeName code, Runnable attempt) {
     Line line = isAttempting(object) ? attempting : null;
     if (line == null) {
       enqueue(object, code, 0, attempt, null);
-    } else if (!line.waiters.element().equals(line.yielded)) {
-      line.yielded = line.waiters.element();
+    } else if (context.loop.millis() - line.waiters.element().since() < YIELDING_MILLIS) {
       line.runsAside = 0;
       line.waiters.addFirst(new Waiter(code, attempt, null, context.loop.millis(), 0));
       usage(code).waiting++;

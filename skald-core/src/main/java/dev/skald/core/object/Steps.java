@@ -32,9 +32,9 @@ final class Steps {
   private final Turns turns;
   private final Outbox outbox;
   private final StepKeys keys;
-  private final Parking parking;
+  private final ParkedMessages parking;
 
-  Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, Parking parking) {
+  Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, ParkedMessages parking) {
     this.parking = parking;
     this.context = context;
     this.turns = turns;
@@ -48,7 +48,7 @@ final class Steps {
       return;
     }
     ObjectRow object = ObjectRow.load(context.rows, step.to());
-    Parking.Queue earlier = parkedSteps(object, step.saga());
+    ParkedMessages.Queue earlier = parkedSteps(object, step.saga());
     if (earlier != null) {
       parking.append(object, earlier, step);
     } else if (isSlow(step)) {
@@ -67,16 +67,16 @@ final class Steps {
     return new Address("steps of " + saga.type(), saga.key());
   }
 
-  private Parking.@Nullable Queue parkedSteps(ObjectRow object, Address saga) {
+  private ParkedMessages.@Nullable Queue parkedSteps(ObjectRow object, Address saga) {
     if (object.parkedEvents == 0) {
       return null;
     }
-    Parking.Queue own = parking.find(object, queueName(saga));
+    ParkedMessages.Queue own = parking.find(object, queueName(saga));
     if (own != null) {
       return own;
     }
     // Before format 5, steps were parked with their saga's callbacks.
-    Parking.Queue shared = parking.find(object, saga);
+    ParkedMessages.Queue shared = parking.find(object, saga);
     return shared != null && parking.holds(shared, Envelope.Step.class::isInstance) ? shared : null;
   }
 
@@ -244,7 +244,7 @@ final class Steps {
    * The fence would not stop a parked step, since the saga may free its key before the step's turn.
    */
   private void withdrawIfParked(Envelope.Undo undo) {
-    Parking.Queue queue = parkedSteps(ObjectRow.load(context.rows, undo.to()), undo.saga());
+    ParkedMessages.Queue queue = parkedSteps(ObjectRow.load(context.rows, undo.to()), undo.saga());
     if (queue != null) {
       parking.withdraw(
           queue, message -> message instanceof Envelope.Step step && step.key().equals(undo.key()));

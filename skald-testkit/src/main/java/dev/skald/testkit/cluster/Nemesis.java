@@ -476,17 +476,21 @@ public final class Nemesis {
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
     clockWrongUntilMicros.put(node, Long.MAX_VALUE);
+    long outage = 0;
+    Node dead = anyNode();
+    if (!dead.equals(node) && dead.up() && random.nextInt(4) > 0) {
+      // No third clock can then outvote the wrong one.
+      outage = random.nextLong(2000, 8000);
+      dead.crash();
+      repairs.after(outage, dead::start);
+    }
     if (!alreadyWrong) {
       repairs.after(
-          4 * duration(),
+          outage + 4 * duration(),
           () -> {
             node.setClockError(0);
             clockWrongUntilMicros.put(node, time.micros() + Network.LONGEST_DELAY_MILLIS * 1000);
           });
-    }
-    Node other = anyNode();
-    if (faults.contains(Fault.CRASH) && !other.equals(node) && random.nextBoolean()) {
-      inject(Fault.CRASH, other); // No third clock can then outvote the wrong one.
     }
     return true;
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of messages that could not be handled when they arrived. Each sender has a queue at each
  * object, which keeps its order without holding up its channel or any other sender.
  */
-final class Parking {
+final class ParkedMessages {
   /** One sender's parked messages at one object, numbered from {@code head} up to {@code tail}. */
   record Queue(Address to, Address from, long head, long tail, long due, int failures)
       implements Row {
@@ -30,7 +30,7 @@ final class Parking {
   private final TurnContext context;
   private final DueQueue timers;
 
-  Parking(TurnContext context) {
+  ParkedMessages(TurnContext context) {
     this.context = context;
     timers = context.newQueue(Table.PARKED_TIMER.key());
   }

@@ -9,7 +9,7 @@ import java.util.Map;
  * turns of a cycle that keeps growing. However many there are, they then take a small part of the
  * loop, and never fall due in a mass that other work would queue behind.
  */
-final class Spacing {
+final class RetrySpacing {
   private static final long GAP_MILLIS = 1;
 
   /** For each handler, the time by which all that has been given a time could have been run. */

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * when it congests the inbox, the handler that sends the most is demoted: its events are parked as
  * they arrive, and handled in the time that other work leaves.
  */
-final class Cascades {
+final class EventFloods {
   /** Handlers that are demoted, and whether each has been seen to multiply its own events. */
   private final Map<CodeName, Boolean> demoted = new LinkedHashMap<>();
 
