@@ -32,8 +32,8 @@ public final class Lab {
         .object("box", new Box(0))
         .object("card", new Card("", ""))
         .object("hang", new Hang(0, 0)).saga(Hang.SAGA)
-        .service(Service.of("outside", Outside.class, new Outside(service)).withKeyLifetime(Duration.ofHours(3)).withRetry(retry))
-        .service(Service.of("metered", Outside.Metered.class, new Outside.Metered(service)).withKeyLifetime(Duration.ofHours(3))
+        .service(Service.of("outside", Outside.class, new Outside(service)).withKeyLifetime(Duration.ofHours(3)).withAccount("lab").withRetry(retry))
+        .service(Service.of("metered", Outside.Metered.class, new Outside.Metered(service)).withKeyLifetime(Duration.ofHours(3)).withAccount("lab")
             .withRetry(retry).withLimits(40, 8));
     for (var saga : Flow.SAGAS.values()) app = app.saga(saga);
     for (var saga : Job.SAGAS.values()) app = app.saga(saga).addToFeed(saga.name());

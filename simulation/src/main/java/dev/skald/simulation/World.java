@@ -43,6 +43,7 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
             Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
             Service.of("post", Post.class, post)
                 .withKeyLifetime(Duration.ofHours(3))
+                .withAccount("lab")
                 .withLimits(RATE_PER_CALL * callLimit, callLimit));
     Cluster cluster = new Cluster(indexed ? Indexes.addTo(app) : app, layout, seed, reader);
     Lab.open(cluster.time());

@@ -212,11 +212,7 @@ class RepeatedCallsTest {
 
   private final Bank bank = new Bank();
   private final Cluster cluster =
-      new Cluster(
-          shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))),
-          new Layout(3, 1, 1, Settings.DEFAULT),
-          1,
-          null);
+      new Cluster(shop().service(bankService()), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
   private final Client client = new Client(cluster);
   private final List<FakeRequest> seen = new ArrayList<>();
 
@@ -227,6 +223,12 @@ class RepeatedCallsTest {
 
   private static App shop() {
     return App.named("shop").object("clerk", new Clerk(List.of())).saga(SALE);
+  }
+
+  private Service<Bank> bankService() {
+    return Service.of("bank", Bank.class, bank)
+        .withKeyLifetime(Duration.ofHours(3))
+        .withAccount("shop");
   }
 
   private void restartOn(App build) {
@@ -621,11 +623,7 @@ class RepeatedCallsTest {
                 .fetch(Http.get(CHARGES))
                 .thenCompose(found -> post(attempt, "/charges", "-pay"));
     answers(200);
-    restartOn(
-        deploy
-            ? shop()
-                .service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3)))
-            : cluster.app());
+    restartOn(deploy ? shop().service(bankService()) : cluster.app());
     pass(5);
 
     assertThat(posts()).hasSize(1);
@@ -689,8 +687,7 @@ class RepeatedCallsTest {
     bank.run = run;
     answers(200);
     seen.clear();
-    restartOn(
-        shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
+    restartOn(shop().service(bankService()));
     pass(5);
   }
 
@@ -852,9 +849,7 @@ class RepeatedCallsTest {
 
   @Test
   void aShortPauseBeforeTheLaunchSendsNothingUnderAKeyThatMayBeForgotten() {
-    restartOn(
-        shop()
-            .service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofMillis(500))));
+    restartOn(shop().service(bankService().withKeyLifetime(Duration.ofMillis(500))));
     bank.request =
         attempt -> {
           if (attempt.number() == 2) {
@@ -989,7 +984,7 @@ class RepeatedCallsTest {
     assertThat(Json.tree(barred.body()).toString()).contains("may yet apply");
 
     KeyPolicy declared = KeyPolicy.DEFAULT.withLifetime(Duration.ofHours(3)).withoutLateEffects();
-    restartOn(shop().service(Service.of("bank", Bank.class, bank).withKeys(declared)));
+    restartOn(shop().service(bankService().withKeys(declared)));
     pass(60);
     String oldKey = keys().getLast();
     answers(200);
@@ -1082,12 +1077,7 @@ class RepeatedCallsTest {
   void norIfAnAttemptThatWasNotCountedHasFailedBefore() {
     Duration delay = Duration.ofSeconds(20);
     Retry slow = new Retry(delay, delay, timeout);
-    App whole =
-        shop()
-            .service(
-                Service.of("bank", Bank.class, bank)
-                    .withKeyLifetime(Duration.ofHours(3))
-                    .withRetry(slow));
+    App whole = shop().service(bankService().withRetry(slow));
     restartOn(whole);
     answers(UNREACHABLE, SILENT);
     timeout = Duration.ofSeconds(40);
@@ -1113,8 +1103,7 @@ class RepeatedCallsTest {
     answers(500);
     tell(1, false);
     pass(1);
-    restartOn(
-        shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
+    restartOn(shop().service(bankService()));
 
     recordAtSecondLook("clerk", "c", Map.of("applied", false));
   }
@@ -1211,8 +1200,7 @@ class RepeatedCallsTest {
     restartOn(shop());
     pass(30);
     assertThat(stalled().toString()).contains("has no action");
-    restartOn(
-        shop().service(Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3))));
+    restartOn(shop().service(bankService()));
     pass(30);
 
     assertThat(seen).hasSize(1);

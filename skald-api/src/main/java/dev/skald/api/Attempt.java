@@ -22,7 +22,7 @@ public interface Attempt {
    * <p>A request other than a GET or HEAD is the action's effect. If it has no key in the service's
    * {@linkplain KeyPolicy#header header}, it is given this action's. Its method, path and body are
    * saved before it leaves. The values in its headers and query are never saved, so credentials
-   * belong there: see {@link KeyPolicy#withCredentialParameters}.
+   * belong there: see {@link Service#withAccount}.
    *
    * <p>A 2xx answer means that it was applied, and with any other the action's result is not
    * accepted. To judge the answer otherwise, pass a reader. A request that has failed may be sent

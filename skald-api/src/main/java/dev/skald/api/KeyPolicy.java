@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     no operator can have a call in doubt sent under a key that the service would take for new.
  * @param failuresAreFinal whether it is known never to do so. Only then can an operator give a new
  *     key to a call that has been sent and is in doubt.
- * @param credentialParameters the query parameters that may differ in a repeat, in lower case
- * @param accountHeaders the headers that may not, in lower case
+ * @param credentialParameters the query parameters that only prove who is calling, in lower case
+ * @param account what {@link Service#withAccount} has declared, or null
  */
 public record KeyPolicy(
     String header,
@@ -31,7 +31,7 @@ public record KeyPolicy(
     boolean lateEffects,
     boolean failuresAreFinal,
     Set<String> credentialParameters,
-    Set<String> accountHeaders) {
+    @Nullable String account) {
   private static final Pattern HEADER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
 
   /** Headers that Skald or HTTP itself gives another value. */
@@ -55,7 +55,7 @@ public record KeyPolicy(
           false,
           false,
           Set.of("access_token", "api_key", "apikey", "key", "sig", "signature", "token"),
-          Set.of("paypal-auth-assertion", "stripe-account", "stripe-context"));
+          null);
 
   /** Stripe keeps a key for 24 hours, and may complete a charge after it has answered 500. */
   public static final KeyPolicy STRIPE =
@@ -81,7 +81,9 @@ public record KeyPolicy(
           "The failures of a service with late effects are not final");
     }
     credentialParameters = inLowerCase(credentialParameters);
-    accountHeaders = inLowerCase(accountHeaders);
+    if (account != null && account.isBlank()) {
+      throw new IllegalArgumentException("An account's name can't be blank");
+    }
   }
 
   public KeyPolicy withHeader(String header) {
@@ -92,7 +94,7 @@ public record KeyPolicy(
         lateEffects,
         failuresAreFinal,
         credentialParameters,
-        accountHeaders);
+        account);
   }
 
   public KeyPolicy withLifetime(Duration lifetime) {
@@ -103,36 +105,30 @@ public record KeyPolicy(
         lateEffects,
         failuresAreFinal,
         credentialParameters,
-        accountHeaders);
+        account);
   }
 
   /** Lets a call in doubt be repeated to another of the service's hosts. */
   public KeyPolicy withSharedHosts() {
     return new KeyPolicy(
-        header,
-        lifetime,
-        true,
-        lateEffects,
-        failuresAreFinal,
-        credentialParameters,
-        accountHeaders);
+        header, lifetime, true, lateEffects, failuresAreFinal, credentialParameters, account);
   }
 
   /** Says that the service may yet apply a request that it has answered with a failure. */
   public KeyPolicy withLateEffects() {
     return new KeyPolicy(
-        header, lifetime, sharedByHosts, true, false, credentialParameters, accountHeaders);
+        header, lifetime, sharedByHosts, true, false, credentialParameters, account);
   }
 
   /** Says that it never does, so that an operator may give a call in doubt a new key. */
   public KeyPolicy withoutLateEffects() {
     return new KeyPolicy(
-        header, lifetime, sharedByHosts, false, true, credentialParameters, accountHeaders);
+        header, lifetime, sharedByHosts, false, true, credentialParameters, account);
   }
 
   /**
-   * Adds query parameters that only prove who is calling, such as a signature or its time. A
-   * request in doubt is not repeated if any other has changed.
+   * Adds query parameters that only prove who is calling, such as a signature or its time. With
+   * {@link Service#withAccount} they may change in a repeat. No other may.
    */
   public KeyPolicy withCredentialParameters(String... names) {
     return new KeyPolicy(
@@ -142,14 +138,10 @@ public record KeyPolicy(
         lateEffects,
         failuresAreFinal,
         inLowerCase(credentialParameters, names),
-        accountHeaders);
+        account);
   }
 
-  /**
-   * Adds headers that name the account in which the service keeps a key. A request in doubt is not
-   * repeated if one has changed.
-   */
-  public KeyPolicy withAccountHeaders(String... names) {
+  KeyPolicy withAccount(@Nullable String account) {
     return new KeyPolicy(
         header,
         lifetime,
@@ -157,7 +149,7 @@ public record KeyPolicy(
         lateEffects,
         failuresAreFinal,
         credentialParameters,
-        inLowerCase(accountHeaders, names));
+        account);
   }
 
   private static Set<String> inLowerCase(Set<String> names, String... more) {

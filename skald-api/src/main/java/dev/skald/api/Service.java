@@ -70,7 +70,20 @@ public record Service<P>(
   }
 
   /** Declares how the service treats idempotency keys, such as {@link KeyPolicy#STRIPE}. */
-  public Service<P> withKeys(KeyPolicy keys) {
+  public Service<P> withKeys(KeyPolicy policy) {
+    return with(policy.account() == null ? policy.withAccount(keys.account()) : policy);
+  }
+
+  /**
+   * Names the account that its credentials belong to. A call in doubt is repeated only while this
+   * name stays the same, and its tokens and signatures may then change. With no name, it stalls if
+   * any header or credential does. Give another name whenever the account changes.
+   */
+  public Service<P> withAccount(String account) {
+    return with(keys.withAccount(Objects.requireNonNull(account, "account")));
+  }
+
+  private Service<P> with(KeyPolicy keys) {
     return new Service<>(name, type, instance, retry, maxPerSecond, maxInFlight, keys, proxy, tls);
   }
 

@@ -125,6 +125,7 @@ class CallOutcomesTest {
               .saga(PLAN)
               .service(
                   Service.of("bank", Bank.class, bank)
+                      .withAccount("shop")
                       .withKeys(KeyPolicy.STRIPE.withCredentialParameters("nonce"))),
           new Layout(1, 1, 1, Settings.DEFAULT),
           1,

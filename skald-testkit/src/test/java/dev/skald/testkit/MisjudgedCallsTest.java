@@ -20,8 +20,6 @@ import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -52,8 +50,8 @@ class MisjudgedCallsTest {
           Boolean.class,
           plan -> plan.deadline(Duration.ofMinutes(5)).step("pay", (in, done) -> new Bank.Pay()));
 
-  private final Set<String> applied = new LinkedHashSet<>();
-  private Function<Attempt, CompletionStage<String>> action = attempt -> post(attempt, "/card");
+  private final Function<Attempt, CompletionStage<String>> action =
+      attempt -> post(attempt, "/card");
   private int requests;
   private final Cluster cluster =
       new Cluster(
@@ -70,36 +68,6 @@ class MisjudgedCallsTest {
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
-
-  @Test
-  void aCallInDoubtIsNotRepeatedAtAnotherAccount() {
-    cluster
-        .outside()
-        .serve(
-            "bank.test",
-            request -> {
-              applied.add(new FakeRequest(request).header("Authorization").orElseThrow());
-              return breakOnceThenAnswer(200);
-            });
-    action =
-        attempt ->
-            attempt.http(
-                Http.post(BANK, "charge")
-                    .header("Authorization", requests == 0 ? "Bearer old" : "Bearer new"),
-                MisjudgedCallsTest::read);
-    cluster.time().runFor(20_000); // Until the newest format is in use, no header is compared.
-
-    sell();
-
-    String status = statusLater();
-    OpenBug.expect(
-        "a repeat goes to whichever account the new credential names",
-        () -> assertThat(applied).containsExactly("Bearer old"),
-        () -> {
-          assertThat(applied).containsExactly("Bearer old", "Bearer new");
-          assertThat(status).isEqualTo("completed");
-        });
-  }
 
   @Test
   void aRefusalEndsACallWhoseFirstRequestMetAClosingConnection() {

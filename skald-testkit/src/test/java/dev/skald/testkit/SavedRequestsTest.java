@@ -289,13 +289,16 @@ class SavedRequestsTest {
   private App running(Function<Attempt, CompletionStage<String>> run) {
     return App.named("shop")
         .saga(sale(new Bank.Pay()))
-        .service(Service.of("bank", Bank.class, new Bank(run)).withKeys(keys));
+        .service(Service.of("bank", Bank.class, new Bank(run)).withKeys(keys).withAccount("shop"));
   }
 
   private App plain(Function<Attempt, Http.Request> request) {
     return App.named("shop")
         .saga(sale(new PlainBank.Pay()))
-        .service(Service.of("bank", PlainBank.class, new PlainBank(request)).withKeys(keys));
+        .service(
+            Service.of("bank", PlainBank.class, new PlainBank(request))
+                .withKeys(keys)
+                .withAccount("shop"));
   }
 
   private Http.Response answer(FakeRequest request) {

@@ -227,7 +227,7 @@ final class AttemptHandle implements Attempt {
     SavedRequest saved;
     synchronized (this) {
       try {
-        saved = repeats.admit(fresh, askedLookUp);
+        saved = repeats.admit(fresh, askedLookUp, effect.earlierInDoubt());
       } catch (Failure barred) {
         throw object(barred);
       }

@@ -21,6 +21,7 @@ import dev.skald.core.usercode.SlowCode;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
+import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -170,7 +171,11 @@ final class CodeAttempt extends InFlightCall {
           attempt.leave();
           return work.call();
         };
-    return onceSaved(trail -> trail.blocking(BlockingWork.ONE), () -> beginBlocking(leaving));
+    return onceSaved(trail -> trail.blocking(blockingWork()), () -> beginBlocking(leaving));
+  }
+
+  private BlockingWork blockingWork() {
+    return home().context().rows.writes(Format.V6) ? repeats().blockingWork() : BlockingWork.ONE;
   }
 
   private <T> CompletionStage<T> onceSaved(
@@ -190,10 +195,12 @@ final class CodeAttempt extends InFlightCall {
   /** Once the effect is durable, completes {@code saved} with the time at which it was written. */
   private void save(UnaryOperator<Trail> saving, CompletableFuture<Long> saved) {
     long now = loop.millis();
-    if (ended() || effectSaved) {
+    // A request that was not applied may be sent again with other credentials.
+    if (ended() || (effectSaved && saving.apply(trail()).requests().equals(trail().requests()))) {
       saved.complete(now);
       return;
     }
+    effectSaved = false;
     note(saving.apply(trail()));
     calls().save(slot(), call());
     unsaved = () -> save(saving, saved);

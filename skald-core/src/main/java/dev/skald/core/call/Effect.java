@@ -65,6 +65,11 @@ final class Effect {
     harmless = true;
   }
 
+  /** Whether an earlier attempt, or an earlier send of this one, may have been applied. */
+  boolean earlierInDoubt() {
+    return earlierAttemptInDoubt || earlierSendInDoubt;
+  }
+
   /** Whether a refusal of the call would leave it behind. */
   boolean stands() {
     return state == APPLIED && !harmless;
@@ -80,9 +85,7 @@ final class Effect {
    * decision that rested on that would come out otherwise after a restore.
    */
   boolean isSettled() {
-    return state == APPLIED
-        || state == KEY_REFUSED
-        || (state == REFUSED && !earlierAttemptInDoubt && !earlierSendInDoubt);
+    return state == APPLIED || state == KEY_REFUSED || (state == REFUSED && !earlierInDoubt());
   }
 
   /** An action may make a result of a refusal, but an undo that was refused has undone nothing. */
@@ -97,7 +100,7 @@ final class Effect {
     } else if (state == OPEN) {
       return "its request or blocking call was still open, and may have been applied";
     }
-    boolean inDoubt = earlierAttemptInDoubt || earlierSendInDoubt || state == UNKNOWN;
+    boolean inDoubt = earlierInDoubt() || state == UNKNOWN;
     return inDoubt && !refusal.isKeyChecked() ? Ending.Refused.IN_DOUBT : null;
   }
 

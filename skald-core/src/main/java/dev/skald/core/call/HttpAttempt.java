@@ -61,7 +61,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   private Http.Request save(Http.Request built) throws Failure {
     SavedRequest fresh = repeats.describe(built, true);
-    SavedRequest admitted = repeats.admit(fresh, false);
+    SavedRequest admitted = repeats.admit(fresh, false, earlierInDoubt());
     saved = List.of(admitted);
     return admitted.rebuild(built, fresh);
   }

@@ -100,7 +100,7 @@ class MigratedCallsTest {
   private static Http.Request ask(Repeats repeats, Http.Request request, boolean sole)
       throws Failure {
     SavedRequest fresh = repeats.describe(request, sole);
-    return repeats.admit(fresh, false).rebuild(request, fresh);
+    return repeats.admit(fresh, false, true).rebuild(request, fresh);
   }
 
   private static Http.Request post(String path, int body) {

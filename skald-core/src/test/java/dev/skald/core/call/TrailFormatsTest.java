@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
+import dev.skald.api.Service;
 import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
+import dev.skald.core.call.outgoing.Scope;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.usercode.Failure;
@@ -17,6 +19,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +52,48 @@ class TrailFormatsTest {
     assertThat(trail.earlierMayStand()).isFalse();
     assertThat(admit(trail, "first-shop")).isSameAs(trail.request());
     assertThatThrownBy(() -> admit(trail, "second-shop")).hasMessageContaining("merchant");
+  }
+
+  @Test
+  void format5SavedNoCredentialsSoTheyMayChangeButItsAccountHeadersMayNot() throws Failure {
+    Http.Request request =
+        Http.post(URI.create("http://bank.test/pay?token=a"), 1)
+            .header("Merchant", "m")
+            .header("Authorization", "a");
+    SavedRequest all = repeats(Trail.NONE).describe(request, false);
+    Scope old = new Scope(Map.of("merchant", all.scope().digests().get("merchant")));
+    var saved =
+        new SavedRequest(
+            KEY,
+            all.keyHeader(),
+            all.host(),
+            "POST",
+            "/pay",
+            all.contentType(),
+            all.body(),
+            false,
+            false,
+            old);
+    Repeats repeats = repeats(read(written(Trail.NONE.sending(List.of(saved)))));
+    Http.Request renewed =
+        Http.post(URI.create("http://bank.test/pay?token=b"), 1).header("Authorization", "b");
+
+    assertThat(repeats.admit(repeats.describe(renewed.header("Merchant", "m"), false), false, true))
+        .isSameAs(repeats.trail().request());
+    assertThatThrownBy(() -> repeats.admit(repeats.describe(renewed, false), false, true))
+        .hasMessageContaining("header merchant");
+  }
+
+  @Test
+  void notEvenADigestOfACredentialIsSavedUnderADeclaredAccount() throws Failure {
+    KeyPolicy keys = Service.of("bank", String.class, "").withAccount("shop").keys();
+    Repeats repeats = new Repeats(Trail.NONE, keys, KEY, false);
+    Http.Request request =
+        Http.post(URI.create("http://ann:pw@bank.test/pay?token=a&merchant=m"), 1)
+            .header("Authorization", "a");
+
+    assertThat(repeats.admit(repeats.describe(request, false), false, false).scope().digests())
+        .containsOnlyKeys("@", "?merchant");
   }
 
   /** The codes are format 5's: harmless work, one piece, one after a failure, and two. */
@@ -87,7 +132,7 @@ class TrailFormatsTest {
 
   private static SavedRequest admit(Trail trail, String merchant) throws Failure {
     Http.Request request = Http.post(URI.create("http://bank.test/pay?merchant=" + merchant), 1);
-    return repeats(trail).admit(repeats(trail).describe(request, false), false);
+    return repeats(trail).admit(repeats(trail).describe(request, false), false, true);
   }
 
   private static Repeats repeats(Trail trail) {

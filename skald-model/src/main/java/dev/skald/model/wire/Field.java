@@ -19,6 +19,9 @@ public enum Field {
 
   // 40 to 59: outside calls.
 
+  /** On a call's trail: a hash of the account that its blocking call was made under. */
+  BLOCKING_ACCOUNT(40),
+
   // 60 to 79: requests, answers and webhooks.
 
   // 80 to 99: replication, channels and the directory.

@@ -8,17 +8,22 @@ import dev.skald.model.wire.Output;
  *
  * @param code 0 if none has begun. Format 5 let an action make several, and saved one more than
  *     twice the number that were not harmless, plus one if any followed a failure.
+ * @param account a hash of the name that its service had declared, or 0
  */
-public record BlockingWork(int code) {
+public record BlockingWork(int code, long account) {
   public static final BlockingWork NONE = new BlockingWork(0);
   public static final BlockingWork ONE = new BlockingWork(3);
 
   /** Some began, and either all were harmless or a format before 5 saved this. */
   public static final BlockingWork UNCOUNTED = new BlockingWork(1);
 
-  static BlockingWork read(Input in) {
+  public BlockingWork(int code) {
+    this(code, Scope.NO_ACCOUNT);
+  }
+
+  static BlockingWork read(Input in, long account) {
     int code = in.u8();
-    return code == 0 ? NONE : new BlockingWork(code);
+    return code == 0 ? NONE : new BlockingWork(code, account);
   }
 
   void writeTo(Output out) {

@@ -39,20 +39,46 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
    *
    * @param lookedUp whether the attempt has asked for something that a lost cluster need not have
    *     been told
+   * @param inDoubt whether the saved request may have been applied
    */
-  public SavedRequest admit(SavedRequest fresh, boolean lookedUp) throws Failure {
+  public SavedRequest admit(SavedRequest fresh, boolean lookedUp, boolean inDoubt) throws Failure {
     SavedRequest saved = trail.request();
     String obstacle = saved == null ? whyNotFirst(fresh, lookedUp) : whyNotRepeated(saved, fresh);
     if (obstacle != null) {
       throw new Failure(ResultCode.FAILED, obstacle);
     }
-    return saved != null ? saved : fresh.weight() > MOST_SAVED_BYTES ? fresh.digest() : fresh;
+    if (saved == null) {
+      return (fresh.weight() > MOST_SAVED_BYTES ? fresh.digest() : fresh).inScopeOf(fresh, keys);
+    } else if (!inDoubt && !restored) {
+      return saved.inScopeOf(fresh, keys);
+    }
+    String changed = saved.scope().differenceFrom(fresh.scope(), keys);
+    if (changed != null) {
+      throw mayBeAnotherAccount(changed);
+    }
+    return saved;
+  }
+
+  private static Failure mayBeAnotherAccount(String changed) {
+    return new Failure(
+        ResultCode.FAILED,
+        "A call in doubt is not repeated with a change to its %s, since that may name an account that does not know its key. Go back to the first value, or resolve the call. To let later calls' credentials change, declare Service.withAccount"
+            .formatted(changed));
+  }
+
+  /** What a blocking call of this build is saved as, in format 6. */
+  public BlockingWork blockingWork() {
+    return new BlockingWork(BlockingWork.ONE.code(), Scope.accountOf(keys));
   }
 
   /** Returns if the action may make a blocking call. */
   public void admitBlocking() throws Failure {
     if (trail.request() != null) {
       throw new Failure(ResultCode.FAILED, secondEffect("a blocking call"));
+    }
+    long account = trail.work().account();
+    if (account != Scope.NO_ACCOUNT && account != Scope.accountOf(keys)) {
+      throw mayBeAnotherAccount("declared account");
     }
     if (restored && !trail.blocked()) {
       throw new Failure(
@@ -123,10 +149,6 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
       return "A request in doubt is not sent to another host, which may not know its key. Go back to the first, resolve the call, or declare in the service's KeyPolicy that its hosts share keys. It went to %s, and would now go to %s"
           .formatted(saved.host(), fresh.host());
     }
-    String changed = saved.scope().differenceFrom(fresh.scope(), keys);
-    return changed == null
-        ? null
-        : "A request in doubt is not sent with a change to its %s, since that may name an account that does not know its key. Go back to the first value, resolve the call, or declare a credential with KeyPolicy.withCredentialParameters"
-            .formatted(changed);
+    return null;
   }
 }

@@ -162,6 +162,15 @@ public record SavedRequest(
     }
   }
 
+  /** This request, as sent with the credentials of {@code fresh}. */
+  SavedRequest inScopeOf(SavedRequest fresh, KeyPolicy keys) {
+    Scope kept = fresh.scope.toSave(keys);
+    return kept.equals(scope)
+        ? this
+        : new SavedRequest(
+            key, keyHeader, host, method, path, contentType, body, digested, sole, kept);
+  }
+
   /** This request with only the digest of its body. */
   SavedRequest digest() {
     byte[] digest = Sha256.of(body);

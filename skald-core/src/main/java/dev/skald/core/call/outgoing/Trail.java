@@ -1,5 +1,7 @@
 package dev.skald.core.call.outgoing;
 
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
@@ -36,11 +38,12 @@ public record Trail(
           default -> Successor.read(in, Successor.Earlier.MAY_STAND);
         };
     byte[] body = successor == null ? actionBody : successor.body();
+    long account = in.fields().number(Field.BLOCKING_ACCOUNT);
     return new Trail(
         successor,
         in.list(item -> SavedRequest.read(item, body, callKey)),
         in.list(Input::varint),
-        BlockingWork.read(in));
+        BlockingWork.read(in, account));
   }
 
   public void writeTo(Output out, byte[] actionBody, String callKey) {
@@ -55,7 +58,7 @@ public record Trail(
           });
       successor.writeTo(out);
     }
-    out.varint(requests.size());
+    out.fields(Fields.NONE.with(Field.BLOCKING_ACCOUNT, work.account())).varint(requests.size());
     for (SavedRequest request : requests) {
       request.writeTo(out, successor == null ? actionBody : successor.body(), callKey);
     }

@@ -1,0 +1,205 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.KeyPolicy;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** A call in doubt is repeated only at the account that may have applied it. */
+class AccountsTest {
+  record Bank(Function<Attempt, CompletionStage<String>> code) {
+    record Pay() implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return bank.code.apply(attempt);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String result, Attempt attempt) {
+        return run(bank, attempt);
+      }
+    }
+  }
+
+  private static final Saga<String, String> SALE =
+      Saga.of(
+          "sale",
+          String.class,
+          plan -> plan.deadline(Duration.ofDays(1)).step("pay", (in, done) -> new Bank.Pay()));
+
+  /** The credential of each request or blocking call that the bank has had. */
+  private final List<String> seen = new ArrayList<>();
+
+  private boolean bankAnswers;
+  private Cluster cluster;
+
+  @ParameterizedTest
+  @CsvSource({
+    "header, , , old, completed",
+    "header, , , new, running",
+    "query, , , new, running",
+    "user, , , new, running",
+    "header, a, a, new, completed",
+    "query, a, a, new, completed",
+    "user, a, a, new, completed",
+    "header, a, b, old, running",
+    "header, a, , old, running",
+    "header, , a, old, completed",
+    "header, , a, new, running",
+    "blocking, a, a, new, completed",
+    "blocking, a, b, new, running",
+    "blocking, a, , old, running"
+  })
+  void credentialsMayChangeOnlyWhileADeclaredNameStays(
+      String way, @Nullable String first, @Nullable String later, String token, String status) {
+    sell(shop(first, attempt -> pay(attempt, way, "old")));
+
+    deploy(shop(later, attempt -> pay(attempt, way, token)));
+
+    assertThat(status()).isEqualTo(status);
+    if (status.equals("running")) {
+      assertThat(seen).isEmpty();
+      assertThat(ask(new Request.ListStalled(0, "", 9)).toString()).contains("withAccount");
+      deploy(shop(first, attempt -> pay(attempt, way, "old")));
+      assertThat(status()).as("after going back").isEqualTo("completed");
+    }
+  }
+
+  @Test
+  void aTokenThatWasTurnedAwayMayBeRenewedWithNoDeclaration() {
+    bankAnswers = true;
+
+    sell(shop(null, this::payAndRenew));
+
+    assertThat(seen).containsExactly("expired", "new");
+    assertThat(status()).isEqualTo("completed");
+  }
+
+  @Test
+  void theRenewedTokenIsTheOneThatARepeatMustHave() {
+    sell(shop(null, this::payAndRenew));
+    assertThat(seen).containsExactly("expired", "new");
+
+    deploy(shop(null, attempt -> pay(attempt, "header", "new")));
+
+    assertThat(seen).containsExactly("new");
+    assertThat(status()).isEqualTo("completed");
+  }
+
+  @Test
+  void aTokenMayNotBeRenewedAfterASendInDoubt() {
+    sell(
+        shop(
+            null,
+            attempt ->
+                pay(attempt, "header", "old")
+                    .exceptionallyCompose(lost -> pay(attempt, "header", "new"))));
+
+    assertThat(seen).containsOnly("old");
+  }
+
+  private CompletionStage<String> payAndRenew(Attempt attempt) {
+    return pay(attempt, "header", "expired")
+        .exceptionallyCompose(turnedAway -> pay(attempt, "header", "new"));
+  }
+
+  private CompletionStage<String> pay(Attempt attempt, String way, String token) {
+    if (way.equals("blocking")) {
+      return attempt.blocking(() -> String.valueOf(take(token).status()));
+    }
+    String uri =
+        switch (way) {
+          case "query" -> "http://bank.test/pay?api_key=" + token;
+          case "user" -> "http://" + token + "@bank.test/pay";
+          default -> "http://bank.test/pay";
+        };
+    Http.Request request = Http.post(URI.create(uri), 1);
+    return attempt.http(
+        way.equals("header") ? request.header("X-Token", token) : request,
+        answer -> {
+          if (answer.status() != 200) {
+            throw answer.retryLater();
+          }
+          return "paid";
+        });
+  }
+
+  private Http.Response take(String token) throws IOException {
+    seen.add(token);
+    if (token.equals("expired")) {
+      return FakeResponse.status(401);
+    } else if (!bankAnswers) {
+      throw new IOException("no answer");
+    }
+    return FakeResponse.status(200);
+  }
+
+  private static App shop(
+      @Nullable String account, Function<Attempt, CompletionStage<String>> code) {
+    Service<Bank> bank = Service.of("bank", Bank.class, new Bank(code));
+    bank = account == null ? bank : bank.withAccount(account);
+    return App.named("shop").saga(SALE).service(bank.withKeys(KeyPolicy.STRIPE));
+  }
+
+  private void sell(App build) {
+    cluster = new Cluster(build, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    cluster
+        .outside()
+        .serve(
+            "bank.test",
+            request -> {
+              try {
+                String token = new FakeRequest(request).header("X-Token").orElse("elsewhere");
+                return CompletableFuture.completedFuture(take(token));
+              } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            });
+    cluster.time().runFor(10_000);
+    ask(Request.start("sale", "s", Json.write(""), 0));
+    cluster.time().runFor(5000);
+    assertThat(seen).isNotEmpty();
+  }
+
+  private void deploy(App build) {
+    Node node = cluster.node(0);
+    node.crash();
+    node.install(build);
+    seen.clear();
+    bankAnswers = true;
+    node.start();
+    cluster.time().runFor(120_000);
+  }
+
+  private String status() {
+    return ask(Request.inspect("sale", "s")).path("status").asString();
+  }
+
+  private JsonNode ask(Request request) {
+    return Json.tree(cluster.ask(cluster.node(0), request).body());
+  }
+}
