@@ -56,9 +56,10 @@ What remains can't be seen by any design: a folder from Monday looks like that o
 | was | is |
 | --- | --- |
 | `rolls-from-last-release`, `backup-in-upgrade-lacks-code`, `decided-saga-bars-going-back`, `old-nodes-back-up-abandoned-build`: from 0.4.0 | The same, from 0.5.0 |
-| `old-format-backup-shows-secrets`: 0.4.0 restores with `--app` | 0.5.0 restores with the key. It still refuses without one. |
+| `old-format-backup-shows-secrets`: 0.4.0 restores with `--app` | 0.5.0 restores with the key. It still refuses without one. A list of format 4 from 0.5.0's command must restore too. |
 | `old-saga-gains-input`, `old-step-gains-result`, `old-step-gains-result-later`, `replaced-step-undoes-old-saga`, `old-set-change-bars-upgrade`: a roll from 0.4.0 | The same verdicts, with a stop |
 | Nothing | `unfinished-roll-converts-at-a-stop`: three commands and a node refuse format 4, and a loaded cluster is then converted whole |
+| `old-examples-go-on` compiled an old example unchanged | It first adds `withKeyLifetime`, as the changelog says. |
 | `going-back-charges-again`, an open bug | Deleted. It ran only 0.3.0's code, and the manual no longer offers that way back. |
 | `HandOverInUpgradeTest.evenAfterAFailedAttempt`, an open bug | The saga must be undone. |
 | `UnnoticedOldDisksTest.disksOfTwoStops…`, an open bug | `CopiesTest` shows both refusals on real folders. Simulated disks have no record of starts. |

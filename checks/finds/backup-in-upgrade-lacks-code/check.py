@@ -1,6 +1,7 @@
 """A cluster of 0.5.0 is upgraded through `skald upgrade`, and is backed up to a folder when one node has restarted.
 The cluster's `lib` has what every node runs, so the backup must restore with no --classpath.
 With CONTROL=1 all the nodes restart first."""
+
 from harness import CONTROL, TMP, Cluster, need, verdict
 from operating import QUICK_JVM, await_format, kill_all, release, restore, run, steady
 from restoring import compiled_for

@@ -1,5 +1,7 @@
 """Sagas on 0.5.0 wait past their point of no return. One node of three gets this release, with a build that adds an unused handler. The operator
-goes back, with 0.5.0's command and the very build that began those sagas. It fails if that is refused. CONTROL=1 deploys the handler on 0.5.0."""
+goes back, with 0.5.0's command and the very build that began those sagas. It fails if that is refused. CONTROL=1 deploys the handler on 0.5.0.
+"""
+
 import os
 from harness import CHECKOUT, CONTROL, Cluster, need, skald, until, verdict
 from operating import QUICK_JVM, await_format, overview, release, run

@@ -1,10 +1,14 @@
 """The bank of an earlier release (FROM, 0.3.0 unless set), or its box office if EXAMPLE=tickets, runs on that release. It is backed up and
-killed with sagas waiting, and with calls and undos in doubt. Its sources are compiled unchanged for this release, and the cluster is upgraded,
-or restored if STORY=restore. Fails unless every saga ends rightly, collections and schedules are whole, and nothing is sent under a second key."""
+killed with sagas waiting, and with calls and undos in doubt. Its sources get the one upgrade step that they need, a lifetime for their service's keys,
+and the cluster is upgraded, or restored if STORY=restore.
+Fails unless every saga ends rightly, collections and schedules are whole, and nothing is sent under a second key."""
+
 import collections
 import glob
 import json
 import os
+import pathlib
+import re
 import tempfile
 import threading
 
@@ -30,9 +34,18 @@ def provide(path, key, body):
     return 200, "for-" + body.get("owner", body.get("iban"))
 
 
+def with_key_lifetime(source):
+    copy = pathlib.Path(tempfile.mkdtemp(dir=TMP), source.name)
+    declared = r"\g<0>.withKeyLifetime(java.time.Duration.ofHours(3))"
+    copy.write_text(re.sub(r"Service\.of\(.*?\)\)", declared, source.read_text()))
+    return str(copy)
+
+
 def compiled(checkout):
     classes = tempfile.mkdtemp(dir=TMP)
     sources = glob.glob(f"{OLD}/examples/{EXAMPLE}/src/main/**/*.java", recursive=True)
+    if checkout == CHECKOUT:
+        sources = [with_key_lifetime(pathlib.Path(source)) for source in sources]
     out(JDK + "/bin/javac", "-proc:none", "-cp", out(checkout + "/bin/build") + "/*", "-d", classes, *sources)
     return classes
 

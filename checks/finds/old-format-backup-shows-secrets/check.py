@@ -1,6 +1,7 @@
 """A cluster of 0.5.0 with a secret under [app] is backed up by this release's command. No file may show the secret. Both
 releases must restore the backup, and neither may leave the secret out unasked. This release must also restore what 0.5.0's
 command saves of a cluster of 0.4.0, whose list has another form."""
+
 import pathlib
 from harness import BASE, CHECKOUT, TMP, Cluster, need, skald, verdict
 from operating import QUICK_JVM, release

@@ -1,6 +1,7 @@
 """A cluster of 0.4.0 is backed up to a folder and a bucket. It loses its disk, begins again, and is backed up elsewhere as often. After
 its upgrade it uses the first places again, with --keep 1, and must leave the first backups there. CONTROL=1 keeps the disk, and then
 they must be pruned. It needs `weed` on the PATH."""
+
 import os
 import re
 from harness import CHECKOUT, CONTROL, TMP, Cluster, need, skald, verdict

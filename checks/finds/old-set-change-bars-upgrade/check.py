@@ -1,6 +1,7 @@
 """A cluster of 0.4.0 takes a build that drops a field of a set's members in a message, as its manual allows. It is then upgraded to
 this checkout's Skald. Fails if its own backup can't be restored, or a build that only adds a handler is refused, though no such
 message is stored. With CONTROL=1 the cluster never had the field."""
+
 import atexit
 from harness import CONTROL, TMP, Cluster, build, need, skald, verdict
 from operating import release, upgrade_at_a_stop
@@ -21,5 +22,7 @@ results = {
     "restore": skald("restore", "--from", TMP + "/backup", "--dir", TMP + "/restored"),
     "next upgrade": skald(*upgrade, build("Shop.java", 3)),
 }
-refusals = [f"the {what} was refused: {' '.join(said.split())[-500:]}" for what, (code, said) in results.items() if code]
+refusals = [
+    f"the {what} was refused: {' '.join(said.split())[-500:]}" for what, (code, said) in results.items() if code
+]
 verdict(not refusals, "; ".join(refusals) or "the restore and the next upgrade went ahead")

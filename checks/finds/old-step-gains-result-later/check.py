@@ -1,5 +1,6 @@
 """A saga on 0.4.0 is past its point of no return. The unchanged program moves to this checkout, and a second deploy gives its
-first step a result. Fails unless that is refused until the saga has ended. With CONTROL=1 the saga begins on this checkout."""
+first step a result. Fails unless that is refused until the saga has ended. With CONTROL=1 the saga begins on this checkout.
+"""
 
 import atexit
 from harness import CHECKOUT, CONTROL, Cluster, build, need, skald, verdict

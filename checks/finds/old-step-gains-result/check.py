@@ -1,5 +1,6 @@
 """A saga on 0.4.0 is past its point of no return. The build that brings this checkout's Skald also gives its first step a result.
 Fails if the upgrade goes ahead, and the plan gets null."""
+
 import atexit
 from harness import Cluster, build, need, skald, verdict
 from operating import release, upgrade_at_a_stop

@@ -1,6 +1,8 @@
 """A saga on 0.4.0 has taken a step with no result, and waits for its payment. The build that brings this checkout's Skald has
 that step send a new message, which has a result. It keeps the old message, and its plan allows for the null of sagas that sent it.
-Fails if the upgrade goes ahead, and the paid saga does not complete. With CONTROL=1 the saga begins on this checkout."""
+Fails if the upgrade goes ahead, and the paid saga does not complete. With CONTROL=1 the saga begins on this checkout.
+"""
+
 import atexit
 from harness import CHECKOUT, CONTROL, Cluster, build, need, skald, until, verdict
 from operating import release, upgrade_at_a_stop

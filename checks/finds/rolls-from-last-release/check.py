@@ -1,6 +1,7 @@
 """A loaded cluster of 0.5.0 has two of its nodes rolled to this build and back, and is then upgraded whole, while its
 shards split. It fails if the format changes before the last node does, or if any acknowledged work is lost, repeated, out
 of order or half done. TREES=1 runs indexed trees of sagas in place of the mixed work."""
+
 import os
 import signal
 import time

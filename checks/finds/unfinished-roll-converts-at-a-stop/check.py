@@ -1,6 +1,7 @@
 """A loaded cluster of 0.4.0 has two of its three nodes rolled to 0.5.0, so it still writes format 4. This release's commands must
 refuse it and give the route. A node that is put on this release by hand must stay out, even after a restart, while the others serve.
 All are then stopped and converted. It fails if any acknowledged work is lost, repeated, out of order or half done."""
+
 import signal
 import time
 import works

@@ -1,5 +1,7 @@
 """Tidewell runs under `skald up` on 0.5.0, with shoppers and a provider that loses its answers for a while. This release's
-`skald upgrade` rolls it. It fails if the command does, if the format stays, or if the audit of all that clients were told does."""
+`skald upgrade` rolls it. It fails if the command does, if the format stays, or if the audit of all that clients were told does.
+"""
+
 import atexit
 import threading
 import time

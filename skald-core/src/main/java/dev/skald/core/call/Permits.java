@@ -19,7 +19,6 @@ import java.util.function.Predicate;
  * Gives each of one leader's attempts at a limited service a permit from its node's {@link Lease}.
  */
 final class Permits {
-  private final Context context;
   private final Loop loop;
   private final Lease lease;
   private final Lease.Claim claim;
@@ -39,7 +38,6 @@ final class Permits {
   private final Set<InFlightCall> timed = new HashSet<>();
 
   Permits(Context context, String service) {
-    this.context = context;
     loop = context.loop;
     lease =
         context
