@@ -37,6 +37,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [De-duplication](deduplication.md) | Records that prevent repeats must be freed by a message, because freeing them by age lets a late step run again. |
 | [Repeating an outside call](repeating-calls.md) | One key is not enough: the repeat needs the same body, and its refusal may say nothing of the first attempt. |
 | [Exact repeats, and handing over](exact-repeats.md) | Rules were relaxed whenever a sound action stalled, because an action had no way to save a decision. |
+| [An action has one effect](one-effect.md) | Watching what an action waits for never ends. With one effect there is nothing to weigh. |
 | [Real payment providers](real-providers.md) | A key that the service has forgotten is a new key, whatever it is called. |
 | [Requests that never reached the application](unprocessed-requests.md) | Doubt is costly, so take every promise that the protocol makes. |
 | [An error after a repeat](errors-after-repeats.md) | An error proves nothing while an earlier copy of the request may still arrive. |

@@ -43,7 +43,7 @@ public class Market {
     }
 
     /** A request under a key of its own. */
-    public record Pair(String ref) implements ExternalStep<Pay, String> {
+    public record Keyed(String ref) implements ExternalStep<Pay, String> {
       public CompletionStage<String> run(Pay pay, Attempt attempt) {
         var charge = pay.charge(ref).header("Idempotency-Key", attempt.idempotencyKey() + "-charge");
         return attempt.http(charge, Pay::idOf);
@@ -110,7 +110,7 @@ public class Market {
     plan.deadline(Duration.ofHours(1));
     plan.step("hold", (order, done) -> new Account.Hold(done.id()).to(done.id()));
     var charge = plan.step("charge", (order, done) -> new Pay.Charge(done.id() + "/charge", false));
-    plan.alongside().step("pair", (order, done) -> new Pay.Pair(done.id() + "/pair"));
+    plan.alongside().step("keyed", (order, done) -> new Pay.Keyed(done.id() + "/keyed"));
     plan.all("sellers", (order, done) -> List.<Work<String>>of(
         new Pay.Charge(done.id() + "/a", order.named()), new Pay.Charge(done.id() + "/b", true)));
     plan.step("relay", (order, done) -> new Pay.Relay(done.id() + "/relay"));

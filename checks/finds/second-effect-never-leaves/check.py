@@ -1,6 +1,7 @@
 """Each order's step tries to have two effects in another way: in turn, at once, after blocking work, as a fallback, or after it has
 given up on a slow charge. The bank must get the first under one key, and never the second. The saga must not end, and must be
 listed with the mend. With CONTROL=1 the only order has one effect, and completes."""
+
 import collections
 import time
 
@@ -28,7 +29,9 @@ for way in WAYS:
 
 
 def mended():
-    return {row["key"] for row in c.listing("stalled") if "thenCompose" in row["reason"] or "attempt.then" in row["reason"]}
+    return {
+        row["key"] for row in c.listing("stalled") if "thenCompose" in row["reason"] or "attempt.then" in row["reason"]
+    }
 
 
 def fault_of(way):

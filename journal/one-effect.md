@@ -1,0 +1,87 @@
+# An action has one effect
+
+## The problem
+
+An action could make any number of requests and blocking calls, and Skald judged its outcome against all of them. Each bug in that judgement was
+mended by watching the action more closely. By 0.5.0 it noted which thread asked for each request, which futures had timed out and whether they had been read
+since, and it held back look-ups while a request was open. `Fate` had ten booleans, and the manual listed which methods of a future count as reading it.
+
+It was still wrong in both directions. An action that timed out `allOf(charge)`, paused and charged a spare card had both charged, and nothing
+told it from one that paused between a charge and a receipt. A sound action stalled if it took its answer by `thenCombine` after a timed `get`, or if
+its service answered one request only after another.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Watch more kinds of stage. | The JDK's `allOf` and any stage of the action's own can't be watched. |
+| After a changing request, let only the attempt's own continuations use it, and add `attempt.pause`. | It stops the double charge, but keeps the tracking of threads and all the judging of several requests. Not built. |
+| Delete `Action.run`, and keep only `HttpAction`. | Tokens, SDKs and JDBC need code. |
+| **One effect for each action, and chains for the rest.** | Chosen. A hand-over already saved each decision, and gave each link a key. |
+
+With one effect there is one state to keep (`EffectState`), and one question for a repeat: is this the saved effect (`Repeats`)?
+The price is a hand-over for each further effect, and that effects which ran side by side now run in turn.
+
+## The rules that follow
+
+- **Only the reader says what became of a request.** 0.5.0 let a refusal that followed a 2xx count as the reader's, if nothing else had been asked. That
+  guess also accepted a refusal that had nothing to do with the answer, and left the card charged. An action may still make a refusal of a 4xx that no reader has judged.
+- **A resend is judged as another attempt's request is.** A request that has failed may be sent again, and puts the call in doubt unless it was refused or
+  turned away. One that has succeeded may not: two equal requests may be meant as two effects, and the service would drop the second in silence.
+  Allowing a resend only after a 401 was no simpler, and some services answer 403 to an expired token.
+- **Polling is `RetryLater`,** from the reader or from a successor that looks up.
+- **A token is a look-up, and the request is given as a stage.** An attempt that has asked for its effect has no other, so if that never left, nothing did.
+  An attempt that has not asked may be using a client of its own, and stays in doubt. We first meant to clear the doubt whenever no request had been saved. But a restore and
+  an operator's `--repeat` also leave doubt with no saved request, and an action that fetches a token for its own client would have been dropped after a time-out, with no undo.
+- **Blocking code that only reads is a look-up too,** through `attempt.fetch(work)`. Handing a token over would have stored it.
+- **`harmless` stays,** since a chain must be able to say that a refusal leaves nothing behind.
+
+A declaration that a failure sent nothing would be one more way from `OPEN` to `UNSENT`. One that a step only reads would keep its call out of `IN_DOUBT`.
+
+## What we got wrong
+
+**The rule alone does not stop the double charge.** The same action can give up on its charge, pause, and *hand over* to the spare card. By then the charge is
+applied, which is just what a chain looks like. So an applied effect is handed over only while the action is hearing of it, or of a look-up that it asked for then.
+That is one counter, and names no thread or future. It costs a hand-over from `thenComposeAsync`, which stalls with the mend. Two things are left. A timer that fires in the very microseconds in which
+the answer is delivered passes for its continuation. And a *result* is accepted at any time once the effect is applied, so an action that gave up on a derived stage can return a wrong value for a call that is rightly recorded as applied.
+
+**A second effect at first threw at once.** An action that asked for two together then ended before its first had left, so its saga dropped the call at the deadline, and a test saw only
+`compensated`. The second now gets a failed stage, and the call stays listed with its first.
+
+**An attempt whose resend was barred counted as having sent nothing,** if its first send had been declined. The saved request was then forgotten, and the key went out
+with another body. The generated actions found that in 2 of 4 seeds.
+
+**Fewer lines went than we expected.** The estimate was 1,200. The change deleted 1,510 lines of the runtime and added 934, which include the two tables of states, the two new methods and the listing of old calls.
+`docs/actions.md` went from 4,899 words to about 2,400.
+
+## Stored calls
+
+Nothing stored has changed. A call with one saved request goes on under its key. One with several effects is never run: it is listed with every key, and its bytes are kept,
+so a leader of 0.5.0 can still finish it during a roll. `old-recipes-outlive-roll` shows both on real nodes, and `ReleasedDepotTest` on 0.5.0's own data.
+
+Stripe's recipe pins `2026-08-26.dahlia`, and not the newest version. By Stripe's changelog that takes `allowed_payment_method_types`, and still takes the `payment_method_types` in bodies that the old recipe saved. No real provider was tried.
+
+A refused action used to be forgotten at its row's due time. Parked rows are no longer read by time, and a new one is due just short of for ever, so 0.5.0 keeps it too.
+
+## Tests and checks that the rule inverted
+
+"The second-effect test" is `CallOutcomesTest.aSecondEffectNeverLeavesAndItsCallIsListedWithTheFirst`, which has twelve ways to ask for one.
+
+| was | is now |
+| --- | --- |
+| `CallOutcomesTest`: `aRefusalOfOneKeySaysNothingOfAnother`, `aDeclineThatIsFoundInA200SaysNothingOfAnotherKey`, `chainsOfRequestsRunSideBySide`, `norWhileAnotherIsStillBeingProcessed`, `nothingNewBeginsWhileAPolledStageIsUnread`, `butNotIfItOnlyGlancesAtThatStage`, `aRequestThatSucceedsAfterItsKeyWasDeclinedStands`, `requestsThatWereTurnedAwayMayAllBeDeclinedWhenSentAgain`, and the cases of several requests in `aCallIsNotRefusedWhileAPartOfItStands` | The second-effect test. |
+| `anActionWithNoReaderMayFindADeclineInA200`, `butNotIfTheRefusalMayHaveComeFromSomethingElseThatWasOpen`, `aCallIsNotRefusedWhileARequestStandsThatItsReaderAccepted`, `aDeclineMayFollowTheReaderOfTheLastRequest` | `anActionMayNotRefuseOnceItsRequestHasSucceeded`, `norWhileItIsOpen` and `anActionWithNoReaderMayFindADeclineInAnAnswerThatIsNoSuccess`. |
+| `aRequestThatWasPolledCountsOnceTheActionHasReadItsStage`, `aRequestCountsIfTheActionGoesOnWithItsStageAfterATimedWait`; `MisjudgedCallsTest.aChargeCountsIfItsStageIsCombinedWithATimedWaitForIt` | `aRequestCountsHoweverTheActionTakesItsAnswerAfterATimedWait`. A late result no longer stalls: see above. |
+| `blockingWorkThatALookUpHasSkippedStillStands`, `aResultMaySkipBlockingWorkUnlessThatWasAFallback`, `workThatWasDeclaredHarmlessOnlyOnceItHadBegunBarsNoRefusal` | `anAttemptThatSkipsTheEffectCanOnlyReportWhatALookUpHasFound`, `anotherAttemptMayNotMakeTheOtherKindOfEffect` and `lookUpsOfEitherKindMayComeBeforeBesideAndAfterTheEffect`. |
+| The cases that resend a request which had succeeded, or refuse after a reader's own exception at a 200 | They stall, or their reader now throws. |
+| `MisjudgedCallsTest`: `aFallbackIsNotSentAfterAChargeThatTheActionStoppedWaitingFor` (open), `anActionMayPauseBetweenItsRequests` | `aSpareCardIsNotChargedBesideARequestThatTheActionGaveUpOn`, now with 24 cases. |
+| `HandOverInUpgradeTest` | Format 4 is no longer written. `TrailFormatsTest` reads it. |
+| `SavedRequestsTest`: `requestsThatAreAskedForTogetherAreAllRepeated`, `aRequestThatIsHeldBackAfterAFailure…` | `aTestThatAwaitsAnActionWithTwoEffectsFailsWithTheMend`, `aResultThatIsHeldBackAfterAFailure…` |
+| `RepeatedCallsTest`: seven tests of a coupon, a receipt or an alert beside the charge | The second-effect test. The tests of deploys stay, with the new message. |
+| `anActionThatMayHaveUsedAnotherClientStaysInDoubt`, whose action also made a request | The same, with only look-ups beside its own client. |
+| `aRefusedActionWithNoCallbackIsListedForTheRetentionAtMost` | `evenAfterTheRetention` |
+| `GeneratedShop`, `LedgerTest` and `BystanderCallsTest` made several requests in an action | They make chains. Careless generated actions still ask for a second charge. |
+| The planted `new-key-after-failure` and `new-key-before-saved-ones` | `second-effect-leaves`, `skipped-effect-is-forgotten` and `late-hand-over` |
+| The checks `abandoned-request-charges-both-cards`, `last-unread-charge-outlives-refusal`, `refusal-ignores-accepted-request`, `refusal-passes-pending-request`, `refusal-forgets-blocking-work` and `result-forgets-blocking-fallback` | `second-effect-never-leaves` |
+| `polled-request-stalls-saga`, `slow-warning-stalls-saga`, `harmless-work-bars-refusal` and `held-look-up-stalls-saga` | The same verdicts, with the blocking code or the confirmation as a look-up. |
+| `renewed-tokens-stall-decline`, `swallowed-decline-counts-as-refund` and `ledger-through-restores` | The same verdicts, with one request. |
