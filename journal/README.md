@@ -52,6 +52,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
+| [Webhooks stop inferring](declared-webhooks.md) | A margin that cost nothing for a search would have refused hours of payments. |
+| [Lifetimes and accounts](declared-services.md) | Silence can select the stall without stopping the node, and only a request in doubt need keep its credentials. |
 | [Webhooks' events](event-ledger.md) | Numbered offers with kept verdicts survive any deploy. Guessing that a route was renamed did not. |
 | [Work in doubt](work-in-doubt.md) | Looking for signs of another course failed five times, so after a loss everything waits. |
 | [Limits that no design avoids](unavoidable-limits.md) | A limit is proved by two histories that look the same. |

@@ -6,6 +6,6 @@
 
 **Cause.** One build may not give an id two meanings, and a build is known by its manifest. A change within a function leaves that the same.
 
-**Not fixed.** Answering 200 would also hide two different events that share an id, which loses the second. Telling the cases apart needs a digest of the code itself, which an embedded node lacks. We did not try that.
+**Fix.** Answering 200 always would hide two different events that share an id. So a build is [also known by its code and settings](../declared-webhooks.md#telling-builds-apart).
 
-**Test.** The check of this name, which is expected to fail.
+**Test.** The check of this name.

@@ -1,6 +1,8 @@
 """0.4.0 credits Ann's payment to her wallet, and a client uses a key that looks like those of two later events. The route is closed, Bob
 pays, and the cluster is upgraded to a build that sends payments to sales. Ann's repeat must have no effect, and never get 2xx or 410.
-Nor must Bob's event, until the time of the closing is declared: then it completes his sale. Cy pays after the upgrade, and needs no declaration."""
+Nor must Bob's event, until the time of the closing is declared: then it completes his sale. Cy pays after the upgrade, and needs no declaration.
+"""
+
 import os
 import time
 from harness import CHECKOUT, Cluster, need, until, verdict

@@ -1,5 +1,6 @@
 """A cluster of 0.5.0 rolls to this build, while a provider posts payments, dated two days ago, and repeats earlier ones to any node.
 No event may be turned down, and each must be credited once. OLD may name a built checkout of 0.5.0."""
+
 import hmac
 import json
 import os

@@ -1,5 +1,6 @@
 """On 0.4.0 a wallet takes 30,000 deposits, and then a payment under a key. After the upgrade its client repeats that call three times,
 and each repeat must get 200, as on 0.4.0. CONTROL=1 sends the deposits to another wallet."""
+
 import hooks
 from harness import CONTROL, need, verdict
 

@@ -32,8 +32,8 @@ public final class Lab {
         .object("box", new Box(0))
         .object("card", new Card("", ""))
         .object("hang", new Hang(0, 0)).saga(Hang.SAGA)
-        .service(Service.of("outside", Outside.class, new Outside(service)).withKeyLifetime(Duration.ofHours(3)).withAccount("lab").withRetry(retry))
-        .service(Service.of("metered", Outside.Metered.class, new Outside.Metered(service)).withKeyLifetime(Duration.ofHours(3)).withAccount("lab")
+        .service(service("outside", Outside.class, new Outside(service)).withRetry(retry))
+        .service(service("metered", Outside.Metered.class, new Outside.Metered(service))
             .withRetry(retry).withLimits(40, 8));
     for (var saga : Flow.SAGAS.values()) app = app.saga(saga);
     for (var saga : Job.SAGAS.values()) app = app.saga(saga).addToFeed(saga.name());
@@ -43,16 +43,26 @@ public final class Lab {
         .index(Index.of(Job.LEAF, "status").by("status")).index(Index.of(Job.LEAF, "awaiting").by("awaiting"));
   }
 
-  /** Opens a wait's signal to clients. Release 0.4.0 has no such method, and needs none. */
+  /** Opens a wait's signal to clients. */
   static <W extends Planned.Wait<?, ?, ?>> W exposed(W wait) {
+    return declared(wait, "exposed");
+  }
+
+  /** Calls a method that an earlier release may lack, and then does not need. */
+  @SuppressWarnings("unchecked")
+  static <T> T declared(T target, String name, Object... arguments) {
     try {
-      Planned.Wait.class.getMethod("exposed").invoke(wait);
-    } catch (NoSuchMethodException allAreOpen) {
-      return wait;
+      for (var method : target.getClass().getMethods()) {
+        if (method.getName().equals(name)) return (T) method.invoke(target, arguments);
+      }
+      return target;
     } catch (ReflectiveOperationException failure) {
       throw new IllegalStateException(failure);
     }
-    return wait;
+  }
+
+  private static <P> Service<P> service(String name, Class<P> type, P instance) {
+    return declared(Service.of(name, type, instance).withKeyLifetime(Duration.ofHours(3)), "withAccount", "lab");
   }
 
   static boolean planted() {

@@ -48,7 +48,7 @@ final class ClientCalls {
    * @param entry the end of the object's journal just after the call. Formats 1 and 2 lack it.
    * @param migrations the hash of those that the answering build had, or 0 if none are known
    * @param lookalike whether a client chose the key in format 5 or later, though it begins like
-   *     those of {@link KeyedEvents}
+   *     those that format 4 gave webhooks' events. Only a leader of 0.5.0 reads this.
    */
   private record Remembered(
       long expiresAt,
@@ -213,11 +213,6 @@ final class ClientCalls {
   static @Nullable Response answerUnder(TurnContext context, Address object, String key) {
     Remembered remembered = recall(context, keyOf(object, key));
     return remembered == null ? null : remembered.response();
-  }
-
-  static @Nullable Response answerToEvent(TurnContext context, Address object, String key) {
-    Remembered remembered = recall(context, keyOf(object, key));
-    return remembered == null || remembered.lookalike() ? null : remembered.response();
   }
 
   static void remember(TurnContext context, Key key, RequestDigest digest, Response response) {

@@ -428,7 +428,7 @@ public sealed interface Request {
     public void check() {}
   }
 
-  /** Gives {@code {"applied", "refused"}}: how many of the event's calls have clients' keys. */
+  /** A node of 0.5.0 asks this about an event from before the ledger. It is always refused. */
   record RecallEvent(Address address, String eventId, List<String> others)
       implements Addressed, OfEvent {}
 

@@ -10,8 +10,8 @@ package dev.skald.model.deploy;
  *     keys. It is 0 if there has always been a ledger, and {@link #UNKNOWN} until it is decided.
  */
 public record KeptKeys(long retentionMillis, long from, long until) {
-  /** The first format that keeps events in a ledger, for ever. */
-  public static final int LEDGER_FORMAT = 5;
+  /** The first format that keeps events in a ledger, and stores {@link #until}. */
+  static final int LEDGER_FORMAT = 5;
 
   public static final long UNKNOWN = Long.MAX_VALUE;
 
