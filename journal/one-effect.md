@@ -51,6 +51,9 @@ the answer is delivered passes for its continuation. And a *result* is accepted 
 **An attempt whose resend was barred counted as having sent nothing,** if its first send had been declined. The saved request was then forgotten, and the key went out
 with another body. The generated actions found that in 2 of 4 seeds.
 
+**Old calls' blocking work was at first taken for an effect.** But the readers of formats 1 to 3 give that mark to every call in doubt, and 0.5.0 gave it to harmless work. The check `upgrade-keeps-calls-held`
+showed ten checkouts stalled. Work that was not counted now bars only a hand-over.
+
 **Fewer lines went than we expected.** The estimate was 1,200. The change deleted 1,510 lines of the runtime and added 934, which include the two tables of states, the two new methods and the listing of old calls.
 `docs/actions.md` went from 4,899 words to about 2,400.
 

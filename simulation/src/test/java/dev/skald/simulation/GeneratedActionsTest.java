@@ -11,6 +11,7 @@ import dev.skald.simulation.load.Client;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.SecondLook;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
@@ -26,8 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Audits a provider's ledger over generated actions, while answers are lost, leaders fail and
- * deploys rewrite the actions. Add {@code -Dactions.seeds=300} to search further.
+ * Audits a provider's ledger over generated actions, while answers are lost, leaders fail, shards
+ * split and deploys rewrite the actions. Add {@code -Dactions.seeds=300} to search further.
  */
 class GeneratedActionsTest {
   private static final int PURCHASES = 60;
@@ -110,6 +111,9 @@ class GeneratedActionsTest {
       cluster.time().runUntil(cluster::healthy, 60_000);
       client.askOk(GeneratedShop.start(number));
       cluster.time().runFor(random.nextInt(60));
+      if (number % 20 == 8) {
+        new Reshaper(cluster).split(cluster.topology().shardOf(random.nextInt(Topology.HASHES)));
+      }
       if (number % 6 == 5) {
         Node node = cluster.node(random.nextInt(3));
         if (random.nextBoolean()) {
@@ -123,7 +127,9 @@ class GeneratedActionsTest {
         }
       }
     }
-    return purchasesEnded(cluster, ledger);
+    long ended = purchasesEnded(cluster, ledger);
+    assertThat(cluster.topology().shards()).as("shards after the splits").hasSizeGreaterThan(2);
+    return ended;
   }
 
   /** Lets the provider recover, and audits every purchase. */

@@ -33,6 +33,7 @@ final class AttemptHandle implements Attempt {
       "%s, since this attempt has skipped an effect that an earlier one began. Ask for it in every attempt: look up in one action, and hand over to one that always makes it";
 
   private final CodeAttempt flight;
+  private final Deliveries deliveries;
   private final Effect effect;
   private final int number;
   private final String trace;
@@ -51,38 +52,25 @@ final class AttemptHandle implements Attempt {
   /** Whether a look-up has had an answer that could show an earlier attempt's effect. */
   private boolean found;
 
-  private boolean overload;
-
-  /**
-   * Above 0 while the action begins, hears of its effect, or hears of a look-up that it asked for
-   * on hearing of that. Code that runs at any other time may have stopped waiting for the effect.
-   */
-  private int hearing;
-
   /** The action to which the call is handed over if the attempt ends well. */
   private @Nullable Action<?, ?> next;
 
   /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
   private @Nullable Exception objection;
 
-  AttemptHandle(CodeAttempt flight, Call call) {
+  AttemptHandle(CodeAttempt flight, Deliveries deliveries, Call call) {
     this.flight = flight;
+    this.deliveries = deliveries;
     repeats = flight.repeats();
     effect = new Effect(flight.earlierInDoubt());
     number = call.history().attempts();
     trace = call.trace();
   }
 
-  /** Lets the action begin, now that the call's mark is durable. {@link #heard} must follow. */
+  /** Lets the action begin, now that the call's mark is durable. */
   synchronized void open() throws NotSentException {
     requireInTime();
     opened = true;
-    hearing++;
-  }
-
-  /** The action's code has returned to the runtime. */
-  synchronized void heard() {
-    hearing--;
   }
 
   synchronized boolean opened() {
@@ -112,7 +100,7 @@ final class AttemptHandle implements Attempt {
       return;
     }
     if (effect.state() == EffectState.NONE) {
-      if (repeats.trail().hasEffect() && !found) {
+      if (repeats.trail().effects() > 0 && !found) {
         objection = failure(SKIPPED.formatted("The action's result is not accepted"));
       }
     } else if (!effect.allowsResult(ofUndo)) {
@@ -141,10 +129,6 @@ final class AttemptHandle implements Attempt {
 
   synchronized @Nullable String against(Refusal refusal) {
     return effect.against(refusal);
-  }
-
-  synchronized boolean metOverload() {
-    return overload;
   }
 
   @Override
@@ -191,7 +175,7 @@ final class AttemptHandle implements Attempt {
   private synchronized boolean beginLookUp() {
     requireOpen();
     askedLookUp = true;
-    return hearing > 0 && effect.state() == EffectState.APPLIED;
+    return deliveries.followsEffect() && effect.state() == EffectState.APPLIED;
   }
 
   @Override
@@ -293,14 +277,17 @@ final class AttemptHandle implements Attempt {
     requireOpen();
     Trail trail = repeats.trail();
     boolean asked = effect.state() != EffectState.NONE;
-    // Format 5 could save blocking work beside a request, which is all that this attempt repeats.
-    if ((!asked && trail.hasEffect()) || (trail.blocked() && trail.request() != null)) {
+    if (!asked && trail.hasEffect()) {
       throw object(failure(SKIPPED.formatted("The action can't hand over")));
+    } else if (trail.blocked() && trail.request() != null) {
+      throw object(
+          failure(
+              "The action can't hand over, since an earlier release may have begun more of it than this request. Look that up, finish or undo the call by hand, and resolve it"));
     } else if (asked && !effect.isSettled()) {
       throw object(
           effect.retryFor(
               "An action can't hand over until its effect is settled. Its reader or blocking code must return, or throw a Refusal: Refusal.keyChecked if it may have been applied"));
-    } else if (effect.stands() && hearing == 0) {
+    } else if (effect.stands() && !deliveries.followsEffect()) {
       throw object(
           effect.retryFor(
               "An action whose effect has been applied hands over from that effect's stage, with thenCompose. It may not do so from a timer or another thread, which may have given up on the effect"));
@@ -330,35 +317,31 @@ final class AttemptHandle implements Attempt {
     return new Failure(ResultCode.FAILED, reason);
   }
 
-  private interface Converter<A, T> {
-    T convert(A answer) throws Refusal;
-  }
-
   /** Says what became of an effect that has left. {@code answer} is null if it had none. */
   private interface Judge<A> {
     EffectState judge(@Nullable A answer, @Nullable Throwable thrown);
   }
 
-  /** Is told how something has ended, and says whether the action is then {@link #hearing}. */
-  private interface Listener<A> {
-    boolean ended(@Nullable A answer, @Nullable Throwable thrown);
-  }
-
+  /** The stage of a look-up. */
   private static final class LookUp<T> extends CompletableFuture<T> {}
 
   private <A, T> CompletionStage<T> watchLookUp(
-      CompletionStage<A> source, boolean followsEffect, Converter<A, T> converter) {
-    return watch(
+      CompletionStage<A> source, boolean followsEffect, Deliveries.Reader<A, T> reader) {
+    return deliveries.relay(
         source,
-        new LookUp<>(),
-        converter,
+        reader,
         (answer, thrown) -> {
-          found |=
-              answer instanceof Http.Response response
-                  ? EffectState.maySucceed(response.status())
-                  : thrown == null;
+          lookUpEnded(answer, thrown);
           return followsEffect;
-        });
+        },
+        new LookUp<>());
+  }
+
+  private synchronized void lookUpEnded(@Nullable Object answer, @Nullable Throwable thrown) {
+    found |=
+        answer instanceof Http.Response response
+            ? EffectState.maySucceed(response.status())
+            : thrown == null;
   }
 
   private <T> CompletionStage<T> watchRequest(
@@ -375,76 +358,29 @@ final class AttemptHandle implements Attempt {
   }
 
   private <A, T> CompletionStage<T> watchEffect(
-      CompletionStage<A> source, Converter<A, T> converter, Judge<A> judge) {
+      CompletionStage<A> source, Deliveries.Reader<A, T> reader, Judge<A> judge) {
     CompletableFuture<T> stage = new CompletableFuture<>();
     synchronized (this) {
       effectStage = stage;
     }
-    return watch(
+    return deliveries.relay(
         source,
-        stage,
-        converter,
+        reader,
         (answer, thrown) -> {
-          EffectState end;
-          if (effect.state() == EffectState.ASKED) {
-            end = EffectState.UNSENT;
-          } else if (stage.isDone()) {
-            end = EffectState.UNKNOWN; // The action has ended the stage itself, and will not hear.
-          } else {
-            end = judge.judge(answer, thrown);
-          }
-          effect.ended(
+          // An action that has ended the stage itself, as by orTimeout, will not hear of this.
+          EffectState end = stage.isDone() ? EffectState.UNKNOWN : judge.judge(answer, thrown);
+          boolean byStatus = thrown == null && end != EffectState.APPLIED;
+          effectEnded(
               end,
-              thrown == null && answer instanceof Http.Response response
+              byStatus && answer instanceof Http.Response response
                   ? response.retryLater()
                   : thrown);
           return true;
-        });
+        },
+        stage);
   }
 
-  /** Completes {@code stage} in a turn, where the action's continuations then run. */
-  private <A, T> CompletionStage<T> watch(
-      CompletionStage<A> source,
-      CompletableFuture<T> stage,
-      Converter<A, T> converter,
-      Listener<A> listener) {
-    Stages.onEnd(
-        source,
-        (answer, cause) -> {
-          noteOverload(answer instanceof Http.Response response ? response.status() : 0, cause);
-          flight.continueInTurn(() -> deliver(answer, cause, converter, listener, stage));
-        });
-    return stage;
-  }
-
-  private synchronized void noteOverload(int status, @Nullable Throwable cause) {
-    overload |= Ending.showsOverload(status, cause);
-  }
-
-  private <A, T> boolean deliver(
-      A answer,
-      @Nullable Throwable cause,
-      Converter<A, T> converter,
-      Listener<A> listener,
-      CompletableFuture<T> stage) {
-    T result = null;
-    Throwable thrown = cause;
-    try {
-      result = cause == null ? converter.convert(answer) : null;
-    } catch (Refusal | RuntimeException notApplied) {
-      thrown = notApplied;
-    }
-    boolean hears;
-    synchronized (this) {
-      hears = listener.ended(answer, thrown);
-      hearing += hears ? 1 : 0;
-    }
-    try {
-      return thrown == null ? stage.complete(result) : stage.completeExceptionally(thrown);
-    } finally {
-      if (hears) {
-        heard();
-      }
-    }
+  private synchronized void effectEnded(EffectState end, @Nullable Throwable cause) {
+    effect.ended(effect.state() == EffectState.ASKED ? EffectState.UNSENT : end, cause);
   }
 }

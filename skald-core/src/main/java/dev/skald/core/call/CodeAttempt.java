@@ -37,6 +37,7 @@ final class CodeAttempt extends InFlightCall {
   private final Environment env;
   private final Consumer<Calls.Task> inNextTurn;
   private final BodyBudget.Share share = throttle.bodies.open();
+  private final Deliveries deliveries = new Deliveries(this);
   private final AttemptHandle attempt;
 
   /** Whether the committed call has the action's effect. */
@@ -67,7 +68,7 @@ final class CodeAttempt extends InFlightCall {
     super(home, choice, code, now, keyMillisLeft);
     env = home.context().env;
     inNextTurn = home.inNextTurn();
-    attempt = new AttemptHandle(this, code.call());
+    attempt = new AttemptHandle(this, deliveries, code.call());
   }
 
   @Override
@@ -124,12 +125,13 @@ final class CodeAttempt extends InFlightCall {
     } catch (NotSentException late) {
       return CompletableFuture.failedFuture(late);
     }
+    deliveries.beginFollowing();
     try {
       return code.run(action(), attempt);
     } catch (RetryLater later) {
       return CompletableFuture.failedFuture(later);
     } finally {
-      attempt.heard();
+      deliveries.endFollowing();
     }
   }
 
@@ -349,7 +351,7 @@ final class CodeAttempt extends InFlightCall {
 
   @Override
   boolean metOverload() {
-    return attempt.metOverload();
+    return deliveries.metOverload();
   }
 
   @Override

@@ -57,7 +57,7 @@ final class Effect {
 
   void ended(EffectState end, @Nullable Throwable cause) {
     state = state.become(end);
-    failure = end == APPLIED ? null : cause;
+    failure = cause;
   }
 
   /** The action has declared that the call's outcome does not depend on it. */

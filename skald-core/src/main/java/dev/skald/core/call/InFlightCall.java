@@ -216,7 +216,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   }
 
   private Action<Object, Object> decode() throws Failure {
-    if (trail().hasSeveralEffects()) {
+    if (trail().effects() > 1) {
       throw new Failure(ResultCode.FAILED, SEVERAL_EFFECTS);
     }
     Action<Object, Object> decoded = code.decode();

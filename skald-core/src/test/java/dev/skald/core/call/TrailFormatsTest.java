@@ -113,7 +113,15 @@ class TrailFormatsTest {
 
     assertThat(stored).endsWith(work);
     assertThat(written(read(stored))).isEqualTo(stored);
-    assertThat(read(stored).hasSeveralEffects()).isEqualTo(several);
+    assertThat(read(stored).effects() > 1).isEqualTo(several);
+  }
+
+  /** Formats 1 to 3 give that to every call in doubt with no saved request. */
+  @Test
+  void onlyBlockingWorkThatWasCountedBarsARequest() throws Failure {
+    assertThat(admit(Trail.NONE.blocking(BlockingWork.UNCOUNTED), "shop").key()).isEqualTo(KEY);
+    assertThatThrownBy(() -> admit(Trail.NONE.blocking(BlockingWork.ONE), "shop"))
+        .hasMessageContaining("The first is a blocking call");
   }
 
   @Test

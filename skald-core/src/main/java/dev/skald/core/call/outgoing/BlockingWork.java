@@ -14,7 +14,10 @@ public record BlockingWork(int code, long account) {
   public static final BlockingWork NONE = new BlockingWork(0);
   public static final BlockingWork ONE = new BlockingWork(3);
 
-  /** Some began, and either all were harmless or a format before 5 saved this. */
+  /**
+   * Format 5 saved this for work that was all harmless, and earlier formats for anything that they
+   * could not describe. It bars no request and no result, but only a hand-over that leaves it out.
+   */
   public static final BlockingWork UNCOUNTED = new BlockingWork(1);
 
   public BlockingWork(int code) {

@@ -102,7 +102,7 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
   }
 
   private @Nullable String whyNotFirst(SavedRequest fresh, boolean lookedUp) {
-    if (trail.blocked()) {
+    if (trail.effects() > 0) {
       return secondEffect(fresh.summary());
     } else if (restored && !fresh.key().contains(actionKey)) {
       return "A request has a key of its own, so " + Restores.KEY_UNKNOWN;

@@ -87,9 +87,12 @@ public record Trail(
     return !requests.isEmpty() || blocked();
   }
 
-  /** Whether a format before 6 has saved more than the one effect that an action may have. */
-  public boolean hasSeveralEffects() {
-    return requests.size() + work.effects() > 1;
+  /**
+   * How many effects are saved, apart from {@link BlockingWork#UNCOUNTED}. Only a format before 6
+   * can have more than one.
+   */
+  public int effects() {
+    return requests.size() + work.effects();
   }
 
   /** Whether the action may have made a blocking call. */

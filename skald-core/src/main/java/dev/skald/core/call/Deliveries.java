@@ -1,0 +1,103 @@
+package dev.skald.core.call;
+
+import dev.skald.api.Http;
+import dev.skald.api.Refusal;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an action the ends of its requests and blocking calls, each in a turn of its leader. Any
+ * thread may use it.
+ */
+final class Deliveries {
+  /** Makes the action's value of an answer. It is the application's code. */
+  interface Reader<A, T> {
+    T read(A answer) throws Refusal;
+  }
+
+  /** Is told of an end just before the action is. */
+  interface Listener<A> {
+    /**
+     * Says whether what the action does next {@linkplain #followsEffect follows its effect}.
+     *
+     * @param answer null if there was none
+     * @param thrown why there was none, or what the reader threw
+     */
+    boolean ended(@Nullable A answer, @Nullable Throwable thrown);
+  }
+
+  private final CodeAttempt flight;
+  private final AtomicInteger following = new AtomicInteger();
+  private volatile boolean overload;
+
+  Deliveries(CodeAttempt flight) {
+    this.flight = flight;
+  }
+
+  /**
+   * Whether the action is beginning, is hearing of its effect, or is hearing of a look-up that it
+   * asked for then. Code that runs at any other time may have stopped waiting for the effect.
+   */
+  boolean followsEffect() {
+    return following.get() > 0;
+  }
+
+  /** Until {@link #endFollowing}, the action's code {@link #followsEffect}. */
+  void beginFollowing() {
+    following.incrementAndGet();
+  }
+
+  void endFollowing() {
+    following.decrementAndGet();
+  }
+
+  boolean metOverload() {
+    return overload;
+  }
+
+  /** Completes {@code stage} with what {@code reader} makes of the end of {@code source}. */
+  <A, T> CompletionStage<T> relay(
+      CompletionStage<A> source,
+      Reader<A, T> reader,
+      Listener<A> listener,
+      CompletableFuture<T> stage) {
+    Stages.onEnd(
+        source,
+        (answer, cause) -> {
+          int status = answer instanceof Http.Response response ? response.status() : 0;
+          if (Ending.showsOverload(status, cause)) {
+            overload = true;
+          }
+          flight.continueInTurn(() -> deliver(answer, cause, reader, listener, stage));
+        });
+    return stage;
+  }
+
+  private <A, T> boolean deliver(
+      A answer,
+      @Nullable Throwable cause,
+      Reader<A, T> reader,
+      Listener<A> listener,
+      CompletableFuture<T> stage) {
+    T result = null;
+    Throwable thrown = cause;
+    try {
+      result = cause == null ? reader.read(answer) : null;
+    } catch (Refusal | RuntimeException notApplied) {
+      thrown = notApplied;
+    }
+    boolean follows = listener.ended(answer, thrown);
+    if (follows) {
+      beginFollowing();
+    }
+    try {
+      return thrown == null ? stage.complete(result) : stage.completeExceptionally(thrown);
+    } finally {
+      if (follows) {
+        endFollowing();
+      }
+    }
+  }
+}
