@@ -9,7 +9,9 @@
  * node that gave it restarts and forgets. An old disk holds any prefix of the log and any earlier
  * term. Only one disk is behind at a time, as the promises assume. Any number of replicas may
  * lose a store or a log, in any order, and may have it put back. SECOND_DISK adds to LOSS an empty
- * or old disk, wherever a replica can tell that it is the second bad one.
+ * or old disk, wherever a replica can tell that it is the second bad one. SUSPEND, with GUARD or
+ * EXCLUSION, suspends a leader's machine, so that it dates its entries in the past. STEP_DOWN
+ * only lets a leader step down, which SUSPEND does too.
  */
 
 #define NO_BAR 1            /* A restarted replica votes by its own log. */
@@ -43,6 +45,15 @@
 #define COMMITS_GIVEN_UP 29 /* It clears commits that no peer has shown. */
 #define HASTY_RETURN 30     /* A member is taken back while the other follower has not caught up. */
 #define REFILL_NOT_SAVED 31 /* After a restart, an empty disk passes for one that lost nothing. */
+#define TAIL_GIVEN_UP 32    /* A replica without its store clears entries that no peer has. */
+#define TAIL_NOT_BAR 33     /* It hands them over, and then votes for a log that lacks them. */
+#define ANY_TAIL 34         /* A peer takes them though its own log is further on. */
+#define TAIL_TO_EXCLUDED 35 /* A peer takes them though it is left out. */
+#define MEMBERS_IN_TAIL 36  /* They include one that leaves a member out, or takes it back. */
+#define NO_REFUSAL 37       /* A follower takes entries from a leader that may have stood still. */
+#define NO_RESIGNATION 38   /* A leader that finds that it has stood still goes on leading. */
+#define NO_WITHDRAWAL 39    /* Elected again, it keeps the entries that it did not commit. */
+#define WITHDRAW_ANY 40     /* Any new leader withdraws what it does not know to be committed. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -73,6 +84,7 @@ hidden byte FLAW;
 /* An entry is its term * 16 + its kind. OUT and IN are followed by a node's number. */
 #define PLAIN 0 /* Plus the generation. */
 #define LAST 2
+#define MISDATED 3
 #define OUT 4
 #define IN 8
 #define termOf(e) ((e) / 16)
@@ -88,6 +100,9 @@ typedef Replica {
   byte match;              /* The most that a follower that counts has acknowledged. */
   bit caughtUp;
   byte floor, heard, bar;  /* The restart guard. Peers that have reported are bits of `heard`. */
+  byte ledTerm;            /* A term that this process led, while it may have to withdraw entries. */
+  bit unaware;             /* It was suspended as leader, and has heard from no peer since. */
+  byte sound, refused;     /* The peers that it may offer its tail, and that can't take it. */
   byte away;               /* The length that its log had, while missing files can be put back. */
   bit wholeLog;            /* What is missing is its store, so it can still see all of that log. */
   bit marked;              /* Its log says that it is rebuilding. */
@@ -97,15 +112,16 @@ typedef Replica {
 }
 
 Replica r[NODES];
-byte elections, restarts;
+byte elections, restarts, suspensions;
 byte spoilt = NOBODY; /* The node whose disk has gone back, until it has caught up. */
 bit announced, splitCommitted;
 
 /* What only the checker knows. */
 byte chosen[ENTRIES + 1], chosenLength, chosenTerm;
+bit forgotten;  /* A process has restarted with a misdated entry in its log. */
 short wonTerms; /* A bit for each term of each generation. */
 
-hidden byte i, k, out, changedAt, end, best;
+hidden byte i, k, out, changedAt, end, best, tail;
 
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
@@ -166,20 +182,26 @@ inline append(n, kind) {
 }
 
 inline follow(n, newTerm) {
+  if
+  :: r[n].role == Leader && r[n].length > r[n].commit && lastTerm(n) == r[n].term ->
+     r[n].ledTerm = r[n].term
+  :: else
+  fi;
   if :: newTerm > r[n].term -> r[n].term = newTerm; r[n].voted = 0 :: else fi;
   r[n].role = Follower;
-  r[n].match = 0
+  r[n].match = 0; r[n].unaware = 0
 }
 
 inline guard(n) {
   r[n].role = Starting;
   r[n].match = 0; r[n].caughtUp = 0; r[n].heard = 0; r[n].bar = 0;
+  r[n].ledTerm = 0; r[n].unaware = 0; r[n].sound = 0; r[n].refused = 0;
   r[n].floor = (r[n].away > 0 -> lastTerm(n) : r[n].term)
 }
 
 inline waive(n, least) {
   follow(n, least);
-  r[n].voted = 1;
+  r[n].voted = 1; r[n].ledTerm = 0; r[n].sound = 0; r[n].refused = 0;
   r[n].caughtUp = 1; r[n].heard = 0; r[n].bar = 0; r[n].floor = 0
 }
 
@@ -233,7 +255,28 @@ inline rebuild(n) {
    (rebuilding(n) -> !rebuilding(p) && (!blank(p) || believesEmpty(n)) : \
     !(blank(n) && r[n].refilling) || !rebuilding(p) || FLAW == EMPTY_TRUSTS_ANY))
 
+inline join(n) {
+  if :: r[n].away > 0 -> rebuild(n) :: else fi;
+  if
+  :: FLAW == NO_FLOOR -> follow(n, 0)
+  :: else -> follow(n, r[n].floor); r[n].voted = 1
+  fi;
+  r[n].heard = 0; r[n].floor = 0; r[n].sound = 0; r[n].refused = 0;
+  checkCaughtUp(n)
+}
+
+/* Sets `tail` to the end of what n, without its store, may hand over. */
+inline findTail(n) {
+  tail = r[n].commit;
+  do
+  :: r[n].wholeLog && tail < r[n].away &&
+     (kindOf(r[n].entry[tail + 1]) < OUT || FLAW == MEMBERS_IN_TAIL) -> tail++
+  :: else -> break
+  od
+}
+
 inline takeReport(n, p) {
+  r[n].sound = (r[n].wholeLog && !blank(p) -> r[n].sound | (1 << p) : r[n].sound);
   r[n].floor = max(r[n].floor, (r[p].away > 0 -> lastTerm(p) : r[p].term));
   findEnd(n);
   if
@@ -266,19 +309,59 @@ inline takeReport(n, p) {
 #ifndef MOVE
      assert(spoilt != NOBODY); /* Lost files alone never cause this wait. */
 #endif
-     r[n].heard = 0; r[n].bar = 0
+     r[n].heard = 0; r[n].bar = 0; r[n].sound = 0
   :: else
   fi;
+  findTail(n);
   if
-  :: r[n].heard == bothPeers(n) ->
-     if :: r[n].away > 0 -> rebuild(n) :: else fi;
-     if
-     :: FLAW == NO_FLOOR -> follow(n, 0)
-     :: else -> follow(n, r[n].floor); r[n].voted = 1
-     fi;
-     r[n].heard = 0; r[n].floor = 0;
-     checkCaughtUp(n)
+  :: r[n].heard == bothPeers(n) &&
+     (tail == r[n].commit || r[n].bar >= positionAt(n, tail) || FLAW == TAIL_GIVEN_UP) -> join(n)
   :: else
+  fi
+}
+
+/* n has lost its store, and no peer has reported all of its tail. It offers that to p. */
+inline handOver(n, p) {
+  findTail(n);
+  k = 0;
+  do
+  :: k < tail && termOf(r[n].entry[k + 1]) == termOf(r[p].entry[k + 1]) -> k++
+  :: else -> break
+  od;
+  end = 0; /* Whether the tail would take p to the next group's terms. */
+  for (i : r[n].commit + 1 .. tail) {
+    end = end || termOf(r[n].entry[i]) >= NEXT_FLOOR ||
+          (kindOf(r[n].entry[i]) == LAST && r[p].generation == 1)
+  }
+  findExcluded(p);
+  if
+  :: (out != p || FLAW == TAIL_TO_EXCLUDED) && position(p) >= positionAt(n, tail) &&
+     (FLAW != ANY_TAIL || k == tail) ->
+     r[n].bar = (FLAW == TAIL_NOT_BAR -> r[n].bar : positionAt(n, tail));
+     join(n)
+  :: else ->
+     if
+     :: (out == p && FLAW != TAIL_TO_EXCLUDED) || k < max(r[n].commit, r[p].commit) ||
+        (end && r[p].term < NEXT_FLOOR) ->
+        r[n].refused = r[n].refused | (1 << p);
+        if :: r[n].refused == r[n].sound -> join(n) :: else fi
+     :: else ->
+        if
+        :: joined(p) && termOf(r[n].entry[tail]) > r[p].term -> follow(p, termOf(r[n].entry[tail]))
+        :: else
+        fi;
+        assert(r[p].role != Leader || FLAW == ANY_TAIL);
+        truncate(p, k);
+        for (i : k + 1 .. tail) { r[p].entry[i] = r[n].entry[i] }
+        r[p].length = tail;
+        r[p].commit = max(r[p].commit, r[n].commit);
+        if
+        :: joined(p) -> checkCaughtUp(p)
+        :: else -> /* Its own log may now prove enough, so it asks n again. */
+           r[p].term = max(r[p].term, lastTerm(p)); r[p].floor = max(r[p].floor, r[p].term);
+           r[p].heard = r[p].heard & ~(1 << n)
+        fi
+     fi
   fi
 }
 
@@ -301,7 +384,17 @@ inline requestVote(n, p) {
   fi
 }
 
+inline withdraw(n, from) {
+  do
+  :: r[n].length > r[n].commit && lastTerm(n) == from -> r[n].entry[r[n].length] = 0; r[n].length--
+  :: else -> break
+  od
+}
+
 inline becomeLeader(n) {
+  k = (FLAW == WITHDRAW_ANY -> lastTerm(n) : (FLAW == NO_WITHDRAWAL -> 0 : r[n].ledTerm));
+  withdraw(n, k);
+  r[n].ledTerm = 0;
   k = r[n].generation * 7 + r[n].term;
   assert((wonTerms & (1 << k)) == 0); /* A term has one leader. */
   wonTerms = wonTerms | (1 << k);
@@ -330,13 +423,15 @@ inline appendEntries(n, p) {
   :: else -> break
   od;
   if
-  :: k < (out == p && FLAW != EXCLUDED_AHEAD && FLAW != EXCLUDED_ACKS ->
+  :: k < ((out == p && FLAW != EXCLUDED_AHEAD && FLAW != EXCLUDED_ACKS) ||
+          (r[n].unaware && FLAW != NO_REFUSAL) ->
           r[n].commit : r[n].length) ->
      assert(k >= r[p].commit); /* Nothing that was applied is replaced. */
      truncate(p, k);
      k++;
      r[p].length = k;
-     r[p].entry[k] = r[n].entry[k]
+     r[p].entry[k] = r[n].entry[k];
+     if :: lastTerm(p) > r[p].ledTerm -> r[p].ledTerm = 0 :: else fi
   :: else
   fi;
 #if !defined(GUARD) || defined(LOSS)
@@ -344,7 +439,7 @@ inline appendEntries(n, p) {
 #endif
   if
   :: member(p, r[n].generation) && (out != p || FLAW == EXCLUDED_ACKS) &&
-     k > r[n].commit && termOf(r[n].entry[k]) == r[n].term ->
+     k > r[n].commit && termOf(r[n].entry[k]) == r[n].term && !r[n].unaware ->
      r[n].match = max(r[n].match, k)
   :: else
   fi;
@@ -358,6 +453,7 @@ inline advanceCommit(n) {
   r[n].match = 0;
   for (i : 1 .. k) {
     assert(i > chosenLength || chosen[i] == r[n].entry[i]); /* No two commits differ. */
+    assert(kindOf(r[n].entry[i]) != MISDATED || forgotten); /* Nothing expires early. */
     chosen[i] = r[n].entry[i]
   }
   if
@@ -382,6 +478,7 @@ inline changeSet(n, p) {
 
 inline restart(n) {
   restarts++;
+  for (i : 1 .. ENTRIES) { forgotten = forgotten || kindOf(r[n].entry[i]) == MISDATED }
   r[n].marked = r[n].marked && FLAW != MARK_NOT_SAVED;
   r[n].refilling = r[n].refilling && FLAW != REFILL_NOT_SAVED;
   r[n].match = 0;
@@ -436,7 +533,8 @@ inline checkExclusion() {
     fi
   }
   /* A best log may campaign, or those that wait to catch up with it would wait for ever. */
-  assert(end == 1 || spoilt != NOBODY || rebuilding(0) || rebuilding(1) || rebuilding(2))
+  assert(end == 1 || spoilt != NOBODY || r[0].away + r[1].away + r[2].away > 0 ||
+         r[0].marked + r[1].marked + r[2].marked > 1)
 }
 
 #define mayCampaign(n) \
@@ -455,9 +553,20 @@ inline checkExclusion() {
        requestVote(n, p) }
 #endif
 
+/* Only the bound on entries can keep a leader from opening its term, so such a one is left alone. */
+#ifdef LOSS
+#define handsOver(n, p) \
+  :: d_step { r[n].role == Starting && voters(n, p) && r[n].heard == bothPeers(n) && \
+       (r[n].sound & ~r[n].refused & (1 << p)) && !rebuilding(p) && \
+       (r[p].role != Leader || lastTerm(p) == r[p].term) -> handOver(n, p) }
+#else
+#define handsOver(n, p)
+#endif
+
 #define exchanges(n, p) \
   :: d_step { r[n].role == Starting && voters(n, p) && (r[n].heard & (1 << p)) == 0 && \
        believes(n, p) -> takeReport(n, p) } \
+  handsOver(n, p) \
   elects(n, p) \
   :: d_step { r[n].role == Leader && peers(n, p) && joined(p) && r[n].term >= r[p].term -> \
        appendEntries(n, p) } \
@@ -483,7 +592,17 @@ end_:
 #if defined(GUARD) || defined(EXCLUSION)
   :: d_step { mayCampaign(n) -> findExcluded(n); if :: out != n -> campaign(n) :: else fi }
   :: d_step { r[n].role == Elected -> becomeLeader(n) }
-  :: d_step { r[n].role == Leader && r[n].length < ENTRIES -> append(n, PLAIN) }
+  :: d_step { r[n].role == Leader && r[n].length < ENTRIES ->
+       append(n, (r[n].unaware -> MISDATED : PLAIN)) }
+#endif
+#ifdef SUSPEND
+  :: d_step { r[n].role == Leader && suspensions == 0 -> suspensions++; r[n].unaware = 1 }
+  /* It hears a peer, whose clocks show the gap. */
+  :: d_step { r[n].unaware ->
+       if :: FLAW == NO_RESIGNATION -> r[n].unaware = 0 :: else -> follow(n, r[n].term) fi }
+#endif
+#if defined(SUSPEND) || defined(STEP_DOWN)
+  :: d_step { r[n].role == Leader -> follow(n, r[n].term) }
 #endif
   :: d_step { r[n].match > 0 -> advanceCommit(n) }
 
@@ -509,6 +628,13 @@ end_:
        r[n].length > 0 && r[n].away == 0 && spoilt == NOBODY ->
        select (kept : 0 .. r[n].length);
        if :: kept < r[n].commit && !r[n].marked -> r[n].wholeLog = 1 :: skip fi;
+#ifdef SECOND_DISK
+       /* A log learns of a commit only with its next entry. */
+       if
+       :: r[n].wholeLog && r[n].commit == r[n].length && kept + 1 < r[n].commit -> r[n].commit--
+       :: skip
+       fi;
+#endif
        r[n].away = r[n].length; r[n].length = kept;
        kept = 0;
        restart(n)
@@ -516,10 +642,10 @@ end_:
   /* The files are put back, which takes a restart that is not counted. */
   :: d_step { r[n].away > 0 -> r[n].length = r[n].away; r[n].away = 0; r[n].wholeLog = 0; guard(n) }
 #ifdef SECOND_DISK
-  /* Beside a replica that is rebuilding, a disk is emptied, or goes back behind its known commits. */
+  /* Beside a replica that is rebuilding, a disk is emptied, or is an old one. */
 #define unheardBy(p) (r[p].away > 0 && (r[p].heard & (1 << n)) == 0)
 #define seesEmpty(p) ((p) != n && (unheardBy(p) || (r[p].marked && r[p].away == 0)))
-#define seesOld(p) ((p) != n && unheardBy(p) && r[p].wholeLog && r[p].commit == r[p].away)
+#define seesOld(p) ((p) != n && unheardBy(p) && r[p].wholeLog)
   :: atomic {
        restarts < RESTARTS && spoilt == NOBODY && !rebuilding(n) &&
        rebuilding(0) + rebuilding(1) + rebuilding(2) == 1 &&
