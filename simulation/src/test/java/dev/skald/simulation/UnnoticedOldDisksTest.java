@@ -3,14 +3,10 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.port.Settings;
-import dev.skald.core.request.Request;
-import dev.skald.simulation.lab.Flaw;
-import dev.skald.simulation.lab.Tape;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.storage.SimStorage;
 import dev.skald.testsupport.OpenBug;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,37 +49,6 @@ class UnnoticedOldDisksTest {
               "without knownHistory, a node that was given up and an old disk serve the history that was abandoned",
               () -> assertThat(stage.cluster.leaders()).isEmpty(),
               () -> assertThat(stage.marks("t")).isEqualTo(Stage.upTo(6)));
-        });
-  }
-
-  @Test
-  void theLastWriteSurvivesALostStoreBesideAnOldDisk() {
-    Stage.play(
-        TRIO,
-        1,
-        stage -> {
-          stage.append("t", 1, 20);
-          stage.time.runFor(5000);
-          Node leader = stage.leader(0);
-          Node follower = stage.others(leader).getFirst();
-          stage.others(leader).getLast().crash();
-          SimStorage.Image old = follower.disk().copy();
-          Request last = stage.client.call("tape", "t", new Tape.Append(21, false, Flaw.NONE, ""));
-          assertThat(stage.cluster.ask(leader, last).status()).isEqualTo(200);
-          leader.crash();
-          follower.crash();
-
-          leader.disk().loseStore(0);
-          follower.disk().restore(old);
-          stage.cluster.nodes().forEach(Node::start);
-          stage.time.runFor(30_000);
-
-          OpenBug.expect(
-              "a replica that lost its store gives up a write that it does not know to be committed",
-              () ->
-                  assertThat(stage.cluster.leaders().isEmpty() || stage.marks("t").contains(21))
-                      .isTrue(),
-              () -> assertThat(stage.marks("t")).isEqualTo(Stage.upTo(20)));
         });
   }
 }

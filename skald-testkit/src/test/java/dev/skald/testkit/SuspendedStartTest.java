@@ -11,10 +11,12 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suspended machine's clocks stand still, and only its peers can show that. */
 class SuspendedStartTest {
@@ -24,38 +26,88 @@ class SuspendedStartTest {
           Integer.class,
           plan -> plan.awaitSignal("paid", Integer.class, Duration.ofMinutes(1)));
 
-  @Test
-  void aSagaThatStartsBeforeAnyPeerIsHeardHasItsWholeTime() {
-    assertThat(startAfterSuspension(5000)).isEqualTo("running");
-  }
+  private static final Request START = Request.start("order", "o", Json.write(1), 0);
+  private static final long HOUR = 3_600_000;
 
-  @Test
-  void evenIfAPeerDiesJustAsTheLeaderIsSuspended() {
-    String status = startAfterSuspension(0);
+  private final Cluster cluster =
+      new Cluster(App.named("shop").saga(ORDER), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+  private final Node leader;
+  private final Node follower;
+  private final Node third;
 
-    OpenBug.expect(
-        "a saga expires early if a peer died as its leader was suspended",
-        () -> assertThat(status).isEqualTo("running"),
-        () -> assertThat(status).isEqualTo("compensated"));
-  }
-
-  private static String startAfterSuspension(long peerDeadMillis) {
-    Cluster cluster =
-        new Cluster(App.named("shop").saga(ORDER), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+  SuspendedStartTest() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);
-    Node leader = cluster.node(cluster.leaders().get(0).leader());
-    cluster.node((leader.index() + 1) % 3).crash();
+    leader = cluster.node(cluster.leaders().get(0).leader());
+    third = cluster.node((leader.index() + 1) % 3);
+    follower = cluster.node((leader.index() + 2) % 3);
+  }
+
+  /** A leader that is deaf for long steps down before it has learnt anything. */
+  @ParameterizedTest
+  @CsvSource({"5000, 20", "5000, 3000", "0, 20", "0, 3000"})
+  void aSagaThatStartsBeforeAnyPeerIsHeardHasItsWholeTime(long peerDeadMillis, long deafMillis) {
+    third.crash();
     cluster.time().runFor(peerDeadMillis);
     Network.Trap loss = cluster.network().trap(frame -> frame.to() != frame.from());
-    leader.suspend(3_600_000);
-    Request start = Request.start("order", "o", Json.write(1), 0);
-    leader.submit(List.of(start), answers -> {});
-    cluster.time().runFor(20);
+    leader.suspend(HOUR);
+
+    assertThatASagaHasItsWholeTime(loss, deafMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20, 3000})
+  void evenIfAFollowerGetsItsEntry(long deafMillis) {
+    third.crash();
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+
+    assertThatASagaHasItsWholeTime(loss, deafMillis);
+  }
+
+  @Test
+  void orItsFollowersCantReachEachOther() {
+    cluster.network().cut(List.of(follower.index()), List.of(third.index()));
+    cluster.network().cut(List.of(third.index()), List.of(follower.index()));
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+
+    assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
+  @Test
+  void orTheyBothRestartMeanwhile() {
+    List.of(follower, third).forEach(Node::crash);
+    List.of(follower, third).forEach(Node::start);
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+
+    assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
+  @Test
+  void orItsClockIsSetBeforeItHearsAPeer() {
+    third.crash();
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+    cluster.time().afterMillis(10, () -> leader.setClockError(0));
+
+    assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
+  private Network.Trap deafenLeader() {
+    return cluster
+        .network()
+        .trap(frame -> frame.to() == leader.index() && frame.from() != frame.to());
+  }
+
+  private void assertThatASagaHasItsWholeTime(Network.Trap loss, long deafMillis) {
+    leader.submit(List.of(START), answers -> {});
+    cluster.time().runFor(deafMillis);
     loss.open();
-    cluster.node((leader.index() + 1) % 3).start();
     cluster.time().runFor(20_000);
 
-    return Json.tree(cluster.ask(leader, start).body()).path("status").asString();
+    assertThat(Json.tree(cluster.ask(leader, START).body()).path("status").asString())
+        .isEqualTo("running");
   }
 }

@@ -231,7 +231,7 @@ final class LeaderState implements Role {
    * restart guard relies on a leader never losing an entry that it committed.
    */
   private void advanceCommitIndex() {
-    long own = log.gate.synced().index();
+    long own = log.gate.durableIndex();
     long match = followers.isEmpty() ? own : 0;
     for (FollowerProgress follower : followers) {
       if (counts(follower)) {
@@ -325,7 +325,7 @@ final class LeaderState implements Role {
       return "it can't read an entry that a follower needs";
     }
     // When every disk stalls at once, a change of leader would only add to the delay.
-    long synced = log.gate.synced().index();
+    long synced = log.gate.durableIndex();
     boolean outrun = followers.stream().anyMatch(follower -> follower.match() > synced);
     if (log.gate.waitedMillis() >= (outrun ? Timing.SLOW_SYNC : Timing.STUCK_SYNC)) {
       return "its log is not syncing";

@@ -16,9 +16,9 @@ final class LogReplay {
   private static final long POLL_MILLIS = 5;
 
   /** How far the owner has got, and the entries after that. */
-  record Result(Position applied, List<Log.Entry> rest, Loss loss, Remains remains) {
+  record Result(Position applied, List<Log.Entry> rest, Loss loss, UnusableEntries unusable) {
     Result(Position applied, List<Log.Entry> rest, Loss loss) {
-      this(applied, rest, loss, Remains.NONE);
+      this(applied, rest, loss, UnusableEntries.NONE);
     }
   }
 
@@ -135,19 +135,46 @@ final class LogReplay {
     if (log.lastIndex() <= last.index()) {
       done.accept(new Result(applied, rest, loss));
     } else {
-      readRemains(
+      readUnusable(
           loss == Loss.STORE && !log.rebuilding(),
-          remains -> done.accept(new Result(applied, rest, loss, remains)));
+          unusable -> done.accept(new Result(applied, rest, loss, unusable)));
     }
   }
 
   /** A {@code complete} log has dropped only entries that a store had, which were committed. */
-  private void readRemains(boolean complete, Consumer<Remains> then) {
+  private void readUnusable(boolean complete, Consumer<UnusableEntries> then) {
     long committed = Math.max(log.committedIndex(), complete ? log.firstIndex() - 1 : 0);
     locate(
         log.lastIndex(),
         log.term(),
-        end -> locate(committed, 0, commit -> then.accept(new Remains(end, commit, complete))));
+        end ->
+            locate(
+                committed,
+                0,
+                commit ->
+                    readTail(
+                        committed + 1,
+                        tail -> then.accept(new UnusableEntries(end, commit, complete, tail)))));
+  }
+
+  /**
+   * Reads as much as one append holds. That includes the owner's only uncommitted batch. It stops
+   * at any change of who is left out, since this replica may rely on a peer's proof of that.
+   */
+  private void readTail(long from, Consumer<List<Log.Entry>> then) {
+    if (from < log.firstIndex() || from > log.lastIndex()) {
+      then.accept(List.of());
+      return;
+    }
+    context.read(
+        from,
+        AppendEncoder.MAX_BYTES,
+        entries ->
+            then.accept(
+                entries.stream()
+                    .takeWhile(entry -> !Exclusion.isIn(entry.payload()))
+                    .limit(MessageCodec.MAX_ENTRIES)
+                    .toList()));
   }
 
   private void locate(long index, int termIfGone, Consumer<Position> then) {

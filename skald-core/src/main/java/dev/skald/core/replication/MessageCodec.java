@@ -16,6 +16,8 @@ import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.RequestVote;
 import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
+import dev.skald.core.replication.RaftMessage.Tail;
+import dev.skald.core.replication.RaftMessage.TailAnswer;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.model.wire.Input;
@@ -54,7 +56,9 @@ final class MessageCodec {
     CHUNK,
     LAGGING,
     SEEK,
-    FOUND
+    FOUND,
+    TAIL,
+    TAIL_ANSWER
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -76,13 +80,7 @@ final class MessageCodec {
 
   static void write(RaftMessage message, Output out) {
     switch (message) {
-      case AppendEntries m -> {
-        put(start(out, Kind.APPEND).i32(m.term()).i64(m.round()), m.previous());
-        out.i64(m.committed()).bool(m.allInSync()).i32(m.entries().size());
-        for (Log.Entry entry : m.entries()) {
-          out.i32(entry.term()).i32(entry.payload().length).raw(entry.payload());
-        }
-      }
+      case AppendEntries m -> put(start(out, Kind.APPEND), m);
       case AppendAccepted m ->
           start(out, Kind.ACCEPTED)
               .i32(m.term())
@@ -106,6 +104,8 @@ final class MessageCodec {
       case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
       case Seek m -> start(out, Kind.SEEK).varint(m.member());
       case Found m -> start(out, Kind.FOUND).varint(m.member());
+      case Tail m -> put(start(out, Kind.TAIL).i64(m.nonce()), m.append());
+      case TailAnswer m -> start(out, Kind.TAIL_ANSWER).i64(m.nonce()).bool(m.taken());
       case Offer m -> {
         put(start(out, Kind.OFFER).i32(m.term()).i64(m.id()), m.position());
         out.varint(m.parts().size());
@@ -135,6 +135,8 @@ final class MessageCodec {
           case LAGGING -> new Lagging(term(in), in.bool());
           case SEEK -> new Seek(in.varint());
           case FOUND -> new Found(in.varint());
+          case TAIL -> tail(in);
+          case TAIL_ANSWER -> new TailAnswer(in.i64(), in.bool());
           case OFFER -> new Offer(term(in), number(in), position(in), parts(in));
           case PULL -> pull(in);
           case CHUNK -> chunk(in);
@@ -162,6 +164,12 @@ final class MessageCodec {
       previousTerm = entryTerm;
     }
     return new AppendEntries(term, round, previous, committed, allInSync, entries);
+  }
+
+  private static Tail tail(Input in) {
+    Tail tail = new Tail(in.i64(), append(in));
+    require(!tail.append().entries().isEmpty(), "a tail has no entries");
+    return tail;
   }
 
   private static List<Store.Part> parts(Input in) {
@@ -202,6 +210,14 @@ final class MessageCodec {
 
   private static Output start(Output out, Kind kind) {
     return out.u8(kind.ordinal());
+  }
+
+  private static void put(Output out, AppendEntries append) {
+    put(out.i32(append.term()).i64(append.round()), append.previous());
+    out.i64(append.committed()).bool(append.allInSync()).i32(append.entries().size());
+    for (Log.Entry entry : append.entries()) {
+      out.i32(entry.term()).i32(entry.payload().length).raw(entry.payload());
+    }
   }
 
   private static Output put(Output out, Position position) {

@@ -18,7 +18,6 @@ import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
-import dev.skald.model.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +44,9 @@ final class Raft {
 
   /** Its latest spell as a follower, which may be the present one. */
   private @Nullable FollowerState followed;
+
+  /** The last term that it has led, or 0. */
+  private int ledTerm;
 
   /** {@code wake} must lead to {@link #campaignIfDue}. */
   Raft(ReplicaContext context, RestartGuard guard, RaftLog log, Runnable wake) {
@@ -172,10 +174,11 @@ final class Raft {
       }
     }
     FollowerState following = follow(from, request);
-    boolean full = backlogged || !takesEntries();
+    boolean full = backlogged || !context.takesEntries();
     following.readiness = full ? Readiness.FULL : readiness();
     if (log.has(request.previous())) {
-      long match = log.accept(full ? withoutEntries(request) : request);
+      boolean refused = full || mayBeMisdated(from, request);
+      long match = log.accept(refused ? withoutEntries(request) : request);
       log.gate.send(from, new AppendAccepted(term(), request.round(), match, following.readiness));
     } else {
       long hint = log.hint(request.previous());
@@ -195,10 +198,13 @@ final class Raft {
         known == NOBODY || known == claimant, "n%d and n%d both lead", known + 1, claimant + 1);
   }
 
-  private boolean takesEntries() {
-    return !context.installing()
-        && context.log.trouble() == null
-        && context.unappliedMemory.pollForRoom();
+  /**
+   * A leader that may have been suspended must hear an answer before its new entries are taken. It
+   * then either sends them again, or finds that they are misdated and steps down.
+   */
+  private boolean mayBeMisdated(int leader, AppendEntries request) {
+    return request.previous().index() + request.entries().size() > request.committed()
+        && !context.knowsTheTime(leader);
   }
 
   /** Whether it has entries to apply, or has told its leader to send none. */
@@ -211,7 +217,7 @@ final class Raft {
   void hasRoom() {
     if (role instanceof FollowerState following
         && following.readiness == Readiness.FULL
-        && takesEntries()) {
+        && context.takesEntries()) {
       following.readiness = Readiness.FOLLOWING;
       context.send(following.leader(), AppendAccepted.busy(term(), false));
     }
@@ -338,7 +344,7 @@ final class Raft {
   }
 
   /** Follows nobody yet, in {@code newTerm} if that is later. */
-  private void becomeUnattached(int newTerm) {
+  void becomeUnattached(int newTerm) {
     become(UNATTACHED);
     if (newTerm > term()) {
       log.saveTerm(newTerm, Log.NO_VOTE);
@@ -384,10 +390,17 @@ final class Raft {
     context.peers.forEach(peer -> log.gate.send(peer, request));
   }
 
-  /** Opens the term with an empty entry, whose commit also commits all before it. */
+  /**
+   * Opens the term with an empty entry, whose commit also commits all before it.
+   *
+   * <p>If the log still ends with entries that this process proposed and did not commit, they may
+   * be misdated, and are withdrawn. Nobody else has committed them either: a later leader would
+   * have committed an entry of its own too, and this log could not have won without that.
+   */
   private void becomeLeader() {
     timer.heard(context.node);
-    log.append(term(), Bytes.EMPTY);
+    log.open(term(), ledTerm);
+    ledTerm = term();
     LeaderState leading = new LeaderState(context, term(), log);
     become(leading);
     leading.flush();

@@ -9,6 +9,7 @@ import static dev.skald.core.replication.Invariant.TERMS_GROW;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
+import dev.skald.model.wire.Bytes;
 
 /**
  * A replica's log as Raft sees it: the entries, the commit index, and how much is durable. Every
@@ -88,6 +89,17 @@ final class RaftLog {
     return true;
   }
 
+  /** Whether this log has the previous entry of an append, which contradicts no commit. */
+  boolean canAccept(AppendEntries append) {
+    long previous = append.previous().index();
+    if (commitIndex <= previous) {
+      return append.previous().equals(cache.positionAt(previous));
+    }
+    long committed = commitIndex - previous;
+    return committed <= append.entries().size()
+        && append.entries().get((int) committed - 1).term() == cache.termAt(commitIndex);
+  }
+
   void saveTerm(int term, int vote) {
     int lastTerm = context.log.term();
     int lastVote = context.log.vote();
@@ -104,6 +116,15 @@ final class RaftLog {
   /** Adds a leader's own entry. */
   void append(int term, byte[] payload) {
     put(last().index() + 1, term, payload, commitIndex);
+  }
+
+  /** Opens a leader's term, in place of any uncommitted entries of {@code withdrawnTerm}. */
+  void open(int term, int withdrawnTerm) {
+    long kept = last().index();
+    while (kept > commitIndex && cache.termAt(kept) == withdrawnTerm) {
+      kept--;
+    }
+    put(kept + 1, term, Bytes.EMPTY, commitIndex);
   }
 
   /**

@@ -80,6 +80,20 @@ sealed interface RaftMessage {
   record Report(long nonce, int term, Position last, int excluded, boolean sound, boolean warm)
       implements RaftMessage {}
 
+  /**
+   * A replica that must clear its log offers the entries after its last known commit, as their
+   * leader might have sent them. There is at least one.
+   */
+  record Tail(long nonce, AppendEntries append) implements RaftMessage {
+    Position end() {
+      Log.Entry last = append.entries().getLast();
+      return new Position(last.term(), last.index());
+    }
+  }
+
+  /** Says that the peer has synced a log as good as the {@link Tail}, or else that it can't. */
+  record TailAnswer(long nonce, boolean taken) implements RaftMessage {}
+
   /** The leader has a snapshot to be pulled. Ids grow through its term. */
   record Offer(int term, long id, Position position, List<Store.Part> parts)
       implements RaftMessage {}

@@ -20,6 +20,8 @@ import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.RequestVote;
 import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
+import dev.skald.core.replication.RaftMessage.Tail;
+import dev.skald.core.replication.RaftMessage.TailAnswer;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.model.wire.Input;
@@ -106,7 +108,7 @@ public final class RaftReplica implements Replica {
             from,
             result -> {
               guard.raiseFloor(leastTerm.applyAsInt(result.rest()));
-              startup.recovered(open(result), result.loss(), result.remains());
+              startup.recovered(open(result), result.loss(), result.unusable());
               settle();
             })
         .start();
@@ -118,7 +120,7 @@ public final class RaftReplica implements Replica {
       throw new MalformedException("node " + node + " is no peer in shard " + context.spec.id());
     }
     RaftMessage message = MessageCodec.read(frame);
-    if (message instanceof AppendEntries append) {
+    if ((message instanceof Tail tail ? tail.append() : message) instanceof AppendEntries append) {
       append.entries().forEach(entry -> check(entry.payload()));
     }
     boolean reply =
@@ -140,8 +142,12 @@ public final class RaftReplica implements Replica {
         raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
       }
     } else if (message instanceof Report report) {
-      guard.take(node, report);
+      startup.take(node, report);
       context.warmPeer |= report.warm();
+    } else if (message instanceof Tail tail) {
+      startup.take(node, tail, raft, leastTerm.applyAsInt(tail.append().entries()));
+    } else if (message instanceof TailAnswer answer) {
+      startup.take(node, answer);
     } else if (raft != null) {
       dispatch(raft, node, message);
     }

@@ -35,6 +35,19 @@ public interface Replica {
     /** Throws MalformedException if a peer's entry could not be applied, before it is logged. */
     default void check(byte[] payload) {}
 
+    /** Whether every peer runs a release that can take the tail of a log that must be cleared. */
+    default boolean peersTakeTails() {
+      return true;
+    }
+
+    /**
+     * Whether the frame that is being received shows that {@code peer} had lately heard from this
+     * replica. If not, it may be a leader that has been suspended, and dates entries in the past.
+     */
+    default boolean knowsTheTime(int peer) {
+      return true;
+    }
+
     /** Gives every committed entry after the store's position, in order. Raft's own are empty. */
     void apply(Position position, byte[] payload);
 
@@ -205,7 +218,7 @@ public interface Replica {
   /** Asks {@code node} to take over. Call it with nothing in flight, and propose nothing after. */
   void transferTo(int node);
 
-  /** Ends this replica's leadership, if any. */
+  /** Ends this replica's leadership, if any. It never commits the entries that it leaves open. */
   void stepDown();
 
   /** The store durably holds everything up to {@code index}. */

@@ -155,6 +155,21 @@ final class ReplicaContext {
     return owner.mayStartEmpty();
   }
 
+  /** See {@link Replica.Owner#peersTakeTails}. */
+  boolean peersTakeTails() {
+    return owner.peersTakeTails();
+  }
+
+  /** See {@link Replica.Owner#knowsTheTime}. */
+  boolean knowsTheTime(int peer) {
+    return owner.knowsTheTime(peer);
+  }
+
+  /** Whether the log and the node have room for a peer's entries. */
+  boolean takesEntries() {
+    return !installing() && log.trouble() == null && unappliedMemory.pollForRoom();
+  }
+
   /** See {@link Replica.Owner#mayOffer}. */
   boolean mayOffer() {
     return owner.mayOffer();

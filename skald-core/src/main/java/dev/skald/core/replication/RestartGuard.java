@@ -56,10 +56,13 @@ final class RestartGuard {
   private boolean passedOverAPeer;
 
   /** Null unless the replica is rebuilding. */
-  private @Nullable Remains remains;
+  private @Nullable UnusableEntries unusable;
 
   /** The peers that have told a rebuilding replica that they have nothing, and never joined. */
   private final Set<Integer> empty = new TreeSet<>();
+
+  /** The end of a tail that it has handed over or taken. The bar never falls below this. */
+  private Position leastBar = Position.NONE;
 
   private boolean caughtUp;
 
@@ -85,17 +88,17 @@ final class RestartGuard {
     if (!wasInformed) {
       floor = Math.max(floor, report.term());
     }
-    if (remains != null && report.term() == 0) {
+    if (unusable != null && report.term() == 0) {
       empty.add(peer);
     } else {
       believe(peer, report);
     }
-    if (remains != null && !wasInformed) {
-      compareWith(remains);
+    if (unusable != null && !wasInformed) {
+      compareWith(unusable);
     }
   }
 
-  private void compareWith(Remains own) {
+  private void compareWith(UnusableEntries own) {
     // An empty disk may have had the only other copy of whatever the third replica lacks.
     if (reported.values().stream().anyMatch(own::allWithin)) {
       empty.forEach(peer -> reported.putIfAbsent(peer, Position.NONE));
@@ -114,8 +117,8 @@ final class RestartGuard {
   }
 
   /** The replica has lost files, and joins only once a peer has shown as much as {@code own}. */
-  void rebuilding(Remains own) {
-    remains = own;
+  void rebuilding(UnusableEntries own) {
+    unusable = own;
     trustOnlySoundPeers();
   }
 
@@ -136,7 +139,7 @@ final class RestartGuard {
     sufficient = null;
   }
 
-  /** Takes in this replica's own log, once that has been read. */
+  /** Takes in this replica's own log, once that has been read or has taken a tail. */
   void recovered(Position last, int excluded) {
     ownLast = last;
     ownExcluded = excluded;
@@ -155,6 +158,10 @@ final class RestartGuard {
 
   private static Position least(Position a, Position b) {
     return a.compareTo(b) <= 0 ? a : b;
+  }
+
+  private static Position greatest(Position a, Position b) {
+    return a.compareTo(b) >= 0 ? a : b;
   }
 
   /** The group is newer than this process, so there is nothing that it could have forgotten. */
@@ -223,6 +230,11 @@ final class RestartGuard {
     return excused.contains(peer) ? Position.NONE : reported.getOrDefault(peer, Position.NONE);
   }
 
+  /** The peers whose reports it goes by. */
+  List<Integer> believedPeers() {
+    return reported.keySet().stream().filter(peer -> !excused.contains(peer)).toList();
+  }
+
   List<Integer> unheard() {
     return peers.stream().filter(peer -> !accountedFor(peer)).toList();
   }
@@ -232,7 +244,15 @@ final class RestartGuard {
     return floor + unheardTerms;
   }
 
+  void raiseBar(Position least) {
+    leastBar = greatest(leastBar, least);
+  }
+
   Position bar() {
+    return greatest(leastBar, reportedBar());
+  }
+
+  private Position reportedBar() {
     Position best =
         peers.stream().map(this::lastOf).max(Comparator.naturalOrder()).orElse(Position.NONE);
     if (sufficient == null) {

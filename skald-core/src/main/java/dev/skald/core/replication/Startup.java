@@ -3,6 +3,8 @@ package dev.skald.core.replication;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.Probe;
 import dev.skald.core.replication.RaftMessage.Report;
+import dev.skald.core.replication.RaftMessage.Tail;
+import dev.skald.core.replication.RaftMessage.TailAnswer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -17,14 +19,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replica that finds a {@link Loss} is rebuilding until it has caught up, and its log says so
  * from before anything is cleared. It goes only by peers that are not rebuilding, and keeps what it
- * has until it has heard enough from those. So the last copy of an entry is never given up.
- * Meanwhile it reports its {@link Remains}, so that its peers don't go on without those either.
+ * has until it has heard enough from those, and handed them its tail. So the last copy of an entry
+ * is never given up. Meanwhile it reports its {@link UnusableEntries}, so that its peers don't go
+ * on without those either.
  */
 final class Startup {
   private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
 
   private final ReplicaContext context;
   private final RestartGuard guard;
+  private final TailReceiver tailReceiver;
   private final Set<Integer> probedBack = new HashSet<>();
   private final Map<Integer, Probe> answeredEarly = new TreeMap<>();
 
@@ -35,7 +39,10 @@ final class Startup {
   private Loss loss = Loss.NONE;
 
   /** Where the entries end that it has, but can't use, until it gives them up. */
-  private Position unusable = Position.NONE;
+  private Position unusableEnd = Position.NONE;
+
+  /** Set until then, if some of them are not known to have committed. */
+  private @Nullable TailSender tailSender;
 
   /** The write to the log that ended the rebuilding, if any. */
   private long rebuiltMark;
@@ -43,17 +50,21 @@ final class Startup {
   Startup(ReplicaContext context, RestartGuard guard) {
     this.context = context;
     this.guard = guard;
+    tailReceiver = new TailReceiver(context, guard);
   }
 
   /** The log has been replayed, so peers that were given an upper bound can have the truth. */
-  void recovered(RaftLog log, Loss found, Remains remains) {
+  void recovered(RaftLog log, Loss found, UnusableEntries unusable) {
     context.become(Phase.PROBING);
     recovered = log;
     loss = found;
     if (loss != Loss.NONE) {
       LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss.words);
-      unusable = remains.last();
-      guard.rebuilding(remains);
+      unusableEnd = unusable.last();
+      guard.rebuilding(unusable);
+      if (!unusable.tail().isEmpty()) {
+        tailSender = new TailSender(context, guard, unusable.tail());
+      }
     } else if (context.log.term() == 0 && log.last().index() == 0 && !context.mayStartEmpty()) {
       guard.trustOnlySoundPeers();
     }
@@ -67,9 +78,13 @@ final class Startup {
   /** Gives what to start from, once, when the replica may join. */
   @Nullable RaftLog admit() {
     RaftLog start = recovered;
+    if (start != null) {
+      start.gate.advance(); // It may hold the answer to a tail.
+    }
     // A lone member with an empty log has nobody to recover from, and must not start afresh.
     if (start == null
         || !guard.informed()
+        || (tailSender != null && tailSender.pending())
         || context.outlived()
         || (context.peers.isEmpty() && start.last().index() == 0)) {
       return null;
@@ -81,7 +96,8 @@ final class Startup {
       }
     }
     recovered = null;
-    unusable = Position.NONE;
+    unusableEnd = Position.NONE;
+    tailSender = null;
     return start;
   }
 
@@ -127,10 +143,33 @@ final class Startup {
     }
   }
 
+  void take(int peer, Report report) {
+    guard.take(peer, report);
+    if (tailSender != null && report.sound()) {
+      tailSender.offer(peer);
+    }
+  }
+
+  void take(int peer, TailAnswer answer) {
+    if (tailSender != null) {
+      tailSender.answered(peer, answer);
+    }
+  }
+
+  /** See {@link TailReceiver#take}. */
+  void take(int peer, Tail tail, @Nullable Raft raft, int leastTerm) {
+    RaftLog log = raft != null ? raft.log : recovered;
+    if (log != null && loss == Loss.NONE) {
+      tailReceiver.take(peer, tail, log, raft, leastTerm);
+    }
+  }
+
   /** Why a replica that is probing has not joined, for an operator. */
   String obstacle() {
     if (guard.informed()) {
-      return "its only copy is lost";
+      return tailSender == null
+          ? "its only copy is lost"
+          : "waiting for a peer to take its last entries, since " + loss.words;
     }
     var unheard = guard.unheard().stream().map(ReplicaContext::name).toList();
     if (loss != Loss.NONE) {
@@ -143,12 +182,15 @@ final class Startup {
 
   void close() {
     recovered = null;
+    tailSender = null;
   }
 
   private Report report(Probe probe, RaftLog log) {
     int term = Math.max(context.log.term(), log.last().term());
-    Position last = unusable.compareTo(log.last()) > 0 ? unusable : log.last();
-    return new Report(probe.nonce(), term, last, log.inSync.provenOut(), sound(), !context.cold());
+    Position last = unusableEnd.compareTo(log.last()) > 0 ? unusableEnd : log.last();
+    // The sender of a tail would clear its log on the strength of a sound report.
+    boolean sound = sound() && tailReceiver.synced();
+    return new Report(probe.nonce(), term, last, log.inSync.provenOut(), sound, !context.cold());
   }
 
   /**

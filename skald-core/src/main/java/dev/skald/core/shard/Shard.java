@@ -34,6 +34,7 @@ import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.time.ShardClock;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -220,7 +221,12 @@ final class Shard implements Replica.Owner {
         if (frame.varint() != spec.generation()) {
           loop.send(node, env.clusterMap().about(spec.id()).toFrame());
         } else if (replica.hears(node)) {
-          clock.read(node, frame);
+          if (clock.read(node, frame) && leads()) {
+            LOG.warn(
+                "Shard {} gets a new leader, since this machine may have been suspended.",
+                spec.id());
+            replica.stepDown(); // What it has not committed may be dated in the past.
+          }
           if (frame.remaining() > 0) {
             replica.receive(node, frame);
           }
@@ -472,6 +478,16 @@ final class Shard implements Replica.Owner {
   @Override
   public boolean mayStartEmpty() {
     return spec.epoch() > 0 && !env.rejoinPacer().refilling();
+  }
+
+  @Override
+  public boolean peersTakeTails() {
+    return env.clusterMap().agreement().writes(Format.V6);
+  }
+
+  @Override
+  public boolean knowsTheTime(int peer) {
+    return clock.hasHeardUs(peer);
   }
 
   @Override

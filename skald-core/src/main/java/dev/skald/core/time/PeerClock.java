@@ -1,5 +1,7 @@
 package dev.skald.core.time;
 
+import static dev.skald.core.time.ShardClock.DISPUTE_MILLIS;
+
 /** What a replica knows of a peer's two clocks. Moments are by its own monotonic clock. */
 final class PeerClock {
   static final int NO_STAMP = 0;
@@ -21,6 +23,16 @@ final class PeerClock {
 
   /** Whether our monotonic clock may have stood still since then. */
   boolean outdated;
+
+  /** Whether its readings have leapt past the ceilings since then, and that has been reported. */
+  boolean leapt;
+
+  /** See {@link ShardClock#hasHeardUs}. */
+  boolean heardUs;
+
+  // When its echoes became slow, unless they are quick, and the round trip that they take now.
+  private long slowSince = UNKNOWN;
+  private long slowRoundTrip;
 
   // The most that each of its clocks can be ahead of our monotonic one.
   private long mostAhead = UNKNOWN;
@@ -55,7 +67,37 @@ final class PeerClock {
       mostAhead = ahead;
       stampMostAhead = stamp - (int) asked;
       askedAt = asked;
-      outdated = false;
+      outdated = leapt = false;
+    }
+  }
+
+  /** Stands in for the ceiling from a leap until the next round trip, and is otherwise UNKNOWN. */
+  long floorAfterLeap(long at) {
+    return leapt ? floor(at) : UNKNOWN;
+  }
+
+  /** Whether a new stamp is of the same run, and shows that our monotonic clock has kept pace. */
+  boolean ranOn(int newStamp, long at) {
+    int lead = newStamp - (int) at - stampMostAhead;
+    return askedAt != UNKNOWN && lead <= DISPUTE_MILLIS && lead >= -Stopwatch.SLACK_MILLIS;
+  }
+
+  /**
+   * Takes the round trip that its last frame shows, or UNKNOWN. A suspension of the peer lengthens
+   * that, until it hears from us again. So a long one counts only if it began after we first saw
+   * one as long.
+   */
+  void echoed(long roundTrip) {
+    if (roundTrip <= DISPUTE_MILLIS) {
+      heardUs = roundTrip != UNKNOWN;
+      slowSince = UNKNOWN;
+    } else if (slowSince == UNKNOWN || roundTrip > slowRoundTrip + DISPUTE_MILLIS) {
+      heardUs = false;
+      slowSince = heardAt;
+      slowRoundTrip = roundTrip;
+    } else {
+      heardUs = heardAt - roundTrip >= slowSince;
+      slowRoundTrip = Math.min(slowRoundTrip, roundTrip);
     }
   }
 

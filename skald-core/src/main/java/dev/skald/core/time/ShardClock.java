@@ -67,6 +67,9 @@ public final class ShardClock {
   private long ownAhead;
   private long leastAhead = UNKNOWN;
 
+  /** {@link #ownAhead} at the last round trip. A clock that is set later hides no suspension. */
+  private long ownAheadWhenAsked;
+
   /** When the monotonic clock was last found to have stood still, or may have. */
   private long wokeAt = UNKNOWN;
 
@@ -85,7 +88,7 @@ public final class ShardClock {
       places[i] = node < others.get(others.size() - 1 - i) ? 0 : 1;
     }
     startedAt = loop.millis();
-    ownAhead = loop.wallMillis() - startedAt;
+    ownAheadWhenAsked = ownAhead = loop.wallMillis() - startedAt;
     firstStamp = loop.random().nextInt();
     stopwatch = new Stopwatch(loop, CEILING_MILLIS);
   }
@@ -102,15 +105,18 @@ public final class ShardClock {
     return frame;
   }
 
-  /** Takes what a peer's {@link #writeTo} wrote. */
-  public void read(int node, Input frame) {
+  /**
+   * Takes what a peer's {@link #writeTo} wrote. Returns whether that newly shows this machine's
+   * monotonic clock to have stood still. A peer that restarts with a later clock looks the same.
+   */
+  public boolean read(int node, Input frame) {
     long reading = frame.varlong();
     int stamp = frame.i32();
     int firstEcho = frame.i32();
     int secondEcho = frame.i32();
     int index = others.indexOf(node);
     if (index < 0) {
-      return;
+      return false;
     }
     PeerClock peer = peers[index];
     long at = loop.millis();
@@ -121,6 +127,9 @@ public final class ShardClock {
     if (!wasAhead && reading > own + DISPUTE_MILLIS) {
       overtakenAt = at;
     }
+    long expected = Math.max(latestKnown(at), peer.floorAfterLeap(at));
+    boolean stoodStill = reading > expected + DISPUTE_MILLIS && !peer.ranOn(stamp, at);
+    peer.leapt |= stoodStill;
     peer.reading = reading;
     peer.heardAt = at;
     peer.stamp = stamp;
@@ -133,13 +142,34 @@ public final class ShardClock {
     int roundTrip = stamp(at) - echo;
     boolean echoed =
         echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS;
+    peer.echoed(echoed ? roundTrip - ROUNDING_MILLIS : UNKNOWN);
     stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
     if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
       peer.bound(at - roundTrip);
+      ownAheadWhenAsked = ownAhead;
       if (roundTrip <= FRESH_MILLIS && agreedAt < at - KEEP_MILLIS) {
         noteAgreement(at);
       }
     }
+    return stoodStill;
+  }
+
+  /** The latest of all the clocks, as round trips have shown them. */
+  private long latestKnown(long at) {
+    long latest = at + ownAheadWhenAsked;
+    for (PeerClock peer : peers) {
+      latest = Math.max(latest, peer.ceiling(at));
+    }
+    return latest;
+  }
+
+  /**
+   * Whether a peer had lately read this replica's clocks when it sent its last frame, and so would
+   * have noticed any suspension of its own. A learner counts for nothing, and need not ask.
+   */
+  public boolean hasHeardUs(int node) {
+    int index = others.indexOf(node);
+    return index < 0 || peers[index].heardUs;
   }
 
   /** It waits out a doubt, since a ceiling from before a sleep would still seem fresh. */

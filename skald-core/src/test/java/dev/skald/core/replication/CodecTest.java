@@ -81,7 +81,7 @@ class CodecTest {
     Cases.check(
         100,
         any -> {
-          RaftMessage append = append(any);
+          RaftMessage append = append(any, 0);
           assertThat(MessageCodec.size(append)).isEqualTo(bytes(append).length);
         });
   }
@@ -109,8 +109,8 @@ class CodecTest {
   }
 
   private static RaftMessage message(Cases any) {
-    return switch (any.below(13)) {
-      case 0 -> append(any);
+    return switch (any.below(15)) {
+      case 0 -> append(any, 0);
       case 1 ->
           new AppendAccepted(term(any), number(any), number(any), any.oneOf(Readiness.values()));
       case 2 -> new AppendRejected(term(any), number(any), number(any));
@@ -130,16 +130,18 @@ class CodecTest {
       case 9 -> new RaftMessage.Lagging(term(any), any.flag());
       case 10 -> new Offer(term(any), number(any), position(any), any.list(0, 3, () -> part(any)));
       case 11 -> pull(any);
+      case 12 -> new RaftMessage.Tail(any.anyLong(), append(any, 1));
+      case 13 -> new RaftMessage.TailAnswer(any.anyLong(), any.flag());
       default -> new Chunk(pull(any), any.bytes(20));
     };
   }
 
-  private static RaftMessage append(Cases any) {
+  private static AppendEntries append(Cases any, int leastEntries) {
     long round = number(any);
     Position previous = position(any);
     List<Log.Entry> entries = new ArrayList<>();
     int term = previous.term();
-    for (byte[] payload : any.list(0, 4, () -> any.bytes(20))) {
+    for (byte[] payload : any.list(leastEntries, 4, () -> any.bytes(20))) {
       int next = term + payload.length % 2;
       entries.add(new Log.Entry(previous.index() + entries.size() + 1, next, term, payload));
       term = next;

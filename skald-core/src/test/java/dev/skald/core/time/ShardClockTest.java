@@ -7,12 +7,15 @@ import dev.skald.core.port.Loop;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test is run with each node as the leader. */
@@ -244,6 +247,56 @@ class ShardClockTest {
     assertThat(wasRight.getAsBoolean()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1500, false", "1500, true"})
+  void aFollowerTrustsASuspendedLeaderOnlyOnceThatHasNoticed(long delay, boolean restarted) {
+    for (int suspension = 0; suspension < 3; suspension++) {
+      for (int beat = 0; beat < 3; beat++) {
+        assertThat(roundTrip(0, 1, delay, delay)).isFalse();
+      }
+      assertThat(clocks[1].hasHeardUs(0)).isTrue();
+      sleep(5000, 0);
+      errors[0] -= 5000;
+      if (restarted) {
+        start(1);
+      }
+
+      clocks[1].read(0, frameOf(0));
+      clocks[1].read(0, frameOf(0));
+
+      assertThat(clocks[1].hasHeardUs(0)).isFalse();
+      assertThat(roundTrip(0, 1, delay, delay)).isTrue();
+    }
+  }
+
+  @Test
+  void framesThatPiledUpDuringASuspensionShowIt() {
+    talk(0, 1);
+    List<Input> waiting = new ArrayList<>();
+    for (int beat = 0; beat < 50; beat++) {
+      sleep(100, 0);
+      errors[0] -= 100;
+      waiting.add(frameOf(1));
+    }
+
+    assertThat(waiting).filteredOn(frame -> clocks[0].read(1, frame)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, -DAY})
+  void neitherAPauseNorAStepOfAClockPassesForASuspension(long error) {
+    talk(0, 1);
+    for (int wrong = 0; wrong < 2; wrong++) {
+      for (long step : new long[] {error, 0}) {
+        errors[wrong] = step;
+        assertThat(roundTrip(0, 1, 0, 0)).isFalse();
+        time += MINUTE;
+        assertThat(roundTrip(0, 1, 0, 0)).isFalse();
+        assertThat(roundTrip(0, 1, 0, 0)).isFalse();
+      }
+    }
+  }
+
   /** A machine that is suspended loses the time on both of its clocks. One that sleeps does not. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -321,13 +374,14 @@ class ShardClockTest {
     }
   }
 
-  private void roundTrip(int leader, int peer, long there, long back) {
+  /** Returns whether the leader finds that it has stood still. */
+  private boolean roundTrip(int leader, int peer, long there, long back) {
     Input question = frameOf(leader);
     time += there;
     clocks[peer].read(leader, question);
     Input answer = frameOf(peer);
     time += back;
-    clocks[leader].read(peer, answer);
+    return clocks[leader].read(peer, answer);
   }
 
   private Input frameOf(int node) {

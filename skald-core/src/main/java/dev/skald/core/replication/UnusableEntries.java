@@ -1,6 +1,8 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
+import java.util.List;
 
 /**
  * What the log of a replica with a {@link Loss} shows of entries that it can no longer apply.
@@ -8,9 +10,11 @@ import dev.skald.core.port.Position;
  * @param last where they end. It may overstate the term.
  * @param committed the last that is known to be committed. It may understate the term.
  * @param complete whether the replica has acknowledged nothing after them
+ * @param tail those after {@code committed} that a {@link TailSender} may hand over
  */
-record Remains(Position last, Position committed, boolean complete) {
-  static final Remains NONE = new Remains(Position.NONE, Position.NONE, false);
+record UnusableEntries(Position last, Position committed, boolean complete, List<Log.Entry> tail) {
+  static final UnusableEntries NONE =
+      new UnusableEntries(Position.NONE, Position.NONE, false, List.of());
 
   /** Whether a log that ends there has all that the replica may have helped to commit. */
   boolean allWithin(Position end) {
