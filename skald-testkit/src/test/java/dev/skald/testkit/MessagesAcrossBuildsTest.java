@@ -406,20 +406,18 @@ class MessagesAcrossBuildsTest {
   }
 
   @Test
-  void aRenameInACommandsResultIsRefusedEvenIfItTakesTwoDeploys() {
+  void aRenameInACommandsResultIsRefusedAtTheFirstOfTwoDeploys() {
     Duration days = Duration.ofDays(3);
     Saga<Boolean, Scales.Grams> first = sendingTwice(new Scales.Weigh(), days);
     Sim sim = Sim.of(BEFORE.object("scales", new Scales()).saga(first));
     sim.start(first, "s", true);
     sim.advance(Duration.ofSeconds(1));
-    sim.upgrade(
+    App removing =
         BEFORE
             .object("scales", new BlankScales())
-            .saga(sendingTwice(new BlankScales.Weigh(), days)));
-    App adding =
-        BEFORE.object("scales", new NextScales()).saga(sendingTwice(new NextScales.Weigh(), days));
+            .saga(sendingTwice(new BlankScales.Weigh(), days));
 
-    assertThatThrownBy(() -> sim.upgrade(adding)).hasMessageContaining("scales.weigh");
+    assertThatThrownBy(() -> sim.upgrade(removing)).hasMessageContaining("scales.weigh");
   }
 
   @Test

@@ -49,7 +49,10 @@ final class Releases {
             Order.class,
             plan ->
                 plan.deadline(DAYS)
-                    .step("spend", (order, done) -> new Card.Spend(order.amount).to(order.card)));
+                    .step(
+                        "spend",
+                        (order, done) ->
+                            new Card.Spend(order.amount, Unknown.NONE).to(order.card)));
 
     static final Saga<Order, Receipt> HELD =
         Saga.of(
@@ -61,12 +64,13 @@ final class Releases {
               plan.step(
                   "spend",
                   (order, done) ->
-                      new Card.Spend(order.amount + done.get(paid).amount).to(order.card));
+                      new Card.Spend(order.amount + done.get(paid).amount, Unknown.NONE)
+                          .to(order.card));
               return paid;
             });
 
     record Card(long spent) {
-      record Spend(long amount) implements Step<Card> {
+      record Spend(long amount, Unknown rest) implements Step<Card> {
         @Override
         public Card apply(Card card, Turn<Card> turn) {
           return new Card(card.spent + amount);

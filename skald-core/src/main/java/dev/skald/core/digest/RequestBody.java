@@ -188,7 +188,7 @@ public final class RequestBody {
     try {
       Object value = newer.fromClient(json);
       byte[] whole = newer.toStore(value);
-      Object older = own.fromStore(whole);
+      Object older = own.knownPartOf(whole);
       byte[] part = own.toStore(older);
       return isPartOf(Json.tree(Stored.json(part)), Json.tree(Stored.json(whole)))
           ? Optional.of(

@@ -147,13 +147,6 @@ public final class Builds {
     return old == null ? Schema.empty() : OldSchema.read(old.bytes());
   }
 
-  /** The schemas of the builds that the nodes run. Only the directory's shard has any. */
-  public static List<Schema> runningIn(Rows rows) {
-    return rows.keys(Table.BUILDS.key().u8(BUILD), Integer.MAX_VALUE).stream()
-        .map(key -> Json.read(rows.require(key, Row.Raw::read).bytes(), Manifest.class).schema())
-        .toList();
-  }
-
   /** Those of every type that the cluster has run. Only the directory's shard has any. */
   public static Placements placementsIn(Rows rows) {
     return agreementIn(rows).placements().with(historyIn(rows).byWholeKey());
@@ -411,8 +404,7 @@ public final class Builds {
     if (!unroutable.isEmpty()) { // Its nodes could start no such saga.
       throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
-    List<Schema> running = manifests.values().stream().map(Manifest::schema).toList();
-    List<String> obstacles = history.unreadableBy(word.build().schema(), running);
+    List<String> obstacles = history.unreadableBy(word.build().schema());
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
     }

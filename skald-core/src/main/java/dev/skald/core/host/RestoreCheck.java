@@ -37,7 +37,7 @@ public final class RestoreCheck {
     Migration.preview(state, shard);
     Rows rows = new Rows(state);
     Schema history = Builds.historyIn(rows);
-    unreadable.addAll(history.unreadableBy(build.schema(), Builds.runningIn(rows)));
+    unreadable.addAll(history.unreadableBy(build.schema()));
     unreadable.addAll(Builds.placementsIn(rows).changedBy(placements));
     unreadable.addAll(Builds.agreementIn(rows).routes().lackedBy(build));
     changedCommands.addAll(history.commandsUnreadableBy(build.schema()));

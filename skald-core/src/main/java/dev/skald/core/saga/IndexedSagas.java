@@ -221,7 +221,7 @@ final class IndexedSagas implements Owners {
         saga.address,
         new CodeName(saga.address.type(), "input"),
         () -> {
-          Object input = parsed != null ? parsed : plan.input().fromStore(stored);
+          Object input = parsed != null ? parsed : plan.input().knownPartOf(stored);
           Set<Term> terms = new LinkedHashSet<>();
           for (String signal : signals) {
             terms.addAll(

@@ -139,7 +139,7 @@ public final class KeptResults {
         && own.stream().noneMatch(type -> hash == AnswerTypes.UNMIGRATED.hashOf(type))) {
       throw new UnreadableException("no migration's old type is declared as its class was");
     }
-    return codec.fromStore(stored);
+    return codec.knownPartOf(stored);
   }
 
   /**

@@ -14,7 +14,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The forms of data that a build reads and writes, or that any of a cluster's builds has written.
@@ -244,8 +243,7 @@ public record Schema(
 
   private boolean isReadBy(Schema build, String what) {
     Value next = build.values.get(what);
-    return next == null
-        || (!lacksMigrations(what, next) && obstacles(what, next, build, null).isEmpty());
+    return next == null || (!lacksMigrations(what, next) && obstacles(what, next, build).isEmpty());
   }
 
   /** This history with a forced build, whose added collections are known to be no renames. */
@@ -261,7 +259,7 @@ public record Schema(
     Schema rest = union(empty());
     build.values.forEach(
         (what, next) -> {
-          if (lacksMigrations(what, next) || !obstacles(what, next, build, null).isEmpty()) {
+          if (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty()) {
             rest.values.remove(what);
           }
         });
@@ -294,18 +292,6 @@ public record Schema(
    * sentence each. Commands' results are left to {@link #commandsUnreadableBy}.
    */
   public List<String> unreadableBy(Schema build) {
-    return reasonsAgainst(build, null);
-  }
-
-  /**
-   * The same for a cluster's history. Release 0.4.0 let a set's members lose a field, so such a
-   * loss does not count if all the {@code running} builds have it already.
-   */
-  public List<String> unreadableBy(Schema build, List<Schema> running) {
-    return reasonsAgainst(build, running);
-  }
-
-  private List<String> reasonsAgainst(Schema build, @Nullable List<Schema> running) {
     List<String> reasons = new ArrayList<>();
     migrated.forEach(
         (name, record) -> {
@@ -319,7 +305,7 @@ public record Schema(
           if (next.use == Use.COMMAND_RESULT) {
             return;
           } else if (!lacksMigrations(what, next)) {
-            reasons.addAll(obstacles(what, next, build, running));
+            reasons.addAll(obstacles(what, next, build));
           } else if (next.use == Use.STATE || !namedRecords) {
             reasons.addFirst(lacksMigration(what, written(what).size() - 1));
           }
@@ -358,8 +344,7 @@ public record Schema(
   }
 
   /** A value is migrated only when it is next used, so every version may still be stored. */
-  private List<String> obstacles(
-      String what, Value next, Schema build, @Nullable List<Schema> running) {
+  private List<String> obstacles(String what, Value next, Schema build) {
     List<String> reasons = new ArrayList<>();
     List<SortedSet<String>> written = written(what);
     for (int version = 0; version < written.size(); version++) {
@@ -370,20 +355,21 @@ public record Schema(
         add(reasons, "The old type of %s can't read what is stored at %s.", old, change.unreadable);
       } else {
         add(reasons, "It changes %s at %s without a migration.", what, change.unreadable);
-        add(
-            reasons,
-            "It lacks a stored field of %s at %s, so turns that change such a value would wait. Keep the field, or add a migration.",
-            what,
-            change.erased);
-        if (running != null) {
-          change.distinguishing.removeIf(
-              path -> running.stream().allMatch(now -> isLostTo(now, what, path)));
+        if (next.use == Use.STATE || next.use == Use.ENTRY) {
+          add(
+              reasons,
+              "It lacks a stored field of %s at %s, so turns that change such a value would wait. Keep the field, or add a migration.",
+              what,
+              change.dropped);
+        } else {
+          // An optional field may never have been filled, so it does not bar a rollback.
+          boolean goesBack = written.get(version).containsAll(next.versions.get(version));
+          add(
+              reasons,
+              "It lacks a stored field of %s at %s, so work that has a value there would wait. Keep the field, or add an Unknown or a migration.",
+              what,
+              goesBack ? change.droppedValues : change.dropped);
         }
-        add(
-            reasons,
-            "It lacks a stored field of %s at %s, which may be all that tells a set's members or a map's keys apart. Keep the field, or add a migration.",
-            what,
-            change.distinguishing);
       }
       add(
           reasons,
@@ -392,15 +378,6 @@ public record Schema(
           change.unfilled);
     }
     return reasons;
-  }
-
-  private boolean isLostTo(Schema build, String what, String path) {
-    Value value = build.values.get(what);
-    int last = written(what).size() - 1;
-    return value == null
-        || lacksMigrations(what, value)
-        || new ShapeChange(this, written(what).get(last), build, value, last)
-            .distinguishing.contains(path);
   }
 
   private static void add(

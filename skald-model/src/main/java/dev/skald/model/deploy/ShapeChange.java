@@ -40,24 +40,22 @@ final class ShapeChange {
   private static final Set<Kind> SINGLE =
       Set.of(Kind.BOOLEAN, Kind.WHOLE, Kind.NUMBER, Kind.TEXT, Kind.ENUM);
 
-  /**
-   * Two shapes are compared once, and again in a key or wherever the initial state has such a
-   * value.
-   */
-  private record Visit(String written, String read, @Nullable String initialPath, boolean inKey) {}
+  /** Two shapes are compared once, and again wherever the initial state has such a value. */
+  private record Visit(String written, String read, @Nullable String initialPath) {}
 
   /**
    * What the reader can't read at all: another type, a constant or a tag that it lacks, a rename.
    */
   final SortedSet<String> unreadable = new TreeSet<>();
 
-  /** The stored fields that the reader lacks, and those of them that a write would erase. */
+  /** The stored fields that the reader lacks. */
   final SortedSet<String> unknown = new TreeSet<>();
 
-  final SortedSet<String> erased = new TreeSet<>();
+  /** Those of them that the reader has nowhere to keep. */
+  final SortedSet<String> dropped = new TreeSet<>();
 
-  /** The lacked fields that may be all that tells a set's members, or a map's keys, apart. */
-  final SortedSet<String> distinguishing = new TreeSet<>();
+  /** Those of the dropped that are neither optional nor collections, and so always have a value. */
+  final SortedSet<String> droppedValues = new TreeSet<>();
 
   /** The reader's added fields that nothing gives a value. */
   final SortedSet<String> unfilled = new TreeSet<>();
@@ -74,11 +72,10 @@ final class ShapeChange {
     readShapes = build.shapes();
     use = value.use();
     initial = value.initial().get(version);
-    written.forEach(id -> compare(id, value.versions().get(version).first(), "", false));
+    written.forEach(id -> compare(id, value.versions().get(version).first(), ""));
   }
 
-  /** {@code inKey} is whether the value is, or is part of, a set's member or a map's key. */
-  private void compare(String writtenId, String readId, String path, boolean inKey) {
+  private void compare(String writtenId, String readId, String path) {
     if (writtenId.equals(readId)) {
       return;
     }
@@ -89,7 +86,7 @@ final class ShapeChange {
         || (readsAny(read) && written.kind() != Kind.MAYBE)) {
       return;
     } else if (read.kind() == Kind.MAYBE) {
-      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path, inKey);
+      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path);
     } else if (!fits(written, read)
         || mayBeNull(written, read)
         || keysChangeForm(written, read)
@@ -100,17 +97,16 @@ final class ShapeChange {
     } else if (!written.parts().isEmpty() || read.isRecord()) {
       boolean inInitial =
           initial.stream().anyMatch(record -> (record + "/").startsWith(path + "/"));
-      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null, inKey))) {
-        compareParts(written, read, path, inKey);
+      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null))) {
+        compareParts(written, read, path);
       }
     }
   }
 
-  private void compareParts(Shape written, Shape read, String path, boolean inKey) {
+  private void compareParts(Shape written, Shape read, String path) {
     List<String> lacked = lacked(written.parts().keySet(), read.parts().keySet());
     if (read.isRecord()) {
-      compareFields(
-          lacked, lacked(read.parts().keySet(), written.parts().keySet()), read, path, inKey);
+      compareFields(written, read, lacked, path);
     } else {
       lacked.forEach(tag -> unreadable.add(path + "/" + tag));
     }
@@ -120,25 +116,25 @@ final class ShapeChange {
             (name, part) -> {
               String reader = read.parts().get(name);
               if (reader != null) {
-                boolean isKey =
-                    read.kind() == Kind.SET || (read.kind() == Kind.MAP && name.equals(Shape.KEY));
-                compare(part, reader, path + "/" + name, inKey || isKey);
+                compare(part, reader, path + "/" + name);
               }
             });
   }
 
-  private void compareFields(
-      List<String> lacked, List<String> added, Shape read, String path, boolean inKey) {
+  private void compareFields(Shape written, Shape read, List<String> lacked, String path) {
+    List<String> added = lacked(read.parts().keySet(), written.parts().keySet());
     boolean rewritten = use == Use.STATE || use == Use.ENTRY;
     boolean kept = (use == Use.STATE && path.isEmpty()) || read.kind() == Kind.OPEN_RECORD;
     for (String field : lacked) {
       unknown.add(path + "/" + field);
       if (!added.isEmpty()) {
         unreadable.add(path + "/" + field); // That is what a rename looks like.
-      } else if (!kept && rewritten) {
-        erased.add(path + "/" + field);
-      } else if (!kept && inKey) {
-        distinguishing.add(path + "/" + field);
+      } else if (!kept) {
+        dropped.add(path + "/" + field);
+        Shape value = requireNonNull(writtenShapes.get(written.parts().get(field)));
+        if (!MAY_BE_EMPTY.contains(value.kind())) {
+          droppedValues.add(path + "/" + field);
+        }
       }
     }
     for (String field : added) {

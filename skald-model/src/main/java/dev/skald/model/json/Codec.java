@@ -171,12 +171,17 @@ public final class Codec<T> {
     return client.write(value);
   }
 
-  /** Reads what any build wrote, for a value that will not be written back. */
+  /** As {@link ValueCodec#read}, for a value that will not be written back. */
   public T fromStore(byte[] bytes) {
     return fromStore(bytes, null);
   }
 
-  /** Also tells {@code read} of the fields that this build lacks. */
+  /** Passes over the fields that this build lacks, for a value that is only shown or compared. */
+  public T knownPartOf(byte[] bytes) {
+    return fromStore(bytes, new Leftovers());
+  }
+
+  /** Tells {@code read} of the fields that this build lacks. */
   @SuppressWarnings({"unchecked", "NullAway"}) // It is null only if null was stored.
   public T fromStore(byte[] bytes, @Nullable Leftovers read) {
     return (T) stored().read(bytes, 0, bytes.length, read);

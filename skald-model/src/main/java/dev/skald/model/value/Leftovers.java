@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one turn has read, from its state and its collections, that this build has no field for. */
 public final class Leftovers {
-  private static final int MAX_SHOWN = 300;
+  static final int MAX_SHOWN = 300;
 
   /** The unknown fields at the state's top level, which are written back with it. */
   String kept = "";

@@ -151,9 +151,13 @@ final class RecordCoder extends Coder {
           requireOwnTag(in.string());
         } else {
           tolerance.initial = null;
-          RawCoder.ANY.read(in);
+          boolean present = in.peek() == Marker.PRESENT;
+          boolean empty = isEmpty(RawCoder.ANY.read(in)) && !present;
           unknown.add(in.textSince(from));
           firstUnknown = firstUnknown == null ? name : firstUnknown;
+          if (!empty && struct.unknown == null && tolerance.lostValue == null) {
+            tolerance.lostValue = lacks(name);
+          }
         }
       } catch (RuntimeException thrown) {
         throw Fault.of(thrown).in(name);
@@ -200,8 +204,18 @@ final class RecordCoder extends Coder {
     } else if (isState) {
       read.kept = unknown;
     } else if (read.lost == null) {
-      read.lost = struct.type().getSimpleName() + " lacks the stored field \"" + first + "\"";
+      read.lost = lacks(first);
     }
+  }
+
+  private String lacks(String field) {
+    return struct.type().getSimpleName() + " lacks the stored field \"" + field + "\"";
+  }
+
+  private static boolean isEmpty(@Nullable Object json) {
+    return json == null
+        || (json instanceof List<?> items && items.isEmpty())
+        || (json instanceof Map<?, ?> entries && entries.isEmpty());
   }
 
   private Object construct(@Nullable Object[] values) {

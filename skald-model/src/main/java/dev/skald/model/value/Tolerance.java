@@ -19,6 +19,9 @@ final class Tolerance {
   /** The first unknown field that has nowhere to be kept. */
   @Nullable String lost;
 
+  /** The first such field that is neither null nor an empty collection. */
+  @Nullable String lostValue;
+
   Tolerance(boolean zeroes, int stateAt, @Nullable Object initial) {
     this.zeroes = zeroes;
     this.stateAt = stateAt;

@@ -160,12 +160,15 @@ public final class ValueCodec {
     }
   }
 
-  /** Reads what any build or release stored, and passes over fields that this build lacks. */
+  /**
+   * Reads what any build or release stored. Work is never done without a part of it, so a message,
+   * an input or a result is unreadable if it has a value in a field that this build lacks.
+   */
   public @Nullable Object read(byte[] stored) {
     return read(stored, 0, stored.length, null);
   }
 
-  /** Reads a slice, and tells {@code read} of the fields that this build lacks. */
+  /** Reads a slice. Given {@code read}, it leaves the fields that this build lacks to that. */
   public @Nullable Object read(byte[] bytes, int from, int length, @Nullable Leftovers read) {
     if (!Stored.hasHeader(bytes, from, length)) {
       byte[] stored = Arrays.copyOfRange(bytes, from, from + length);
@@ -208,6 +211,10 @@ public final class ValueCodec {
       if (read != null) {
         read.kept = role == Role.STATE ? tolerance.kept : read.kept;
         read.lose(tolerance.lost);
+      } else if (!role.isRewritten() && tolerance.lostValue != null) {
+        throw new UnreadableException(
+            Excerpt.of(tolerance.lostValue, Leftovers.MAX_SHOWN)
+                + ", which has a value. Deploy a build that has that field, or an Unknown to pass over it");
       }
       return value;
     }

@@ -133,45 +133,41 @@ class SchemaTest {
   }
 
   @Test
-  void aMessageMayNotLoseAFieldThatTellsMembersOrKeysApart() {
+  void aMessageMayLoseAFieldOnlyWhereAnUnknownPassesOverIt() {
     record Street(String zip, Optional<String> street) {}
     record Open(String zip, Unknown rest) {}
     record Cart<T>(List<T> all, Set<List<T>> deep, Map<T, T> map, Set<T> set) {}
     Schema written = inputOf(Cart.class, Street.class);
 
     assertThat(refusal(written, inputOf(Cart.class, Zip.class)))
-        .contains("/deep/*/*/street")
-        .doesNotContain("/all", "/map/*");
+        .contains("/all/*/street", "would wait");
     record Counts<T>(Map<T, Long> map) {}
     assertThat(refusal(inputOf(Counts.class, Street.class), inputOf(Counts.class, Zip.class)))
         .contains("/map/(key)/street");
     assertThat(refusal(written, inputOf(Cart.class, Open.class))).isEmpty();
     assertThat(refusal(inputOf(Cart.class, Zip.class), written)).isEmpty();
-    assertThat(refusal(inputOf(Set.class, Street.class), inputOf(List.class, Zip.class))).isEmpty();
+    assertThat(refusal(inputOf(Set.class, Street.class), inputOf(List.class, Zip.class)))
+        .contains("/*/street");
   }
 
   @Test
-  void butSuchAFieldThatNoRunningBuildHasBarsNothing() {
+  void butABuildMayGoBackPastAnOptionalField() {
     record Street(String zip, Optional<String> street) {}
-    Schema former = inputOf(Set.class, Street.class);
-    Schema now = inputOf(Set.class, Zip.class);
-    Schema history = Schema.empty().union(former).union(now);
+    Schema former = inputOf(Set.class, Zip.class);
+    Schema next = inputOf(Set.class, Street.class);
 
-    assertThat(history.unreadableBy(now, List.of(now))).isEmpty();
-    assertThat(history.unreadableBy(now, List.of(former, now))).hasSize(1);
-  }
+    assertThat(Schema.empty().union(former).union(next).unreadableBy(former)).isEmpty();
+    assertThat(next.unreadableBy(former)).as("its nodes are outdated meanwhile").hasSize(1);
 
-  @Test
-  void unlessARunningBuildKeepsItInAnUnknown() {
-    record Street(String zip, Optional<String> street) {}
-    record Open(String zip, Unknown rest) {}
-    Schema now = inputOf(Set.class, Open.class);
-    Schema history = Schema.empty().union(inputOf(Set.class, Street.class)).union(now);
-
-    assertThat(history.unreadableBy(inputOf(Set.class, Zip.class), List.of(now)))
+    record Floor(String zip, int floor) {}
+    assertThat(
+            Schema.empty()
+                .union(former)
+                .union(inputOf(Set.class, Floor.class))
+                .unreadableBy(former))
         .singleElement()
         .asString()
-        .contains("/street");
+        .contains("/*/floor");
   }
 
   @Test
@@ -451,7 +447,7 @@ class SchemaTest {
   @Test
   void anInputMayGainAFieldButNotChangeATypeOrLoseAConstantWithinOnePlan() {
     record Order(long cents, Two status) {}
-    record Longer(long cents, Two status, String note) {}
+    record Longer(long cents, Two status, Optional<String> note) {}
     record Retyped(String cents, One status) {}
     Schema history = Schema.empty().union(withInput(Order.class, 1));
 

@@ -21,10 +21,12 @@ import dev.skald.api.Added;
 import dev.skald.api.Unknown;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,24 @@ class OtherBuildsCodecTest {
     ValueCodec codec = state(new Plan(5, "basic"));
 
     assertThat(codec.read(codec.write(new Plan(0, null)))).isEqualTo(new Plan(0, null));
+  }
+
+  @Test
+  void aMessageIsReadWithoutAnUnknownFieldOnlyIfThatIsEmpty() {
+    record Newer<T>(long cents, T added) {}
+    record Older(long cents) {}
+    ValueCodec older = message(Older.class);
+
+    for (Object empty : Arrays.asList(null, Optional.empty(), List.of(), new TreeMap<>())) {
+      byte[] stored = ValueCodec.writeUndeclared(ValueTypes.PLAIN, new Newer<>(5, empty), 0);
+      assertThat(older.read(stored)).isEqualTo(new Older(5));
+    }
+    for (Object value : List.of(0, false, "", List.of(0), Optional.of(Optional.empty()))) {
+      byte[] stored = ValueCodec.writeUndeclared(ValueTypes.PLAIN, new Newer<>(5, value), 0);
+      assertThatThrownBy(() -> older.read(stored), "%s", value)
+          .hasMessageContainingAll("\"added\"", "has a value");
+      assertThat(older.read(stored, 0, stored.length, new Leftovers())).isEqualTo(new Older(5));
+    }
   }
 
   @Test

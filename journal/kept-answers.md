@@ -1,0 +1,59 @@
+# Kept answers are never converted
+
+## The problem
+
+A call's answer is kept for a day under its key, and a saga's result as long. Release 0.5.0 took both through any migration that had come since.
+But a call keeps only the JSON that clients saw, which has no version and may be masked. So 0.5.0 guessed: it searched for the earlier build's
+counts of migrations, and tried old types on the JSON to see whether one fitted. Each fix bred another fault, and four wrong answers were still open:
+
+- An undeclared result from before format 4 skipped its migration.
+- A large result from 0.4.0 showed its hidden fields.
+- A result was migrated from its accessor's mask.
+- A repeat went through an older migration, and gave 500 for 5.
+
+## The rule
+
+A kept result is given as it was if its build had this build's migrations, or if its type's hash is unchanged, or if its type has no migrated record in it.
+Otherwise a saga's result that is one record is read from its stored form, as any stored value is. Anything else gets 410, with the first answer in the message.
+Nothing looks at the fields of JSON, and nothing new is stored.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Always give the first bytes | It is the least code. But a client that has no type hash, such as curl, reads euros as cents with a 200. |
+| Compare only the type's hash | A customized class's hash covers its fields. Adding an optional field would then give 410 in an application with no migration at all, which `added-field-loses-kept-result` forbids. |
+| Make every plan with a result declare `returning` | A plan's result type is erased, so start-up can't tell `Void` from a record. Every saga of an application with a migration would need `returning(Void.class)`. Format 5 already keeps the classes' names, and they serve. |
+| Migrate only declared results | Built first. Two tests of slow rolls then failed, since a saga that ended on an old node could no longer report `completed`. A result of one migrated class is read by that class, for five more lines. |
+| Give 410 for a result with an `Object` in it, after any new migration | It refuses no program. But a repeat would get 410 though its declared type had not changed. |
+| Take an `Object` for plain JSON, and give it as it was | It refuses no program, and always gives the first answer. But a migrated record inside it is given in its old form with no hash to show that. |
+
+The last two lost to a refusal at start-up, narrowly. **It is this rule's main cost:** an application with one old migration and a command that returns `Map<String, Object>`
+no longer starts until it declares `JsonNode` or the values' class. If users object, the last option needs only the deletion of `requireClosed` and of one test of `open`.
+
+## What is left
+
+- Format 4 dropped the clients' form when both forms together passed 1 MiB. We take any stored form of over half a MiB for such a one. A smaller stored form
+  whose clients' form was larger than itself is not caught. That needs a callback, a hidden field, a serializer that inflates, and a read within a `retention` of leaving 0.4.0.
+- An `Optional` is stored with the version 0, so an optional result that has had some migrations and missed another gets 410.
+
+## Size
+
+`MigrationCounts`, `Resemblance`, `Masks` and `LargeResults` are gone. With `KeptResults` and `FirstAnswers`, the six files went from 844 lines to 300.
+
+## Tests and checks that it inverts
+
+| before | now |
+| --- | --- |
+| `KeptResultsTest`: a repeat's result is migrated, once, and by just the missed migration | It gets 410 with the first answer, for a record, a map of lists and a nested record. It gets the same bytes and hash after four unrelated migrations. |
+| `KeptResultsTest`: an open result meets only later migrations | The application is refused. |
+| `KeptResultsTest`: a saga's list is migrated | A list, a map, a nested or generic record and an entry get 410. One record is still migrated, in a status and a scan. |
+| `KeptResultsTest`: four migrations in one deploy (open bug) | `aHandlerThatGainsAMigratedResultNeverConvertsItsFormerOne` |
+| `DoubtfulResultsTest`, `OutdatedResultsTest` (resemblance and masks, two open bugs) | `itIsMigratedFromWhatWasStoredAndNotFromAMask`, and `OldResultsTest.anUndeclaredResultOfFormat4MeetsEveryMigration` |
+| `OldResultsTest`: a result of 0.3.0 goes by its count | It gets 410, since only its clients' form was kept. |
+| `HiddenFieldsTest`: a large result is shown through a callback's class (one open bug) | `OldResultsTest.aLargeResultOfFormat4IsShownOnlyThroughItsDeclaredClass` |
+| `repeat-gives-unmigrated-result`, `migration-takes-mask-for-value`, `migration-loses-hidden-field`, `empty-result-skips-migration` | The first alone, which now demands the quotation and the migrated saga. |
+| `empty-old-result-skips-migration`, `hidden-field-skips-migration` | `tagged-old-result-skips-migration` and `old-result-skips-migration`, which show the same thing. |
+| `newer-plan-refuses-old-result` (open) | `other-plan-hides-old-migration` demands the result or its quotation, for both sagas. |
+| `upgrade-refuses-free-form-repeat` (open) | `open-result-hides-migration`: refused with the mend, and then the first answer. |
+| `old-large-result-shows-hidden-field` | It never shows the PIN, and gives the result once it is declared. |

@@ -1,0 +1,46 @@
+# Work waits at a field that its build lacks
+
+## The problem
+
+An older build passed over the fields that a newer one had added to a message. If the newer build debited a price and a fee, the older one undid only the price.
+The manual told users to declare a migration if that mattered, which bars every rollback.
+
+## The rule
+
+A message, an action, a signal, an input or a result is unreadable if it has a value in a field that this build lacks. Unreadable work already waits and is listed,
+so the rule is one test in `ValueCodec.decode`. Null and an empty collection are no value. A record with an `Unknown` component has declared that it can do without.
+
+The comparison of builds now counts such a field too. So while two builds run, the older is `outdated`: it leads a shard only if no other can, and waiting sagas don't time out.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Count zero, false and an empty string as no value | They are what an absent field is read as, unless it has `@Added`. The older build can't see that annotation, and `@Added("1") int quantity` may be 0 on purpose. |
+| Count only null as no value | An added list that is still empty would hold up every rollback. |
+| Only messages and steps, and not results | A step's result tells its undo what to give back. |
+| Refuse every build that lacks such a field | It is the safest, and is how a state's nested fields are treated. But any rollback past an optional field would need `--force`, though the field may never have been filled. |
+| Let a build go back to any form that has run | Built first. `DeploysTest` then rolled back past a required field under load, and left sagas stalled after an upgrade that had succeeded. |
+| Refuse none | A field could be removed with no warning, and every stored undo that has it would wait. |
+| Scan the stored work for values before a rollback | The most exact. The nodes would have to read every schedule and undo against the next build's shapes. |
+
+A reader can't tell a rollback from a removal. The check before a deploy can: it lets a build go back to a form that the cluster has run, if the fields that it lacks may be empty. It refuses any other form that lacks a field.
+That replaced the special case for sets' members and maps' keys.
+
+## What is left
+
+- A rollback past an optional field is not refused, so work that has filled it waits until a build with the field returns. So does work that holds an optional field which was removed under an earlier release.
+- A null or an empty collection is passed over even where `@Added` gives the field another value.
+- Values from 0.3.0 and earlier are read as before. Their extra fields may be derived ones, and no later build wrote them.
+- Nodes of 0.5.0 don't have the rule.
+
+## Tests that it inverts
+
+| before | now |
+| --- | --- |
+| `SchemaTest`: a message may lose a field, except in a set's member or a map's key | It may lose one only to an `Unknown`, or by going back past an optional one. |
+| `SchemaTest`: such a loss counts only while a running build has the field | `butABuildMayGoBackPastAnOptionalField` |
+| `DeploysTest`: the older build passes over a step's added `channel` | The same assertions. Its step now declares an `Unknown`. |
+| `MessagesAcrossBuildsTest`: a rename in two deploys is refused at the second | It is refused at the first. |
+
+`AddedFieldsTest` rolls forward, back and forward again under faults, and cancels every saga. No cent may be left.
