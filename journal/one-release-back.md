@@ -51,6 +51,13 @@ is upgraded node by node under its faults, and counts the fields that were writt
 `restore --from-copy` could not tell folders of different stops apart, if they had no record of starts or their nodes had restarted out of the directory's reach. It now wants each folder's last start to be known to another folder, or else `--one-stop`.
 What remains can't be seen by any design: a folder from Monday looks like that of a node which has been down since Monday.
 
+## What it came to
+
+These changes deleted 392 lines of the runtime and added 549, so they did not shrink it. A gate is only two or three lines, and the fields, the refusals and the check of starts are new. Other rules deleted the gates in their own files.
+No gate for format 4 is left. What still compares with 4 or 5 reads old data.
+
+The planted bug `format-agreed-too-early` is caught by seed 15. The checks of old releases found one regression, in another rule: an action's one effect took a call that 0.3.0 had held for one that had made a blocking call.
+
 ## Tests and checks that were inverted
 
 | was | is |
