@@ -16,7 +16,8 @@ With `assume-lost`, other shards keep their later state. That shows *some* of wh
 1. A saga's debit is applied and lost. A later, lost withdrawal had relied on the balance that was left.
 2. The same debit is lost, and a lost request had already given it back.
 
-Applying the debit again is right in the first and wrong in the second. A lost event from a client leaves no trace at all, so it can't even be listed.
+Applying the debit again is right in the first and wrong in the second. A lost event from a client leaves no trace at all, so it can't even be listed. Nor can a shard
+know whether a schedule that it has yet to fire had fired in what was lost, so its events may reach other shards twice. Any outside call that they lead to waits.
 
 **What would shrink it:** five copies, or shipping the log off the cluster. Senders could keep confirmed parcels and send their steps again. That part is only hard, and
 is not done: it would put back the step, but none of what the lost object did around it.

@@ -23,6 +23,9 @@ second charge or an unpaid order.
 - **Time stands still** for a saga in doubt until the recovery ends, and afterwards while it is listed.
 - **`release-calls --same-course` is the operator's word.** It gives the behaviour of 0.5.0, and another build or another loss takes it back.
 - **`assume-lost` needs every other node.** A silent one could alone remember a split, and the shard would fire its upper half's schedules again before it heard.
+- **Doubt crosses to shards that lost nothing.** After `assume-lost`, a shard fires its lost schedules and takes repeats again, and sends their events again. A shard that had kept its leader took those as new,
+  and made an unnamed call twice with no operator. Nobody had reported that; I found it by asking where "in doubt" ends. Such messages now carry a negative epoch, and every shard that enters a new history
+  records a loss that doubts only those. Putting the whole cluster in doubt would have been simpler, but would stop every purchase on 600 hosts for one shard's sake.
 
 | where the word could go | for | against |
 | --- | --- | --- |
@@ -60,6 +63,7 @@ which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remember
 | `tries-through-kills-and-restore`: a saga of an unknown plan had to finish, which was open | Its call must be listed and unsent. |
 | `assume-lost-breaks-sagas`: no saga could be torn, which was open | Each torn one must be listed, and none debited twice. |
 | `zone-lost-just-after-a-stall` gave up one node at a time | That must be refused, and both are given up at once. |
+| `LostPlacementTest` moved a half by three fixed orders, and hung if the directory moved it back in between | It orders each move from where the half is. Its assertions are the same. |
 | `LedgerTest`: a restored tree in format 4 | Deleted, since that format is no longer written. |
 
 The simulation's restores run both ways, and also give the word late. By default the provider must see no call before an operator acts, and no saga may complete on a refunded charge.

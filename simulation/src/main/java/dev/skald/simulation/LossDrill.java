@@ -3,16 +3,20 @@ package dev.skald.simulation;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
+import dev.skald.model.wire.Format;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Desk;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Lab;
+import dev.skald.simulation.lab.Post;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Dice;
 import dev.skald.simulation.load.DoomedCheckouts;
 import dev.skald.simulation.load.IndexLoad;
 import dev.skald.simulation.load.Load;
+import dev.skald.simulation.load.Reconciler;
 import dev.skald.simulation.load.RelayLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
@@ -24,7 +28,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -33,11 +39,13 @@ import tools.jackson.databind.JsonNode;
 /**
  * Loses acknowledged writes with a node, has an operator give that node up, and brings it back with
  * its disk amid other faults. Whatever was acknowledged after the operator's word must stay, and
- * whatever was gone then must stay gone. A saga that is torn apart must be listed.
+ * whatever was gone then must stay gone. A saga that is torn apart must be listed, and no repeat
+ * may send a letter again, from any shard.
  */
 final class LossDrill {
   private static final int TAPES = 8;
   private static final int CHECKOUTS = 12;
+  private static final int LETTERS = 8;
   private static final int KEPT = 1;
   private static final int DOOMED = 2;
   private static final int LATER_MARKS = 3;
@@ -52,6 +60,9 @@ final class LossDrill {
   private final Client client;
   private final RandomGenerator random;
   private final List<String> tapes;
+
+  /** The orders that have one desk ask another for a letter, by the letter's reference. */
+  private final SequencedMap<String, Request> orders = new LinkedHashMap<>();
 
   LossDrill(World world) {
     this.world = world;
@@ -103,6 +114,7 @@ final class LossDrill {
     }
 
     List<JsonNode> listed = endRecovery();
+    settleLetters();
     checkouts.audit(listed);
     client.stalled().stream()
         .filter(row -> row.path("what").asString().matches("reconcile|reconcile-loss-.+"))
@@ -130,6 +142,7 @@ final class LossDrill {
     SimStorage.Image earlier = spoilt.disk().copy();
     stale.crash();
     checkouts.run();
+    orderLetters();
     cluster.time().runFor(1000); // A step's key that is never freed would be left behind.
     emit();
     appendToAll(DOOMED);
@@ -154,12 +167,38 @@ final class LossDrill {
 
   /** Ends the recovery, and gives what is then listed. */
   private List<JsonNode> endRecovery() {
-    boolean sameCourse = random.nextBoolean();
+    orders.values().forEach(client::persist);
+    awaitAnswers();
+    // A roll that has not reached its last node can't take the operator's word.
+    boolean rolled =
+        cluster.nodes().stream()
+            .filter(node -> node.up() && !node.removed())
+            .allMatch(node -> node.host().clusterMap().agreement().writes(Format.V6));
+    boolean sameCourse = random.nextBoolean() && rolled;
     for (int hash = 0; hash < Topology.HASHES; ) {
       client.askOk(new Request.ReleaseCalls(hash, sameCourse));
       hash = client.askOk(new Request.EndRecovery(hash, 1, false)).path("end").asInt();
     }
     return client.stalled();
+  }
+
+  private void orderLetters() {
+    for (int i = 0; i < LETTERS; i++) {
+      String name = client.newName("letter");
+      Post.Letter letter = new Post.Letter(name, false, Flaw.NONE);
+      orders.put(name, client.call("desk", name, new Desk.Delegate(name + "-deputy", letter)));
+    }
+    orders.values().forEach(client::persist);
+    awaitAnswers();
+  }
+
+  private void settleLetters() {
+    cluster.time().runFor(3000);
+    new Reconciler(client, world.provider(), world.post()).finishWork(cluster);
+    for (String name : orders.keySet()) {
+      Invariant.STEPS_APPLY_ONCE.requireEqual(
+          "The copies of " + name, world.post().letters(name), 1);
+    }
   }
 
   /** Starts sending events between new objects, and so across shards. */

@@ -158,11 +158,7 @@ class LostPlacementTest {
           stage.call("relay", sender, new Relay.EmitAt(receiver, due));
           Runnable moveUpperHalf =
               () -> {
-                List<Integer> place = new ArrayList<>(whole.nodes());
-                for (int i = 0; i < place.size(); i++) {
-                  place.set(i, elsewhere.get(i));
-                  move(stage, 4, List.copyOf(place));
-                }
+                stage.await(() -> stepTowards(stage, 4, elsewhere));
                 // At once, or the directory would move it back.
                 whole.nodes().forEach(node -> stage.cluster.node(node).crash());
               };
@@ -266,18 +262,32 @@ class LostPlacementTest {
     nodes.forEach(Node::start);
   }
 
-  private static void move(Stage stage, List<Integer> place) {
-    move(stage, 0, place);
+  /**
+   * Orders one more replica to that place, and says whether all are there. It starts from where the
+   * shard is now, since the directory may have moved a replica back.
+   */
+  private static boolean stepTowards(Stage stage, int number, List<Integer> place) {
+    ShardSpec shard = shard(stage, number);
+    List<Integer> missing = place.stream().filter(node -> !shard.isOn(node)).toList();
+    if (!missing.isEmpty()) {
+      List<Integer> next = new ArrayList<>(shard.nodes());
+      int stray = next.stream().filter(node -> !place.contains(node)).findFirst().orElseThrow();
+      next.set(next.indexOf(stray), missing.getFirst());
+      Order order = new Order(shard.id(), shard.epoch(), next);
+      stage.cluster.nodes().stream().filter(Node::up).forEach(n -> n.host().carryOut(order));
+      stage.time.runFor(50);
+    }
+    return missing.isEmpty();
   }
 
-  private static void move(Stage stage, int number, List<Integer> place) {
+  private static void move(Stage stage, List<Integer> place) {
     stage.await(
         () -> {
-          ShardSpec shard = shard(stage, number);
+          ShardSpec shard = shard(stage, 0);
           Order order = new Order(shard.id(), shard.epoch(), place);
           stage.cluster.nodes().stream().filter(Node::up).forEach(n -> n.host().carryOut(order));
           stage.time.runFor(500);
-          return shard(stage, number).nodes().containsAll(place);
+          return shard(stage, 0).nodes().containsAll(place);
         });
   }
 

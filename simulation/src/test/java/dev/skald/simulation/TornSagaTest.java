@@ -3,13 +3,18 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.simulation.lab.Desk;
+import dev.skald.simulation.lab.Flaw;
+import dev.skald.simulation.lab.Post;
 import dev.skald.simulation.lab.Tour;
 import dev.skald.simulation.lab.Trip;
+import dev.skald.simulation.load.Reconciler;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Pace;
@@ -201,6 +206,45 @@ class TornSagaTest {
               .extracting(entry -> entry.at("/body/with/0").asString())
               .contains("account/" + account);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedWorkMakesNoCallAgainOnAShardThatLostNothing(boolean sameCourse) {
+    Stage.play(
+        new Layout(6, 1, 6, LAYOUT.settings()),
+        stage -> {
+          List<ShardSpec> shards = stage.cluster.topology().shards();
+          ShardSpec apart =
+              shards.stream()
+                  .filter(shard -> shard.nodes().stream().allMatch(node -> node > 2))
+                  .findFirst()
+                  .orElseThrow();
+          String near = stage.keyOn(0, "desk");
+          String far = stage.keyOn(shards.indexOf(apart), "desk");
+          Post post = stage.world.post();
+          Request order =
+              stage.client.call("desk", near, new Desk.Delegate(far, letter("doubted")));
+          HistoriesTest.lose(stage, () -> stage.client.askOk(order)).start();
+          stage.world.awaitHealth();
+          assertThat(post.letters("doubted")).isOne();
+          new Reconciler(stage.client, stage.provider, post).release(sameCourse);
+
+          stage.client.askOk(order);
+          stage.call("desk", far, new Desk.Mail(letter("own"), Flaw.NONE));
+          stage.time.runFor(10_000);
+
+          assertThat(post.letters("doubted")).isOne();
+          assertThat(post.letters("own")).isOne();
+          assertThat(stage.client.stalled())
+              .filteredOn(row -> row.has("call"))
+              .extracting(row -> row.at("/body/reference").asString())
+              .containsExactly("doubted");
+        });
+  }
+
+  private static Post.Letter letter(String reference) {
+    return new Post.Letter(reference, false, Flaw.NONE);
   }
 
   private static void travel(Stage stage, String id, String account) {

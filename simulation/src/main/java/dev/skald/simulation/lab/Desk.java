@@ -39,6 +39,16 @@ public record Desk(List<String> outcomes) {
     }
   }
 
+  /** Has another desk send a letter. */
+  @Exposed
+  public record Delegate(String to, Post.Letter letter) implements Event<Desk> {
+    @Override
+    public Desk apply(Desk desk, Turn<Desk> turn) {
+      turn.send(new Mail(letter, Flaw.NONE), to);
+      return desk;
+    }
+  }
+
   /** Hears what became of a letter. */
   public record Mailed(String id, Flaw flaw) implements Callback<Desk, String> {
     @Override

@@ -82,7 +82,8 @@ public final class AssumeLostCommand extends ClusterCommand {
   }
 
   private static void showWhatWaits(Screen screen) {
-    screen.line("Each shard that restarts so recovers as from a backup. On those shards:");
+    screen.line(
+        "Each shard that restarts so recovers as from a backup. On those shards, and for the work that they send to others:");
     Recovery.choices("").lines().forEach(screen::line);
   }
 

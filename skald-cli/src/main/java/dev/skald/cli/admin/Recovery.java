@@ -69,7 +69,7 @@ public record Recovery(
   void show(Screen screen) {
     if (!recovering) {
       if (inDoubt) {
-        screen.line("Restored. " + IN_DOUBT);
+        screen.line(IN_DOUBT);
       }
       return;
     }

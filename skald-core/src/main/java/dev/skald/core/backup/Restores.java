@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * later loss puts it in doubt. So a restore rewrites no work, and doubt follows a chain to any
  * shard, however long that takes, until an operator has the losses {@linkplain #forget forgotten}.
  *
+ * <p>When only some shards lose writes, the others' own work is not in doubt. So what the first
+ * send {@linkplain #epochToSend gets a negative epoch}, and the others {@linkplain #allowForOthers
+ * record} a loss of number 0, which doubts only such work.
+ *
  * <p>Work in doubt {@linkplain #holds waits} for an operator before it calls out or completes,
  * unless the operator has said that it takes the {@linkplain #assumeSameCourse same course}.
  */
@@ -38,6 +42,9 @@ public final class Restores {
 
   /** The epoch of work in doubt whose ids and names may differ from those that it had. */
   public static final int RENAMED = -2;
+
+  /** The epoch of work in doubt that comes from a shard which has lost writes alone. */
+  private static final int FROM_LOSS = -3;
 
   private static final Key KEY = Key.of(Table.RESTORES.key());
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -124,6 +131,24 @@ public final class Restores {
     begin(Math.max(latest() + 1, lastRestore() + depth), since);
   }
 
+  /** This shard has lost nothing, but others may have, and may now send it their work again. */
+  public void allowForOthers(long now) {
+    List<Loss> losses = new ArrayList<>(state.losses);
+    losses.removeIf(earlier -> earlier.number == 0 && earlier.endedAt == 0);
+    losses.addFirst(new Loss(0, Math.max(1, now), true, true, 0));
+    save(new State(losses, state.epoch, state.releasedAt, state.history));
+  }
+
+  /** The epoch that puts such work in doubt on any shard, if it is in doubt here. */
+  public int epochToSend(int epoch) {
+    for (Loss loss : state.losses) {
+      if (0 <= epoch && epoch < loss.number && loss.number % NUMBERS_A_RESTORE != 0) {
+        return FROM_LOSS;
+      }
+    }
+    return epoch;
+  }
+
   private int lastRestore() {
     return latest() - latest() % NUMBERS_A_RESTORE;
   }
@@ -149,7 +174,7 @@ public final class Restores {
    * was lost. It releases calls too, and gives the sagas that have waited time to catch up.
    */
   public void assumeSameCourse(long now) {
-    if ((any() || latest() > 0) && !takesSameCourse()) {
+    if (ever() && !takesSameCourse()) {
       save(new State(allHeld(false), state.epoch, now, state.history));
     }
   }
@@ -197,6 +222,11 @@ public final class Restores {
   /** Whether any work may be in doubt. */
   public boolean any() {
     return !state.losses.isEmpty();
+  }
+
+  /** Whether any work has ever been in doubt, so that some may still be listed. */
+  public boolean ever() {
+    return any() || latest() > 0;
   }
 
   public boolean holdsCalls() {

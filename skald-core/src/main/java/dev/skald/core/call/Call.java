@@ -136,7 +136,7 @@ public record Call(
    * an operator can look it up by what it does. Otherwise, or if that is long, no bytes.
    */
   public static byte[] bodyToShow(BatchContext context, Key row) {
-    if (context.restores.latest() == 0) {
+    if (!context.restores.ever()) {
       return Bytes.EMPTY;
     }
     Call call = context.rows.require(row, Call::read);

@@ -262,6 +262,7 @@ public final class Inbox {
    * again, or on to the first parcel that it still has. Gives false for a parcel of a past era.
    */
   private boolean align(Source source, long confirmed, Restarts restarts) {
+    context.followHistory(); // The parcel may come from a shard that has just gone back.
     int era = restarts.era();
     Marks.Mark mark = source.mark;
     if (era > mark.era) {

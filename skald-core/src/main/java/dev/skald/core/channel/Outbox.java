@@ -2,6 +2,7 @@ package dev.skald.core.channel;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.backup.Restores;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
@@ -163,7 +164,10 @@ public final class Outbox {
       sendOnceCommitted(channel);
     }
     boolean fromBulk = context.slice.isBulk();
-    channel.append(message, oneOfMany || fromBulk);
+    Restores restores = context.restores;
+    channel.append(
+        restores.any() ? Epochs.map(message, restores::epochToSend) : message,
+        oneOfMany || fromBulk);
     if (filling != null && stopsBulk(channel, false)) {
       filling.channels.add(channel);
     }

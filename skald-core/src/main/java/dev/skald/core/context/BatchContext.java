@@ -65,6 +65,7 @@ public sealed class BatchContext permits TurnContext {
   private final Budget.Account keptRows;
   private final List<Budget.Account> accounts = new ArrayList<>();
   private final LongSupplier retentionMillis;
+  private final Supplier<History> history;
 
   private final LastSeen lastSeen;
   private Retention retention;
@@ -85,7 +86,7 @@ public sealed class BatchContext permits TurnContext {
       ShardClock clock,
       Settings settings,
       Budgets budgets,
-      History history,
+      Supplier<History> history,
       IntSupplier format,
       LongSupplier retentionMillis) {}
 
@@ -111,14 +112,23 @@ public sealed class BatchContext permits TurnContext {
     retention = Retention.load(rows, retentionMillis.getAsLong());
     restores = new Restores(rows);
     lineage = new Lineage(rows);
-    if (lineage.elected(replica.history())) {
+    history = replica.history();
+    History atElection = history.get();
+    if (lineage.elected(atElection)) {
       // Before Names can make a secret, since the one that calls had used may be lost too.
-      restores.beginAlone(Math.max(state.time(), lastSeen.time()), replica.history().depth());
+      restores.beginAlone(Math.max(state.time(), lastSeen.time()), atElection.depth());
     }
     if (!Names.haveSecret(rows)) {
       batch.await(); // A copy of the disks may be taken at any moment, and needs it.
     }
     names = new Names(rows, loop);
+  }
+
+  /** Notes any new history, which this shard has then entered with no loss of its own. */
+  public final void followHistory() {
+    if (lineage.servesIn(history.get())) {
+      restores.allowForOthers(now());
+    }
   }
 
   /** Opens an account with one of the node's budgets, until {@link #closeAccounts}. */

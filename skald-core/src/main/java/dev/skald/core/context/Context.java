@@ -30,7 +30,7 @@ public final class Context extends TurnContext {
             clock,
             env.settings(),
             env.shares().budgets(),
-            env.clusterMap().history(),
+            () -> env.clusterMap().history(),
             () -> env.clusterMap().agreement().format(),
             () -> env.clusterMap().agreement().retentionOr(env.settings().retention())),
         env.catalog(),

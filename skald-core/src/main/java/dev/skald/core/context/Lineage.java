@@ -69,11 +69,13 @@ public final class Lineage {
     return state.era > state.restoredEra;
   }
 
-  /** For a leader that is serving, at each tick. */
-  public void servesIn(History history) {
-    if (history.depth() > state.depth) {
+  /** For a leader that is serving. Says whether that history is new to the shard. */
+  boolean servesIn(History history) {
+    boolean later = history.depth() > state.depth;
+    if (later) {
       save(new State(history.depth(), state.era, state.restoredEra));
     }
+    return later;
   }
 
   /** The shard is now in the first history of another cluster. */

@@ -381,7 +381,7 @@ public final class Leader {
     context.noteRetention();
     context.noteRunning();
     context.noteResidentWork();
-    context.lineage.servesIn(context.env.clusterMap().history());
+    context.followHistory();
     cleanup.tick();
     context.pauses.all().forEach(context.counters::paused);
     bulkSenders.forEach(BulkSender::tick);

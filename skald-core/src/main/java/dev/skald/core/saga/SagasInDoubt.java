@@ -181,7 +181,7 @@ final class SagasInDoubt {
 
   /** Why a saga may go no further until an operator says so, or empty. */
   String whyWaiting(SagaRow saga) {
-    if (context.restores.latest() == 0 || saga.status == SagaRow.Status.COMPENSATING) {
+    if (!context.restores.ever() || saga.status == SagaRow.Status.COMPENSATING) {
       return "";
     } else if (saga.stages == 0) {
       return torn.whyHeld(saga);
@@ -200,7 +200,7 @@ final class SagasInDoubt {
 
   /** Call it when a saga has ended, while it still has its input and its branches. */
   void ended(SagaRow saga) {
-    if (context.restores.latest() == 0 && !applies(saga)) {
+    if (!context.restores.ever()) {
       return;
     }
     StalledWork.Item late = Reconciliation.LATE_REPEAT.find(context.stalledWork, saga.address);

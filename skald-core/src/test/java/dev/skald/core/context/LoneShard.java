@@ -75,7 +75,7 @@ public final class LoneShard implements Loop {
         new ShardClock(this, shard, 0),
         Settings.DEFAULT,
         budgets,
-        History.FIRST,
+        () -> History.FIRST,
         Format::oldestWritten,
         Settings.DEFAULT.retention()::toMillis);
   }
