@@ -50,15 +50,13 @@ class MisjudgedCallsTest {
           Boolean.class,
           plan -> plan.deadline(Duration.ofMinutes(5)).step("pay", (in, done) -> new Bank.Pay()));
 
-  private final Function<Attempt, CompletionStage<String>> action =
-      attempt -> post(attempt, "/card");
   private int requests;
   private final Cluster cluster =
       new Cluster(
           App.named("shop")
               .saga(SALE)
               .service(
-                  Service.of("bank", Bank.class, new Bank(attempt -> action.apply(attempt)))
+                  Service.of("bank", Bank.class, new Bank(attempt -> post(attempt, "/card")))
                       .withKeyLifetime(Duration.ofHours(3))
                       .withRetry(
                           new Retry(
