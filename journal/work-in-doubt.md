@@ -64,7 +64,7 @@ which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remember
 | `assume-lost-breaks-sagas`: no saga could be torn, which was open | Each torn one must be listed, and none debited twice. |
 | `zone-lost-just-after-a-stall` gave up one node at a time | That must be refused, and both are given up at once. |
 | `LostPlacementTest` moved a half by three fixed orders, and hung if the directory moved it back in between | It orders each move from where the half is. Its assertions are the same. |
-| `LedgerTest`: a restored tree in format 4 | Deleted, since that format is no longer written. |
+| `LedgerTest`: a restored tree in format 4 | Deleted, since that format is no longer written. So are the planted bug `child-misses-restore-grace` and the line that it broke, which decided only there. The test's other cases and `restored-tree-loses-its-grace` stay. |
 
 The simulation's restores run both ways, and also give the word late. By default the provider must see no call before an operator acts, and no saga may complete on a refunded charge.
 

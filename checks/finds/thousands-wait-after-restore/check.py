@@ -22,6 +22,10 @@ def listed():
     return json.loads(operate(c, "stalled", "--json", "--limit", 100000))["stalled"]
 
 
+def waiting():
+    return sum(row["what"] == "reconcile-decision" for row in listed())
+
+
 def charges():
     return [(ref, f"id-{n}") for n, (path, ref, _) in enumerate(provider.ledger, 1) if path == "/v1/charges"]
 
@@ -57,7 +61,6 @@ if len(provider.ledger) != made:
 
 began = time.time()
 resolve_all(len(lost + new))
-waiting = lambda: sum(row["what"] == "reconcile-decision" for row in listed())
 if not until(lambda: waiting() == len(lost + new), 60, 1):
     verdict(False, f"only {waiting()} of {len(lost + new)} checkouts wait to complete")
 each(lambda name: c.ask("POST", f"/v1/sagas/checkout/{name}/cancel", {}), refunded)

@@ -46,7 +46,7 @@ public final class S3Provider implements ObjectStore.Provider {
                         .build()))
             .dualstackEnabled(false)
             .fipsEnabled(false)
-            // Every compatible store takes these. Uploads carry a Content-MD5 instead.
+            // Most compatible stores take these. Uploads carry a Content-MD5 instead.
             .forcePathStyle(true)
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

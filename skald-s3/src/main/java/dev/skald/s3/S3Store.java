@@ -16,6 +16,7 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** A prefix of a bucket, for one thread. The client repeats requests that fail in passing. */
 final class S3Store implements ObjectStore {
@@ -125,6 +126,8 @@ final class S3Store implements ObjectStore {
   public void delete(String path) throws IOException {
     try {
       client.deleteObject(delete -> delete.bucket(address.bucket()).key(keyOf(path)));
+    } catch (NoSuchKeyException gone) {
+      // Some stores say so where S3 succeeds, as when a delete is retried.
     } catch (SdkException e) {
       throw failure("delete", path, e);
     }

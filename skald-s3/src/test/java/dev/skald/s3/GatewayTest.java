@@ -2,6 +2,7 @@ package dev.skald.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -29,7 +30,7 @@ class GatewayTest {
   @ParameterizedTest
   @EnumSource
   @SuppressWarnings("AddressSelection") // The endpoint names this very address.
-  void anObjectIsReadWhole(Habit habit) throws IOException {
+  void anObjectIsReadWholeAndAMissingOneCountsAsDeleted(Habit habit) throws IOException {
     byte[] bytes = new byte[20_000];
     new Random(1).nextBytes(bytes);
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
@@ -43,6 +44,7 @@ class GatewayTest {
       try (InputStream in = store.get("file", "file")) {
         assertThat(in.readAllBytes()).isEqualTo(bytes);
       }
+      assertThatNoException().isThrownBy(() -> store.delete("missing"));
     } finally {
       server.stop(0);
     }
@@ -53,6 +55,9 @@ class GatewayTest {
       if (exchange.getRequestMethod().equals("PUT")) {
         stored = exchange.getRequestBody().readAllBytes();
         exchange.sendResponseHeaders(200, -1);
+      } else if (exchange.getRequestMethod().equals("DELETE")) {
+        exchange.sendResponseHeaders(404, 0);
+        exchange.getResponseBody().write("<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8));
       } else if (exchange.getRequestURI().getQuery() != null) {
         String listing =
             "<ListBucketResult><Contents><Key>file</Key><Size>"

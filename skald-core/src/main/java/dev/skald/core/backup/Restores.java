@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * unless the operator has said that it takes the {@linkplain #assumeSameCourse same course}.
  */
 public final class Restores {
-  /** Why a call is listed until calls are released, though it is not in doubt. */
-  public static final String HELD = "it is held since a restore, until skald release-calls";
+  /** How every release begins the reason of a call that only waits for calls to be released. */
+  public static final String HELD = "it is held since a restore";
 
   /** Why a call that this {@link #holds} is listed. */
   public static final String IN_DOUBT =
@@ -207,7 +207,7 @@ public final class Restores {
 
   /** Why a call of that epoch may not be sent, or null. */
   public @Nullable String whyHeld(int epoch) {
-    return holds(epoch) ? IN_DOUBT : holdsCalls() ? HELD : null;
+    return holds(epoch) ? IN_DOUBT : holdsCalls() ? HELD + ", until skald release-calls" : null;
   }
 
   /** Tells a restored cluster from every other with the same past, or is 0. */

@@ -105,7 +105,7 @@ final class CallRelease {
     }
     boolean sameCourse = context.restores.takesSameCourse();
     if (item.kind() == StalledWork.Kind.CALL) {
-      if (item.reason().endsWith(Restores.HELD)
+      if (item.reason().contains(Restores.HELD)
           || (sameCourse && item.reason().endsWith(Restores.IN_DOUBT))) {
         retry.accept(item);
       }

@@ -39,11 +39,6 @@ record FamilyInbox(
     saga.digest = RequestBody.fromHandler(context, saga.address, start.input()).digest();
     saga.trace = start.trace();
     saga.parent = new ParentLink(start.key(), start.parentVersion(), start.parentStep(), false);
-    // A restore gives its root more time, which a parent learns only when its own is up.
-    long earliest = context.restores.earliestDeadline(saga.epoch, 0, false, context.now());
-    if (earliest > saga.deadline()) {
-      saga.postponeTo(earliest);
-    }
     String sender = start.key().parent().toString();
     machine.start(saga, sender, new SagaStore.Origin(start.input(), null), null);
   }
