@@ -3,6 +3,9 @@ package dev.skald.simulation.lab;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Recurrence;
+import dev.skald.api.Result;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,6 +65,44 @@ public record Alarm(Map<String, Armed> armed, int rings, List<String> wrong) {
         turn.delete();
       }
       return alarm;
+    }
+  }
+
+  /** Has another alarm set, by an event. */
+  @Exposed
+  public record Forward(String to, Once once) implements Event<Alarm> {
+    @Override
+    public Alarm apply(Alarm alarm, Turn<Alarm> turn) {
+      turn.send(once, to);
+      return alarm;
+    }
+  }
+
+  /** A saga that sets a schedule. If it is undone it sets another, or has the alarm scrapped. */
+  public record Snooze(String alarm, Once set, @Nullable Once onUndo, boolean kept)
+      implements Step<Alarm> {
+    public static final Saga<Snooze, Void> SAGA =
+        Saga.of(
+            "snooze",
+            Snooze.class,
+            plan -> {
+              Result<Void> set = plan.step("set", (snooze, done) -> snooze.to(snooze.alarm));
+              plan.require("kept", (snooze, done) -> snooze.kept, "it is not kept");
+              return set;
+            });
+
+    @Override
+    public Alarm apply(Alarm state, Turn<Alarm> turn) {
+      return set.apply(state, turn);
+    }
+
+    @Override
+    public Alarm undo(Alarm state, Turn<Alarm> turn) {
+      if (onUndo != null) {
+        return onUndo.apply(state, turn);
+      }
+      turn.send(new Scrap(), turn.key());
+      return new Disarm(set.name).apply(state, turn);
     }
   }
 

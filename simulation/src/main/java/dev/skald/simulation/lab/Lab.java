@@ -42,6 +42,7 @@ public final class Lab {
         .object("gate", new Gate(List.of()))
         .object("purse", new Purse(List.of()))
         .saga(Sale.SAGA)
+        .saga(Alarm.Snooze.SAGA)
         .saga(Challenge.SAGA)
         .saga(Trip.DIRECT)
         .saga(Trip.APPROVED)

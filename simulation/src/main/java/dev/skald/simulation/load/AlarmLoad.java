@@ -1,6 +1,8 @@
 package dev.skald.simulation.load;
 
 import dev.skald.api.Event;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Alarm;
 import dev.skald.testkit.cluster.Timeline;
@@ -29,20 +31,38 @@ public final class AlarmLoad implements Load {
     String name = dice.pick(names);
     Event<Alarm> message = message(name);
     client.persist(client.call("alarm", alarm, message));
-    if (message instanceof Alarm.Once once && dice.chance(0.3)) {
+    if (message instanceof Alarm.Once once && dice.chance(0.5)) {
       // A renewal that lands about when the time-out falls due.
       long delay = once.at() - time.trueMillis() + dice.between(-5, dice.pick(List.of(5, 300)));
       if (delay > 0 && delay < 5000) {
-        client.later(delay, () -> client.persist(client.call("alarm", alarm, message(name))));
+        client.later(delay, () -> client.persist(renewal(alarm, name)));
       }
     }
+  }
+
+  /** By a client, an event, or a saga's step and its undo. */
+  private Request renewal(String alarm, String name) {
+    return switch (dice.between(1, 4)) {
+      case 1 -> client.call("alarm", dice.pick(alarms), new Alarm.Forward(alarm, once(name)));
+      case 2 -> {
+        Alarm.Snooze snooze =
+            new Alarm.Snooze(
+                alarm, once(name), dice.chance(0.7) ? once(name) : null, dice.chance(0.3));
+        yield Request.start(Alarm.Snooze.SAGA.name(), client.newName("z"), Json.write(snooze), 0);
+      }
+      default -> client.call("alarm", alarm, message(name));
+    };
+  }
+
+  private Alarm.Once once(String name) {
+    long at = time.trueMillis() + dice.between(-100, dice.pick(List.of(300, 4000, 300_000)));
+    return new Alarm.Once(name, ++tokens, at, dice.flaw());
   }
 
   private Event<Alarm> message(String name) {
     int roll = dice.between(1, 100);
     if (roll <= 65) {
-      long at = time.trueMillis() + dice.between(-100, dice.pick(List.of(300, 4000, 300_000)));
-      return new Alarm.Once(name, ++tokens, at, dice.flaw());
+      return once(name);
     }
     if (roll <= 85) {
       return new Alarm.Repeat(
