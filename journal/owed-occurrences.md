@@ -40,13 +40,26 @@ Schedules that no turn awaits still fire by `passed`.
 | The time slice ends between two owed firings | 0.5.0 answered 429. A turn may now cause 16 firings, and more within 25 ms. |
 | A late firing sets its own interval again | It counted from the present, and so skipped what an outage had left. It counts from `dueAt()` if the schedule that it replaces is due. |
 | A firing replaces an occurrence of the same instant, or an earlier one that threw | It gives way. Of several that replace each other, the one that would close the circle goes ahead. |
-| A step or an undo sets a schedule whose deletion its saga puts off | **The one exception.** The deletion waits for the undo, so if the undo waited too the saga would never end. It replaces the deletion, and what that would have dropped. Clients and events wait. |
+| An undo sets a schedule whose deletion its saga puts off | **The one exception.** The deletion waits for the undo, so if the undo waited too the saga would never end. It replaces the deletion, and what that would have dropped. Clients, events and steps wait, since a deadline ends a step's wait. |
 | A signal that passed a put-off deletion | Deleted, with its trial run and its search of the journal. It could cancel the deletion, so that bills ran on. The saga now times out, and the wait is listed. |
 
 Rows with 0.5.0's lists of changes are still read and fired (`StoredChangesTest`, `ReleasedDepotTest`). No turn adds to such a list.
 
 **Wrong guesses.** We took the slow clock to need either the list of changes or a wait of 10 s, until we saw that the floor was already there. And a first draft let an undo's equal cron
 go on from its held occurrences, which billed three past periods at the new price. Reading it again showed a loop with no end, when a renewal awaited a firing that awaited a handler that threw.
+
+## What it showed
+
+| run | 0.5.0 | now |
+| --- | --- | --- |
+| `renewals-are-never-refused`: about 28,000 renewals of 100 ms time-outs by calls, batches, events, steps and undos, one run each | 9,033 dropped, or fired out of turn | none, and no refusal |
+| `slow-clock-drops-renewed-bills` | 85 of 132 lost | none |
+
+The simulated alarm now judges each replacement by its turn's time, and seed 1 catches 0.5.0's comparison with `passed`. A planted loss that needs a slow clock passed 300 seeds, since a node was
+seldom down for long beside one. A wrong clock now usually comes with a death and with schedules, and 2 seeds of 500 catch it.
+
+With [the rule for undos](deleting.md#an-undo-may-not-delete), the runtime lost about 230 lines: some 950 went, and 720 came. A review had expected 600 from schedules alone, by queueing due occurrences as events,
+but those would fire after their replacement. The order of an object's schedules, which is most of that code, is still needed.
 
 ## Inverted tests and checks
 
@@ -58,6 +71,7 @@ go on from its held occurrences, which billed three past periods at the new pric
 | `aTimeOutSlidesDuringAPause*` | `aPausedTimeOutFiresBeforeItIsRenewedWithAnyEvent` |
 | `aScheduleWhoseRowIsFull*`, `soDoesOneWhoseHandlerThrows`, `aCancelDropsWhatWasKept` | 300 refusals lose no bill, and a cancel drops what they waited for. |
 | `aCallSeesALateFiringThatSetsItsOwnTimeAgain` | All three payouts come before the call. Each is still made once. |
+| `noBillPassesADeletionThatASagaPutsOff` | Its step cancels first. `aStepWaitsForADeletionUntilItsSagaIsUndone` has one that does not. |
 | `aSignalPassesTheDeletion*` | A case of `norDoesASignal` |
 | The checks `paused-time-out-cannot-slide`, `lagging-interval-cannot-be-slowed`, `reordered-event-drops-late-bills`, `full-schedule-refuses-its-mending`, `many-changes-drop-failed-bills` | `owed-occurrence-holds-its-renewal` demands the 429 with its mend, and then every bill. |
 | `random-cron-drops-late-bill` | Exactly those that owe a bill get 429, and all are billed. |

@@ -206,9 +206,12 @@ class LateSchedulesTest {
       }
     }
 
-    record Reprice() implements Step<Plan> {
+    record Reprice(boolean cancelFirst) implements Step<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
+        if (cancelFirst) {
+          turn.cancel("often");
+        }
         turn.schedule("often", EACH_MINUTE, new Bill("b"));
         return new Plan(plan.bills + "+", false);
       }
@@ -365,8 +368,8 @@ class LateSchedulesTest {
           String.class,
           plan -> {
             plan.step("hold", (key, done) -> new Plan.Hold().to(key));
-            plan.awaitSignal("over", Boolean.class, Duration.ofDays(1));
-            return plan.step("reprice", (key, done) -> new Plan.Reprice().to(key));
+            var over = plan.awaitSignal("over", Boolean.class, Duration.ofDays(1));
+            return plan.step("reprice", (key, done) -> new Plan.Reprice(done.get(over)).to(key));
           });
 
   private final Cluster cluster =
@@ -728,6 +731,16 @@ class LateSchedulesTest {
     ask(Request.signal("visit", "v", "over", Json.write(true)));
 
     assertThat(billsAfter(30_000)).isEqualTo("aaa+x");
+  }
+
+  @Test
+  void aStepWaitsForADeletionUntilItsSagaIsUndone() {
+    putEndingOff(0);
+    ask(Request.signal("visit", "v", "over", Json.write(false)));
+
+    assertThat(billsAfter(10_000)).isEqualTo("aaa");
+    assertThat(stalled()).contains("cancels the schedule before it sets it");
+    assertThat(billsAfter(150_000)).matches("aaa-b+x");
   }
 
   @Test

@@ -71,7 +71,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private long effectBytes;
   private boolean deletes;
-  private boolean isStep;
+  private boolean storesResult;
   private boolean isUndo;
   private boolean holdsUpDeploy;
   private @Nullable TurnEntries entries;
@@ -151,8 +151,8 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   /** Marks the turn as a saga's step, whose result must be fit to read back. */
-  void takesStep() {
-    isStep = true;
+  void storeResult() {
+    storesResult = true;
   }
 
   /** Marks it as that step's undo. A deploy that waits for the undo must not make it wait. */
@@ -161,8 +161,8 @@ final class BufferedTurn implements Turn<Object> {
     holdsUpDeploy = context.agreement().isLeaving(Parts.undo(step.owner(), step.name()));
   }
 
-  boolean isStep() {
-    return isStep;
+  boolean storesResult() {
+    return storesResult;
   }
 
   boolean isUndo() {

@@ -55,7 +55,7 @@ final class OwedFirings {
           next = fire(object, next);
         }
       } catch (Failure failure) {
-        // Later schedules pass one that has thrown, and sagas pass a deletion that is put off.
+        // Later schedules pass one that has thrown, and undos pass a deletion that is put off.
         Due still = order.firstOwed(object, turn, null);
         if (still != null && isSame(order.firstOfItsObject(still), first)) {
           throw ScheduleOrder.mustFireFirst(owed, failure.reason());

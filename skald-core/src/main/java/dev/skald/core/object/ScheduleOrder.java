@@ -103,7 +103,8 @@ final class ScheduleOrder {
             && (first == null || stored.occurrence() < first.occurrence())) {
           cancelled = cancelled == null ? cancelledBy(turn) : cancelled;
           Due due = new Due(timer, stored);
-          boolean waitsForTurn = firing != null ? hasYielded(due, firing) : awaitsSaga(due, turn);
+          boolean waitsForTurn =
+              firing != null ? hasYielded(due, firing) : turn.isUndo() && awaitsUndos(due);
           if (!cancelled.contains(set.name()) && !waitsForTurn) {
             first = due;
           }
@@ -137,14 +138,8 @@ final class ScheduleOrder {
     return false;
   }
 
-  /**
-   * Whether the turn is a saga's, and the occurrence is a deletion that sagas put off, or is behind
-   * one. If the turn waited for it, neither might ever go on.
-   */
-  private boolean awaitsSaga(Due due, BufferedTurn turn) {
-    if (!turn.isStep() && !turn.isUndo()) {
-      return false;
-    }
+  /** Whether it is a deletion that sagas put off, or is behind one. It then awaits every undo. */
+  private boolean awaitsUndos(Due due) {
     Due first = firstOfItsObject(due);
     return stallOf(due) == Stall.WAITS_TO_DELETE
         || (first != null && stallOf(first) == Stall.WAITS_TO_DELETE);

@@ -177,7 +177,7 @@ final class Steps {
         step.body(),
         (state, turn) -> {
           Object message = handler.codec().fromStore(step.body());
-          turn.takesStep();
+          turn.storeResult();
           turn.inEpoch(step.epoch());
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);

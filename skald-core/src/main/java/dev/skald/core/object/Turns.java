@@ -205,7 +205,7 @@ final class Turns {
 
   /** A step's result is read back by its undo or its saga. Any other only goes to a client. */
   private static byte[] encodeResult(Handler handler, Reply<?, ?> reply, BufferedTurn turn) {
-    return turn.isStep()
+    return turn.storesResult()
         ? handler.resultCodec().toStore(reply.result())
         : handler.resultCodec().write(reply.result());
   }
