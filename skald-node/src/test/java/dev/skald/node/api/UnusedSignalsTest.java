@@ -167,7 +167,7 @@ class UnusedSignalsTest extends ApiFixture {
           .saga(NO_REFUND);
   private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
   private static final Delivery NAMED =
-      Delivery.signal(SALE, "s", "paid", 100L, "e1", Instant.now());
+      Delivery.signal(SALE, "s", "paid", 100L, "e1", Instant.EPOCH);
   private static final Request CANCEL = Request.cancel("sale", "s");
 
   private final Cluster cluster =
