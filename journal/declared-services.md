@@ -48,3 +48,5 @@ A request with no header and no query grows by 11 bytes, which tell it from one 
 | `CallOutcomesTest`, `SavedRequestsTest` and `RepeatedCallsTest` let credentials change in a repeat | The same assertions, with a declared account |
 | The history checker's requests have a header that varies | Its services declare an account |
 | Nothing tested a service with no lifetime | `KeyLifetimeTest` |
+
+The check `changed-credential-charges-again` is new. It takes a call that 0.5.0 left in doubt, and two later ones, through renewed and foreign tokens on a real node.
