@@ -59,6 +59,7 @@ which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remember
 | `restore-misses-a-bare-host` | Merged into `restore-moves-calls-to-another-host`. |
 | `upgrade-in-recovery-charges-twice`, `embedded-deploy-in-recovery-charges-twice` | The word is given before the deploy, which must take it back. |
 | `restore-completes-refunded-checkout`: being listed sufficed | It must wait, and end compensated with one refund. |
+| `late-repeat-lists-stale-calls`: a sale decided while calls were held | An operator allows that. Its assertions are the same. |
 | `same-names-keep-calls-flowing` | Either code, with and without the word. |
 | `tries-through-kills-and-restore`: a saga of an unknown plan had to finish, which was open | Its call must be listed and unsent. |
 | `assume-lost-breaks-sagas`: no saga could be torn, which was open | Each torn one must be listed, and none debited twice. |

@@ -25,6 +25,9 @@ def decide(wait):
     need(cancel("undone") < 300 and approve("sold") < 300, "a sale was not decided")
     if wait:
         finish()
+    else:  # Calls are still held, so the approved sale decides only once an operator allows it.
+        need(until(lambda: c.saga("sale/sold").get("stalled"), 10), "the sale does not wait")
+        operate(c, "dismiss", "sale/sold", "reconcile-decision")
     need(approve("undone") == 409 and cancel("sold") == 409, "nothing came too late")
 
 
