@@ -127,7 +127,9 @@ class TableCheckTest {
     }
     rows.map.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
     Path table =
-        store.tables().stream().max(Comparator.comparing(t -> t.toFile().length())).orElseThrow();
+        store.tables().stream()
+            .max(Comparator.comparingLong(t -> t.toFile().length()))
+            .orElseThrow();
     assertThat(Files.readString(table, ISO_8859_1)).contains(kind.filterName);
     return table;
   }
