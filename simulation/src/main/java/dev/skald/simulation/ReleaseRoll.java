@@ -61,16 +61,12 @@ final class ReleaseRoll {
   private void check(boolean allCount) {
     if (allCount && oldNodes > 0) {
       Invariant.FORMATS_ARE_AGREED.require(
-          cluster.nodes().stream().noneMatch(ReleaseRoll::writesNewest),
+          cluster.nodes().stream().noneMatch(Node::writesNewestFormat),
           () -> "The cluster has moved to the new format beside an old node");
       Invariant.FORMATS_ARE_AGREED.requireEqual(
           "The number of fields written beside an old node",
           Fields.writtenByThisThread() - fieldsBefore,
           0L);
     }
-  }
-
-  private static boolean writesNewest(Node node) {
-    return node.up() && node.host().clusterMap().agreement().writes(Format.newest());
   }
 }

@@ -144,7 +144,8 @@ public final class Sim {
     try {
       // A wrong clock may rightly delay a deadline by a day, which few scenarios would expect.
       Set<Fault> faults = EnumSet.allOf(Fault.class);
-      faults.removeIf(fault -> fault == Fault.CLOCK_STEP || fault.reshapes());
+      faults.removeIf(fault -> fault.spoilsAClock() || fault.reshapes());
+      faults.remove(Fault.LOST_STORE_AND_OLD_DISK); // The promises allow for one bad disk.
       Sim sim = new Sim(cluster, faults);
       scenario.run(sim);
       sim.settle();

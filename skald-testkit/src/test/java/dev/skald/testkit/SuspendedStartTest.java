@@ -105,6 +105,8 @@ class SuspendedStartTest {
     leader.submit(List.of(START), answers -> {});
     cluster.time().runFor(deafMillis);
     loss.open();
+    cluster.time().runFor(3000);
+    leader.setClockError(0); // Nothing falls due while the slow clock is one of two.
     cluster.time().runFor(20_000);
 
     assertThat(Json.tree(cluster.ask(leader, START).body()).path("status").asString())

@@ -18,6 +18,29 @@ class CommitTest {
   private final Run leader = group.run(0);
 
   @Test
+  void aLeaderThatIsElectedAgainWithdrawsWhatItLeftOpen() {
+    Group trio = Group.started(1);
+    long open = trio.run(0).applied.index() + 1;
+    trio.lose = packet -> packet.message() instanceof RaftMessage.AppendEntries;
+    for (int i = 0; i < 3; i++) {
+      trio.run(0).propose(8);
+    }
+    trio.pass(10);
+    trio.run(0).replica.stepDown();
+    trio.await(1000, () -> trio.run(0).replica.leader() == 0);
+
+    // Its durable log is still the longer one, which must not pass for the sync of the new entry.
+    trio.machine(0).diskStuck = true;
+    trio.lose = packet -> false;
+    trio.pass(300);
+    assertThat(trio.committed()).isEqualTo(open - 1);
+    trio.machine(0).diskStuck = false;
+
+    trio.await(1000, () -> trio.level() && trio.committed() == open);
+    assertThat(trio.machine(1).logged.entries.get(open).payload()).isEmpty();
+  }
+
+  @Test
   void waitsForAFollowersSync() {
     assertWaitsFor(1, 2);
   }

@@ -23,6 +23,14 @@ final class BadDisks {
     return nodes.stream().allMatch(node::equals);
   }
 
+  boolean isEmpty() {
+    return nodes.isEmpty();
+  }
+
+  boolean has(Node node) {
+    return nodes.contains(node);
+  }
+
   void add(Node node) {
     if (nodes.add(node)) {
       watch(node, round.getAsInt(), true);

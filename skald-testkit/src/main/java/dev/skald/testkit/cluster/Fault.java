@@ -28,6 +28,8 @@ public enum Fault {
   FLIPPED_BIT,
   /** A node returns without its log, or without a store. */
   LOST_FILES,
+  /** A node returns without a store, and a peer with its disk as it was a moment before. */
+  LOST_STORE_AND_OLD_DISK,
   /** A disk fills up for a while. */
   FULL_DISK,
   /** A disk slows down for a while. */
@@ -38,6 +40,8 @@ public enum Fault {
   LOG_ERASURE,
   /** A clock steps forward or back, by up to a day. Often another node is killed meanwhile. */
   CLOCK_STEP,
+  /** A machine stands still with both its clocks, often just as one of its peers dies. */
+  SUSPENSION,
   /** A node is told that a live peer's connection broke. */
   FALSE_ALARM,
   /** Calls to services are lost, come late, or lose their answers. */
@@ -66,6 +70,11 @@ public enum Fault {
     return compareTo(LONG_OUTAGE) >= 0;
   }
 
+  /** Whether it leaves a node with a wrong clock. */
+  public boolean spoilsAClock() {
+    return this == CLOCK_STEP || this == SUSPENSION;
+  }
+
   /** Whether the promises hold through it with a single node. */
   boolean survivableAlone() {
     return switch (this) {
@@ -73,7 +82,9 @@ public enum Fault {
           OLD_DISK,
           FLIPPED_BIT,
           LOST_FILES,
+          LOST_STORE_AND_OLD_DISK,
           CLOCK_STEP,
+          SUSPENSION,
           DIRECTORY_DOWN,
           DEAD_THEN_RESTART ->
           false;

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /**
  * Injects faults at random, within what the promises allow: at most one node has a lost, old or
  * damaged disk, and at most one has a wrong clock, since any two may come to share a shard. All
- * else may overlap freely.
+ * else may overlap freely, except that {@link Fault#LOST_STORE_AND_OLD_DISK} spoils two disks.
  */
 public final class Nemesis {
   private static final int MOST_NEW_SHARDS = 8;
@@ -40,10 +40,8 @@ public final class Nemesis {
   private final List<LopsidedMove> lopsided = new ArrayList<>();
   private final BadDisks badDisks;
   private final Map<Node, SimStorage.Image> copies = new HashMap<>();
-
-  /** Until when each node's wrong time may still be on its way to a peer. */
-  private final Map<Node, Long> clockWrongUntilMicros = new HashMap<>();
-
+  private final WrongClocks wrongClocks;
+  private final Suspensions suspensions;
   private final Reshaper reshaper;
 
   private Runnable omen = () -> {};
@@ -66,6 +64,8 @@ public final class Nemesis {
     reshaper = new Reshaper(cluster);
     repairs = new Repairs(time);
     badDisks = new BadDisks(time, () -> round);
+    wrongClocks = new WrongClocks(time);
+    suspensions = new Suspensions(cluster, wrongClocks, random);
   }
 
   /** How often each fault has struck. */
@@ -164,6 +164,9 @@ public final class Nemesis {
   }
 
   private boolean inject(Fault fault, Node node) {
+    if (suspensions.spares(node)) {
+      return false;
+    }
     return switch (fault) {
       case BAD_NETWORK -> spoilNetwork();
       case PARTITION -> forAWhile(network.isolate(sideOf(node)));
@@ -178,11 +181,13 @@ public final class Nemesis {
       case OLD_DISK -> rollBack(node);
       case FLIPPED_BIT -> flipBit(node);
       case LOST_FILES -> loseFiles(node);
+      case LOST_STORE_AND_OLD_DISK -> loseStoreBesideOldDisk(node);
       case FULL_DISK -> fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
       case COLD_READS -> chill(node);
       case LOG_ERASURE -> eraseLog(node);
       case CLOCK_STEP -> stepClock(node);
+      case SUSPENSION -> suspend(node);
       case FALSE_ALARM -> raiseAlarm(node);
       case BAD_SERVICES -> spoilServices();
       case DEAD_THEN_RESTART -> restartOthersWithout(node);
@@ -322,6 +327,9 @@ public final class Nemesis {
   }
 
   private boolean stop(Node node, Consumer<Node> how) {
+    if (suspensions.spares(node)) {
+      return false;
+    }
     how.accept(node);
     if (random.nextBoolean()) {
       raiseAlarm(node);
@@ -426,7 +434,7 @@ public final class Nemesis {
   }
 
   private boolean spoilDisk(Node node, String what, Consumer<SimStorage> spoil) {
-    if (!badDisks.mayAdd(node)) {
+    if (!badDisks.mayAdd(node) || suspensions.spares(node)) {
       return false;
     }
     stop(node, random.nextBoolean() ? Node::crash : Node::losePower);
@@ -466,16 +474,14 @@ public final class Nemesis {
   }
 
   private boolean stepClock(Node node) {
-    for (Node other : cluster.nodes()) {
-      if (!other.equals(node) && clockWrongUntilMicros.getOrDefault(other, 0L) > time.micros()) {
-        return false;
-      }
+    if (!wrongClocks.mayAdd(node)) {
+      return false;
     }
     long[] sizes = {500, 20_000, 600_000, DAY_MILLIS};
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
-    clockWrongUntilMicros.put(node, Long.MAX_VALUE);
+    wrongClocks.add(node);
     long outage = 0;
     Node dead = anyNode();
     if (!dead.equals(node) && dead.up() && random.nextInt(4) > 0) {
@@ -485,14 +491,78 @@ public final class Nemesis {
       repairs.after(outage, dead::start);
     }
     if (!alreadyWrong) {
-      repairs.after(
-          outage + 4 * duration(),
-          () -> {
-            node.setClockError(0);
-            clockWrongUntilMicros.put(node, time.micros() + Network.LONGEST_DELAY_MILLIS * 1000);
-          });
+      repairs.after(outage + 4 * duration(), () -> wrongClocks.mend(node));
     }
     return true;
+  }
+
+  /** Without a peer, nobody can replace the machine's leaders. */
+  private boolean suspend(Node node) {
+    List<ShardSpec> shards = cluster.topology().shardsOn(node.index());
+    if (shards.isEmpty() || !suspensions.mayAdd(node)) {
+      return false;
+    }
+    long millis = random.nextLong(2000, 8000);
+    if (random.nextInt(4) > 0) {
+      Node peer = peersOf(node, shards.get(random.nextInt(shards.size()))).getFirst();
+      peer.crash();
+      repairs.after(millis + duration(), peer::start);
+    }
+    int ownRound = round;
+    suspensions.add(
+        node,
+        millis,
+        () -> {
+          for (int bursts = 0; bursts < 4 && round == ownRound; bursts++) {
+            omen.run();
+          }
+        });
+    return true;
+  }
+
+  /** The third replica misses the last writes, so that only the two bad disks have them. */
+  private boolean loseStoreBesideOldDisk(Node node) {
+    List<ShardSpec> shards = cluster.topology().shardsOn(node.index());
+    if (shards.isEmpty()
+        || !badDisks.isEmpty()
+        || suspensions.underWay()
+        || !cluster.healthy()
+        || !node.writesNewestFormat()) {
+      return false;
+    }
+    ShardSpec shard = shards.get(random.nextInt(shards.size()));
+    List<Node> peers = peersOf(node, shard);
+    Node old = peers.getFirst();
+    SimStorage.Image earlier = old.disk().copy();
+    List<Node> both = List.of(node, old);
+    both.forEach(badDisks::add);
+    forAWhile(network.isolate(List.of(peers.getLast().index())));
+    omen.run();
+    int ownRound = round;
+    time.afterMicros(
+        random.nextLong(2000, 20_000),
+        () -> {
+          if (round == ownRound && both.stream().noneMatch(suspensions::spares)) {
+            cluster
+                .trace()
+                .note(
+                    () ->
+                        "%s loses the store of shard %d, and %s's disk is rolled back"
+                            .formatted(node, shard.id(), old));
+            new LostStore(time, badDisks, node, shard.id(), old, earlier).watch();
+            both.forEach(each -> forAWhile(each::start));
+            injected.merge(Fault.LOST_STORE_AND_OLD_DISK, 1, Integer::sum);
+          }
+        });
+    return false;
+  }
+
+  /** The shard's other nodes, in any order. */
+  private List<Node> peersOf(Node node, ShardSpec shard) {
+    List<Node> peers = new ArrayList<>(shard.nodes().stream().map(cluster::node).toList());
+    peers.remove(node);
+    Collections.shuffle(peers, random);
+    return peers;
   }
 
   /** Mostly one node, and in a large cluster sometimes up to half of them. */

@@ -34,6 +34,8 @@ public final class Node {
   /** What {@code Worker.submit} promises beyond a request's own wait, and a margin for its tick. */
   private static final long ANSWER_MILLIS = 5500;
 
+  private static final long AWAKE = -1;
+
   private final Cluster cluster;
   private final int index;
   private final SplittableRandom random;
@@ -45,6 +47,7 @@ public final class Node {
   private List<SimLoop> loops = List.of();
   private @Nullable Host host;
   private boolean paused;
+  private long suspendedAtMicros = AWAKE;
   private long stoodStillUntilMicros = -1;
   private long clockError;
   private Costs costs = Costs.NONE;
@@ -142,6 +145,11 @@ public final class Node {
     format = newest;
   }
 
+  /** Whether it is up, and has heard that the cluster writes the newest format. */
+  public boolean writesNewestFormat() {
+    return host != null && host.clusterMap().agreement().writes(Format.newest());
+  }
+
   /** Changes its settings from its next start. */
   public void configure(Settings changed) {
     settings = changed;
@@ -217,6 +225,7 @@ public final class Node {
   private void stop() {
     host = null;
     paused = false;
+    suspendedAtMicros = AWAKE;
     loops.forEach(SimLoop::kill);
     List.copyOf(unanswered).forEach(Exchange::breakOff);
   }
@@ -228,7 +237,7 @@ public final class Node {
   }
 
   public void resume() {
-    if (paused) {
+    if (paused && suspendedAtMicros == AWAKE) {
       note("resumes");
       paused = false;
       noteStandstill(0);
@@ -238,11 +247,25 @@ public final class Node {
 
   /** Pauses it for so long with both of its clocks, as a suspended virtual machine is. */
   public void suspend(long millis) {
-    pause();
+    beginSuspension();
     cluster.time().runFor(millis);
-    loops.forEach(loop -> loop.loseTime(millis));
-    setClockError(clockError - millis);
-    resume();
+    wake();
+  }
+
+  /** Only {@link #wake} or the end of the process ends it. */
+  void beginSuspension() {
+    pause();
+    suspendedAtMicros = cluster.time().micros();
+  }
+
+  void wake() {
+    if (suspendedAtMicros != AWAKE) {
+      long millis = (cluster.time().micros() - suspendedAtMicros) / 1000;
+      suspendedAtMicros = AWAKE;
+      loops.forEach(loop -> loop.loseTime(millis));
+      setClockError(clockError - millis);
+      resume();
+    }
   }
 
   /** How far ahead of the true time this machine's clock is. */

@@ -221,6 +221,13 @@ public final class SimStorage {
     disk.stores.remove(shard);
   }
 
+  /** As {@link #loseStore}, and gives what puts the store back while no process runs. */
+  public Runnable takeStoreAway(int shard) {
+    StoreContents store = contents(shard);
+    loseStore(shard);
+    return () -> disk.stores.put(shard, store.copy());
+  }
+
   /** Ends the process, if any, and deletes the log. */
   public void loseLog() {
     crash();
