@@ -46,7 +46,11 @@ final class RecoveryDrill {
     random = lost.cluster().newRandom();
     taker = new Snapshot.Taker(lost.cluster());
     lost.client().copyWritesTo(sent::add);
-    backUp();
+    // No fault has begun, but an upgrade may be restarting each node once.
+    for (int attempt = 0; backup == null && attempt <= lost.cluster().nodes().size(); attempt++) {
+      lost.awaitHealth();
+      backUp();
+    }
   }
 
   /** A hang needs an operator of its own, and a wrong clock may make any key seem old. */

@@ -11,6 +11,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,27 @@ class SuspendedStartTest {
     cluster.time().afterMillis(10, () -> leader.setClockError(0));
 
     assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
+  /** Its disk is then that of a leader whose entry had committed beside a disk that went back. */
+  @Test
+  void butNotIfItsProcessAlsoRestartsBeforeTheNextElection() {
+    third.crash();
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+    leader.submit(List.of(START), answers -> {});
+    cluster.time().runFor(20);
+    leader.crash();
+    leader.setClockError(0);
+    loss.open();
+    List.of(leader, third).forEach(Node::start);
+    cluster.time().runFor(20_000);
+
+    String status = Json.tree(cluster.ask(leader, START).body()).path("status").asString();
+    OpenBug.expect(
+        "a leader that restarts just after a suspension commits an entry from the past",
+        () -> assertThat(status).isEqualTo("running"),
+        () -> assertThat(status).isEqualTo("compensated"));
   }
 
   private Network.Trap deafenLeader() {
