@@ -100,4 +100,6 @@ At ffcf624c, 100,000 seeds from 460,000,000 took 262 ms of CPU each, and two fai
 | 460073365 | A shard never gets a leader. One replica's log was damaged at 2.4 s, and a second's store at 4.7 s, just after the other two had lost power. At the end that second one waits for a sound peer, and the other two are a few entries short of catching up. It may be [the known wait](bugs/two-sound-replicas-wait.md). |
 | 460078946 | After the faults, a read of the feed gets no answer for 5 s. Its leader falls silent for 1.9 s as the read comes, and loses the shard. Our guess is that the simulated disk's cold reads hold its loop. |
 
+Both guesses were wrong: see [the first](bugs/relocated-entries-lost-unnoticed.md) and [the second](bugs/page-holds-its-loop.md).
+
 Earlier, at d099e6d5, 15,000 seeds from 450,000,000 had passed.

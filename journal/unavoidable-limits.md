@@ -69,6 +69,16 @@ Every file is the same. The first needs a recovery, and the second is a restart,
 The folders are the same. The second is a sound copy and must restore, and the first lacks acknowledged writes.
 Where no record of starts can tell, `restore --from-copy` asks for `--one-stop`, and what remains is that this word may be false.
 
+## A leader that restarts just after a suspension
+
+1. n1 leads, and is suspended for an hour at noon, as n3 dies. It wakes, logs a saga's start dated noon, and crashes before it has heard a peer.
+2. n1 logs that start at noon, n3 acknowledges it, and the client is answered. n3 dies and its disk goes back by a moment. n1 is paused for an hour, and crashes.
+
+All three disks are the same. In the second the entry must be kept, and its deadline has passed. In the first it has not. [The rules for a suspended leader](suspended-leaders.md)
+settle every case in which n1's process lives to the next election. The proof does not cover a crash between n1's hearing a peer and that election: it knew by then, but had no record in which to say so.
+
+**What would shrink it:** a round trip before every entry, which took a checkout's median from 57 to 77 ms.
+
 ## Two clocks that disagree
 
 1. Two replicas run. The first clock is 0.8 s fast, and the second is right.

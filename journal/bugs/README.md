@@ -25,6 +25,8 @@ an entry says so if its bug is still open. The independent testers are models.
 - [A one-node cluster that crashed during a split stopped serving the lower half](lone-node-split-never-ends.md)
 - [Stores or logs that were missing on every node lost confirmed writes](missing-stores-clear-logs.md)
 - [An arriving snapshot made a renamed data folder again](snapshot-recreates-data-folder.md)
+- [The log lost relocated entries without noticing](relocated-entries-lost-unnoticed.md)
+- [One page of the feed cost its leader the shard](page-holds-its-loop.md)
 - [One damaged store kept its node's whole log while a peer was away](damaged-store-pins-log.md)
 - [Stores that went missing in turn lost confirmed writes](missing-stores-in-turn-clear-logs.md)
 - [A shard that moved away while its store was lost kept its node's whole log](moved-shard-of-lost-store-pins-log.md)

@@ -9,12 +9,12 @@ Unlike a handler's, it passes if two clocks merely disagree, since waits count f
 
 **Rejected.** The round trip for every batch, which a sound cluster's checkouts would all pay for.
 
-**Still open.** A peer that dies, or a link between the peers that is cut, within a second or two of the suspension's start. The leader wakes believing that it hears both.
+**Left open.** A peer that dies, or a link between the peers that is cut, within a second or two of the suspension's start. The leader wakes believing that it hears both.
 
 **Tried again.** Until a peer answers, such a leader knows just what a sound one does, so it must ask before every commit. We built that, and the second case passed. But on six simulated nodes, 2 ms apart, a checkout's median
 rose from 57 to 77 ms, and `AdmissionTest.undosAndCommandsPassAFloodOfStarts` failed, with 110 ms against its 100. So it was taken out.
-The other way is for a follower to refuse the entry, and the leader to take it out of its log. That needs the Spin model first, and is not built.
+The other way is for a follower to refuse the entry, and the leader to take it out of its log. That [has since been built](../suspended-leaders.md).
 
 **Cost.** One more round trip for each commit while a replica is down. It was not measured on real nodes.
 
-**Test.** `SuspendedStartTest`, whose second case is expected to fail.
+**Test.** `SuspendedStartTest`.

@@ -1,0 +1,45 @@
+# Handing over the tail of a log
+
+**The problem.** A log learns of a commit only with its next entry. So a replica that had [lost its store](lost-files.md) could not tell that its last entry had committed. It cleared its log once a peer had every *known* commit.
+If the peer that had shared the last write had an old disk, that write was gone. It takes two bad disks, which the promises exclude, but the last copy was there, and we deleted it.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Wait until a peer has the whole log | One lost store would stall a shard for ever whenever the last entry had not committed. |
+| The replica keeps its log, and fills its store from a peer | Only leaders send snapshots, and there is no leader until it has joined. |
+| It stands for election without a store | Who is left out was in the store. |
+| It sends any part of its log that a peer lacks | Modelled first. It needs hints, chunks and a second sender, and adds nothing: some peer has every known commit, or the shard already waits. |
+| **It sends the entries after its last known commit, in one message** | Chosen. A leader proposes one batch at a time, so one append holds all that matters. |
+
+Keeping an entry that never committed is also right, so the replica need not know which it has. [The manual](../docs/replication.md#lost-files) has the rule.
+It is gated on format 6, since 0.5.0 would drop the message and the sender would wait. It speaks of "a peer" and "all peers", and not of three. With five copies one peer's sync is still enough to keep the entry, but the model has not been run with five.
+
+## What the model changed
+
+The model had kept old disks away from this case. Without that restriction, the rules of 0.5.0 (`TAIL_GIVEN_UP`) give up the last copy of a commit after 60,226 states. The new rules pass 4.6 million. Our first two versions did not:
+
+| version | counterexample |
+| --- | --- |
+| The tail may hold entries that change who is out | The sender had joined on a peer's proof that the third was out, and handed that peer the third's return. With the proof gone, two rebuilding replicas waited for each other. |
+| A peer takes only entries of terms that it has reached | The only peer with the known commits had missed an election, so both refused, and the commit was lost. A peer now moves to the tail's term, unless that is the next group's. |
+
+It also fails if the sender does not raise its bar, if a peer takes a tail that is behind its own log, or if a member that is out takes one.
+Larger bounds passed once each, and CI does not run them: three entries beside an old disk (4.5 million states), two restarts and two elections (37 million), and two restarts in a move (41 million).
+
+## What the model could not show
+
+- **A deadlock,** since it checks only safety. With the third replica out, a restarted peer joins on its own proof only if the other's log is no further on. It waited for the sender to clear, which waited for it to join. So a peer takes a tail before it has joined. We found that by reading, and `TailTest` holds it.
+- **Unsynced entries.** A report includes them, so a sender that restarted could clear its log on the strength of a tail that was not yet on the peer's disk. That peer now reports itself unsound until it is.
+
+## What remains
+
+An old disk must still be the only bad one. The write is lost if the tail has a change of who is out before it, or if the peer that took the tail goes back afterwards.
+
+## Tests that were inverted
+
+| test | replacement |
+| --- | --- |
+| `UnnoticedOldDisksTest.theLastWriteSurvivesALostStoreBesideAnOldDisk`, an open bug that would have accepted a wait | `LostStoreTest`, whose four cases must serve, with the write |
+| The planted bug `rebuilding-trusts-any-peer` named a test that the hand-over now rescues | It names `MissingStoresTest.noWriteIsLostOnceTheStoresAreBack` |

@@ -1,0 +1,55 @@
+# A suspended leader's entries
+
+**The problem.** A suspended virtual machine stops both its clocks. A leader that woke dated a saga's deadline, or a key's lifetime, from before the suspension. Its peers had usually replaced it, but not if one of them
+was lost within 1.5 s of the suspension's start. [The bug's note](bugs/suspended-start-expires-early.md) has the earlier attempts, and `SuspendedStartTest` showed a saga with a minute to wait compensated within 20 s.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A round trip before every entry | Built earlier. A checkout's median rose from 57 to 77 ms. |
+| A round trip only for requests that come straight from a client | Not built. It still costs a third of all starts, and a step's reply can begin a wait too. |
+| Commit the entry, and have the next batch date its lifetimes again | Not built. It is the only one that also survives a crash. But every kind of deadline would need it, and a failover of an idle shard would lengthen its last saga's wait by the idle time. |
+| A later entry that voids the misdated one | Not built. A follower that holds only the first can be elected, and commit it. |
+| The leader replaces the entry within its term | Not built. A follower that took the entry before the suspension would then hold another of the same term and index. We tried it in the model, and Spin found no error in 4.8 million states. We did not trace why, so this verdict rests on argument. |
+| The leader cuts its log whenever it steps down | Not built. It would survive a restart. But the log has no record for a cut, and a restarted peer's bar may be an entry that only a dead third replica then holds, which stalls a shard that runs today. |
+| **Followers refuse, the leader steps down, and it withdraws the entry if it wins again** | Chosen. |
+
+## The rules
+
+[The manual](../docs/replication.md#a-suspended-leader) states them. What made them simple:
+
+- **A follower need not judge an entry's date.** It asks only whether the leader had heard from it lately, by the echo that every frame already carries. So no wall clock is involved, and nothing new is sent. A refusal is the answer that a full follower gives.
+- **The withdrawal needs no clock.** A leader that is deaf on waking steps down before it has learnt anything. So every leader that is elected again withdraws what it left open. Any other winner might have lacked those entries anyway.
+- **Withdrawing after the election can't stall a shard.** The replica stands with its whole log, and the entry that replaces the others is of a later term, so it passes every bar.
+
+Beside 0.5.0, an old leader simply sends a refused entry again, and an old follower takes a misdated one, as it did before. Each rule speaks of one leader and one peer, so none depends on a group's size.
+
+The round trips before a turn that read the time, and before every entry while a peer is silent, stay. Without them [the remaining case](unavoidable-limits.md#a-leader-that-restarts-just-after-a-suspension) would reach `turn.now()`, and any shard with a dead replica.
+
+## The model
+
+`SUSPEND` marks a leader's entries as misdated until it hears a peer. No such entry may commit unless a process has restarted with it.
+
+| rules | result |
+| --- | --- |
+| No refusal, as in 0.5.0 | Fails after 15,991 states |
+| The leader does not step down | Fails after 195 |
+| It withdraws nothing | Fails after 13,298 |
+| Any new leader withdraws what it does not know to be committed | Loses a commit after 3,558 |
+| All three rules | No error in 3.5 million |
+
+Withdrawal is on in every configuration. With leaders that step down at will, it also passed once with a member out and a restart (2.9 million states), and in a move (12 million). CI does not run those two.
+
+## What went wrong
+
+- **A leader counted withdrawn entries as its own sync.** Its durable log was longer than the new one, so the term's first entry committed on a follower's disk alone. The model has no unsynced state, and missed it. `StormTest` found it at seed 110.
+- **The first test of a leap compared a peer with its own last ceiling.** A node that returned after every machine had slept then deposed a leader that had long known of the sleep. That leader's stopwatch went with it, and a call stalled (`UnknownChargeTest`). A reading is now compared with the latest of all the clocks.
+- **The leader's own clock can't be the measure,** since a hypervisor may set it just after the entry was dated. It counts as it stood at the last round trip.
+- **The rewritten test passed with each rule broken.** While the slow clock was one of two, nothing fell due at all. The planted bugs showed that, and the test now sets the clock.
+
+## Tests that were inverted
+
+| test | replacement |
+| --- | --- |
+| `SuspendedStartTest.evenIfAPeerDiesJustAsTheLeaderIsSuspended`, an open bug | Nine cases that must pass, and one open case for the limit that remains |
