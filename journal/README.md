@@ -66,6 +66,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A Raft of our own](own-raft.md) | Once we had replaced most of the library, its tests said nothing about our use of it. |
 | [The restart guard](restart-guard.md) | A node can't tell an old disk from its own, so every start must ask its peers. |
 | [A replica that has lost files](lost-files.md) | A loss can be trusted as evidence only once no crash can look like one. |
+| [Handing over a tail](handing-over-a-tail.md) | An entry that may have committed can be kept without knowing whether it has. |
+| [A suspended leader's entries](suspended-leaders.md) | A follower need not judge a date, but only whether its leader has heard from it. |
 | [Named states and invariants](replica-states.md) | The replica that notices a contradiction may hold the only true copy, so it must stop and keep it. |
 | [Leaving a member out](leaving-a-member-out.md) | Logging that a member is out lets the other two restart without it. |
 | [Moving a replica](moving-replicas.md) | Ending one group and starting another keeps the restart guard sure of whom to ask. |
