@@ -15,6 +15,10 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Stored values](stored-values.md) | A closed set of types needs no guesses, and JSON costs too little more than binary to give up its names. |
 | [One digest for a request](request-digest.md) | A hash can't be migrated, so the honest answer is sometimes "used, but not comparable". |
 | [What the Java client may believe](type-hashes.md) | Hash only what JSON does not show, and check the rest by name. |
+| [Kept answers are never converted](kept-answers.md) | JSON does not say which version it is. Compare one number, and quote what can't be given. |
+| [Refusing types by their declarations](unreadable-types.md) | A probe of values misses cases, and fails first in an undo. |
+| [Work waits at a field that its build lacks](unknown-fields.md) | A rollback and a removal look alike to a reader, so only the check before a deploy can tell them apart. |
+| [Parsing with no table of names](name-tables.md) | Turning the table off also turns off the check of UTF-8. |
 | [Comparing builds by their shapes](upgrade-shapes.md) | A union of shapes forgets which fields were stored together. |
 | [Cron expressions](cron.md) | A small parser of our own was safer than a library that depended on the locale. |
 | [Deleting](deleting.md) | A deletion must wait while a saga could still undo a step on that object. |

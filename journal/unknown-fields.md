@@ -41,6 +41,9 @@ That replaced the special case for sets' members and maps' keys.
 | `SchemaTest`: a message may lose a field, except in a set's member or a map's key | It may lose one only to an `Unknown`, or by going back past an optional one. |
 | `SchemaTest`: such a loss counts only while a running build has the field | `butABuildMayGoBackPastAnOptionalField` |
 | `DeploysTest`: the older build passes over a step's added `channel` | The same assertions. Its step now declares an `Unknown`. |
+| `values-roll-under-load`: a rollback past a result's filled field | The field that is rolled back stays empty, and the filled one is rolled forward. The verdict is the same. |
+| `SchemaTest`: an input may go back past a required field | Only past an optional one |
 | `MessagesAcrossBuildsTest`: a rename in two deploys is refused at the second | It is refused at the first. |
 
-`AddedFieldsTest` rolls forward, back and forward again under faults, and cancels every saga. No cent may be left.
+`AddedFieldsTest` rolls forward, back and forward again under faults, and cancels every saga. No cent may be left. It catches the planted bug `unknown-field-ignored` on its first seed.
+`rollback-undoes-step-without-its-fee` shows the same on a real node.

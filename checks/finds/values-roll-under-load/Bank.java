@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.*;
 import org.jspecify.annotations.Nullable;
 
-/** Build 2 adds fields everywhere, which build 1 can keep. Build 3 adds one that it can't. Build 4 migrates euros to cents. */
+/** Build 2 adds fields everywhere, which build 1 can keep or which stay empty. Build 3 adds two that it can't keep. Build 4 migrates euros to cents. */
 public class Bank {
   public record Entry(String id, Unknown rest) { // build 1,3,4
     static Entry of(String id) { return new Entry(id, Unknown.NONE); } // build 1,3,4
@@ -16,8 +16,9 @@ public class Bank {
   public record Last(String id) { static Last of(String id) { return new Last(id); } } // build 1,2,4
   public record Last(String id, @Added("0") int length) { static Last of(String id) { return new Last(id, id.length()); } } // build 3
 
-  public record Receipt(long euros) { long cents() { return 100 * euros; } static Receipt of(long cents) { return new Receipt(cents / 100); } } // build 1,3
-  public record Receipt(long euros, String bank) { long cents() { return 100 * euros; } static Receipt of(long cents) { return new Receipt(cents / 100, "b"); } } // build 2
+  public record Receipt(long euros) { long cents() { return 100 * euros; } static Receipt of(long cents) { return new Receipt(cents / 100); } } // build 1
+  public record Receipt(long euros, @Nullable String bank) { long cents() { return 100 * euros; } static Receipt of(long cents) { return new Receipt(cents / 100, null); } } // build 2
+  public record Receipt(long euros, String bank) { long cents() { return 100 * euros; } static Receipt of(long cents) { return new Receipt(cents / 100, "b"); } } // build 3
   public record Receipt(long cents) { static Receipt of(long cents) { return new Receipt(cents); } } // build 4
 
   public record Transfer(String from, String to, long euros, boolean fail) { long cents() { return 100 * euros; } } // build 1,3

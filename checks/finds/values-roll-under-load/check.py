@@ -1,5 +1,5 @@
-"""Rolls builds of Bank.java over three nodes while transfers run. BUILDS is their order: "2 1 2" rolls added fields out, back and out again,
-"1 3" adds a field that the older build can't keep, and "1 4" migrates every stored type. It fails if a balance is wrong, a transfer is undone
+"""Rolls builds of Bank.java over three nodes while transfers run. BUILDS is their order: "1 2 1 2" rolls added fields out, back and out again,
+"1 3" adds fields that the older build can't keep, and "1 4" migrates every stored type. It fails if a balance is wrong, a transfer is undone
 that did not ask for it, an added field is lost, or a repeated start, with its fields reversed and its number quoted, is not recognised."""
 import atexit
 import collections
@@ -8,7 +8,7 @@ import random
 import time
 from harness import Cluster, Offer, build, need, until, skald, verdict
 
-BUILDS = (os.environ.get("BUILDS") or random.choice(["2 1 2", "1 3", "1 4"])).split()
+BUILDS = (os.environ.get("BUILDS") or random.choice(["1 2 1 2", "1 3", "1 4"])).split()
 ACCOUNTS = [f"a{i}" for i in range(30)]
 classes = {number: build("Bank.java", number) for number in set(BUILDS)}
 c = Cluster("Bank", classes[BUILDS[0]], start=False, options=["--shards", 6])
@@ -41,13 +41,15 @@ def marks():
 
 load = Offer(15, transfer, 60)
 time.sleep(5)
-marked = marks() if BUILDS[0] == "2" else None
+marked = set()
 for number in BUILDS[1:]:
     began = time.time()
     rc, said = skald("upgrade", "--dir", c.dir, "--classpath", classes[number])
     need(rc == 0, "skald upgrade: " + said[-500:])
     print(f"build {number} took {time.time() - began:.0f} s", flush=True)
     time.sleep(3)
+    if number == "2":
+        marked |= marks()
 load.stop()
 need(until(lambda: not c.listing("running"), 45, 1), f"sagas did not end: {c.listing('stalled')[:3]}")
 balances = collections.Counter()

@@ -54,7 +54,7 @@ class AddedFieldsTest {
     record BillLater(boolean rush) implements Event<Old> {
       @Override
       public Old apply(Old wallet, Turn<Old> turn) {
-        turn.schedule("bill", turn.now().plus(Duration.ofHours(1)), new Bill(PRICE));
+        turn.schedule("bill", turn.now().plus(Duration.ofHours(1)), new Old.Bill(PRICE));
         return wallet;
       }
     }
@@ -85,7 +85,8 @@ class AddedFieldsTest {
     record BillLater(boolean rush) implements Event<New> {
       @Override
       public New apply(New wallet, Turn<New> turn) {
-        turn.schedule("bill", turn.now().plus(Duration.ofHours(1)), new Bill(PRICE, feeFor(rush)));
+        turn.schedule(
+            "bill", turn.now().plus(Duration.ofHours(1)), new New.Bill(PRICE, feeFor(rush)));
         return wallet;
       }
     }

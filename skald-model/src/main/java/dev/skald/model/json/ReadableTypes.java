@@ -23,6 +23,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.util.IgnorePropertiesUtil;
 
 /**
@@ -57,6 +58,10 @@ public final class ReadableTypes {
     Class<?> raw = type.getRawClass();
     if (depth > MAX_DEPTH || raw.isEnum() || hasOwnWriter(holder)) {
       return;
+    }
+    List<NamedType> listed = holder == null ? null : ANNOTATIONS.findSubtypes(CONFIG, holder);
+    if (listed != null) {
+      listed.forEach(member -> check(Json.type(member.getType()), null, depth + 1));
     }
     if (type.getKeyType() != null) {
       checkKey(type.getKeyType(), holder);

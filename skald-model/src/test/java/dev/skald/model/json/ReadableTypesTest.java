@@ -14,6 +14,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -84,9 +85,14 @@ class ReadableTypesTest {
     record Box<T>(T item) {}
     record Boxed(Map<String, Box<Login[]>> boxes) {}
     record Keyed(Map<Login, Long> visits) {}
+    record Tagged(
+        @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+            @JsonSubTypes(@JsonSubTypes.Type(Login.class))
+            Object any) {}
 
     assertRefused(Boxed.class, "Login.word");
     assertRefused(Keyed.class, "Login.word");
+    assertRefused(Tagged.class, "Login.word");
     assertRefused(Visitor.class, "Login.word");
   }
 
