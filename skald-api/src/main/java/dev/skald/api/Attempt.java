@@ -42,8 +42,9 @@ public interface Attempt {
   <T> CompletionStage<T> http(Http.Request request, Reader<T> reader);
 
   /**
-   * Sends the action's effect once its request is ready, as when that needs an access token. If
-   * {@code request} fails, Skald knows that this attempt has sent nothing.
+   * Sends the action's effect once its request is ready, as when that needs an access token. This
+   * declares that the action uses no client of its own. So if {@code request} fails, or can't be
+   * sent, the attempt leaves nothing in doubt.
    */
   <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader);
 

@@ -588,6 +588,50 @@ class CallOutcomesTest {
   }
 
   @Test
+  void norByATimerThatFiresWhileTheAnswerIsBeingDelivered() {
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          if (attempt.number() > 1) {
+            return charge;
+          }
+          CompletableFuture<String> waited =
+              charge.thenCompose(id -> new CompletableFuture<String>());
+          CompletableFuture<String> unused =
+              charge.whenComplete(
+                  (id, failure) ->
+                      CompletableFuture.runAsync(
+                              () -> waited.completeExceptionally(new TimeoutException()))
+                          .join());
+          return waited.exceptionallyCompose(late -> attempt.then(new Bank.Last()));
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "beside", "as a fallback"})
+  void aCallStaysInDoubtIfAClientOfItsOwnMayHaveActedBesideAnUnsentRequest(String when) {
+    Http.Request unsent = Http.post(URI.create("http://unreachable.test/"), 1);
+    bank.run =
+        attempt -> {
+          Function<Object, CompletionStage<String>> send =
+              any -> attempt.http(unsent, CallOutcomesTest::outcome);
+          return switch (when) {
+            case "before" -> after(5).thenCompose(send);
+            case "beside" -> after(5).thenCombine(send.apply(""), String::concat);
+            default -> send.apply("").exceptionallyCompose(down -> failing(after(5)));
+          };
+        };
+    sell(true);
+    ask(new Request.Cancel(SALE, "", true));
+    cluster.time().runFor(30_000);
+
+    assertThat(status()).isEqualTo("compensating");
+  }
+
+  @Test
   void norBesideBlockingWorkThatFailed() {
     bank.run =
         attempt -> failingWork(attempt).exceptionallyCompose(failure -> post(attempt, "/spare"));

@@ -47,6 +47,9 @@ final class AttemptHandle implements Attempt {
   /** The stage of the effect's latest send. */
   private @Nullable CompletionStage<?> effectStage;
 
+  /** Whether the action has said that it can have no effect but that one. */
+  private boolean effectIsAll;
+
   private boolean askedLookUp;
 
   /** Whether a look-up has had an answer that could show an earlier attempt's effect. */
@@ -75,6 +78,12 @@ final class AttemptHandle implements Attempt {
 
   synchronized boolean opened() {
     return opened;
+  }
+
+  /** The action has returned that stage. Any but its effect's may involve a client of its own. */
+  @SuppressWarnings("ReferenceEquality")
+  synchronized void returned(CompletionStage<?> stage) {
+    effectIsAll |= stage == effectStage;
   }
 
   /** The attempt has ended, so nothing more of it may begin. */
@@ -120,7 +129,7 @@ final class AttemptHandle implements Attempt {
   }
 
   synchronized boolean sentNothing() {
-    return !opened || effect.neverLeft();
+    return !opened || (effectIsAll && effect.neverLeft());
   }
 
   synchronized boolean effectStands() {
@@ -199,6 +208,9 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader) {
+    synchronized (this) {
+      effectIsAll = true;
+    }
     return askForEffect(
         "a request", true, () -> watchRequest(request.thenCompose(this::send), reader, true));
   }

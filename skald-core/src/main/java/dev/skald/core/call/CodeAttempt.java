@@ -125,13 +125,12 @@ final class CodeAttempt extends InFlightCall {
     } catch (NotSentException late) {
       return CompletableFuture.failedFuture(late);
     }
-    deliveries.beginFollowing();
     try {
-      return code.run(action(), attempt);
+      CompletionStage<?> stage = code.run(action(), attempt);
+      attempt.returned(stage);
+      return stage;
     } catch (RetryLater later) {
       return CompletableFuture.failedFuture(later);
-    } finally {
-      deliveries.endFollowing();
     }
   }
 

@@ -4,7 +4,6 @@ import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class Deliveries {
   }
 
   private final CodeAttempt flight;
-  private final AtomicInteger following = new AtomicInteger();
+  private volatile @Nullable Thread following;
   private volatile boolean overload;
 
   Deliveries(CodeAttempt flight) {
@@ -37,20 +36,11 @@ final class Deliveries {
   }
 
   /**
-   * Whether the action is beginning, is hearing of its effect, or is hearing of a look-up that it
-   * asked for then. Code that runs at any other time may have stopped waiting for the effect.
+   * Whether the caller is being told of the action's effect, or of a look-up that it asked for
+   * then. Any other code may have stopped waiting for the effect, even if it runs at the same time.
    */
   boolean followsEffect() {
-    return following.get() > 0;
-  }
-
-  /** Until {@link #endFollowing}, the action's code {@link #followsEffect}. */
-  void beginFollowing() {
-    following.incrementAndGet();
-  }
-
-  void endFollowing() {
-    following.decrementAndGet();
+    return Thread.currentThread().equals(following);
   }
 
   boolean metOverload() {
@@ -88,16 +78,11 @@ final class Deliveries {
     } catch (Refusal | RuntimeException notApplied) {
       thrown = notApplied;
     }
-    boolean follows = listener.ended(answer, thrown);
-    if (follows) {
-      beginFollowing();
-    }
+    following = listener.ended(answer, thrown) ? Thread.currentThread() : null;
     try {
       return thrown == null ? stage.complete(result) : stage.completeExceptionally(thrown);
     } finally {
-      if (follows) {
-        endFollowing();
-      }
+      following = null;
     }
   }
 }
