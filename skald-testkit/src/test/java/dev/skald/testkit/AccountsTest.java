@@ -6,6 +6,7 @@ import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
@@ -23,15 +24,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A call in doubt is repeated only at the account that may have applied it. */
 class AccountsTest {
   record Bank(Function<Attempt, CompletionStage<String>> code) {
+    record Post() implements HttpAction<Bank, String> {
+      @Override
+      public Http.Request request(Bank bank, Attempt attempt) {
+        return Http.post(URI.create("http://bank.test/pay"), 1)
+            .header("X-Token", ((Sole) bank.code).token.get());
+      }
+
+      @Override
+      public String read(Http.Response answer) {
+        if (answer.status() != 200) {
+          throw answer.retryLater();
+        }
+        return "paid";
+      }
+    }
+
     record Pay() implements ExternalStep<Bank, String> {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
@@ -45,6 +64,13 @@ class AccountsTest {
     }
   }
 
+  record Sole(Supplier<String> token) implements Function<Attempt, CompletionStage<String>> {
+    @Override
+    public CompletionStage<String> apply(Attempt attempt) {
+      return attempt.then(new Bank.Post());
+    }
+  }
+
   private static final Saga<String, String> SALE =
       Saga.of(
           "sale",
@@ -55,6 +81,7 @@ class AccountsTest {
   private final List<String> seen = new ArrayList<>();
 
   private boolean bankAnswers;
+  private String revoked = "";
   private Cluster cluster;
 
   @ParameterizedTest
@@ -122,6 +149,77 @@ class AccountsTest {
     assertThat(seen).containsOnly("old");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, , ", "true, , ", "false, test, live", "true, test, live"})
+  void aWrongTokenMayBeMendedByADeploy(
+      boolean sole, @Nullable String first, @Nullable String later) {
+    sell(shop(first, sole ? sole(() -> "expired") : attempt -> pay(attempt, "header", "expired")));
+
+    deploy(shop(later, sole ? sole(() -> "new") : attempt -> pay(attempt, "header", "new")));
+
+    assertThat(seen).containsExactly("new");
+    assertThat(status()).isEqualTo("completed");
+  }
+
+  @Test
+  void aRequestIdMayVaryWhileTheServiceTurnsEachAway() {
+    bankAnswers = true;
+
+    sell(shop(null, sole(() -> (seen.size() < 2 ? "busy" : "id") + seen.size())));
+
+    assertThat(seen).containsExactly("busy0", "busy1", "id2");
+  }
+
+  @Test
+  void aLaterAttemptMayRenewItsTokenToo() {
+    sell(shop(null, attempt -> pay(attempt, "header", "expired")));
+
+    deploy(shop(null, this::payAndRenew));
+
+    assertThat(seen).containsExactly("expired", "new");
+    assertThat(status()).isEqualTo("completed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTokenThatWasTurnedAwayAfterASendInDoubtIsStillTheOnlyOne(boolean sole) {
+    sell(shop(null, sole ? sole(() -> "old") : attempt -> pay(attempt, "header", "old")));
+    revoked = "old";
+    deploy(shop(null, sole ? sole(() -> "old") : attempt -> pay(attempt, "header", "old")));
+    assertThat(seen).contains("old");
+
+    deploy(shop(null, sole ? sole(() -> "new") : attempt -> pay(attempt, "header", "new")));
+
+    assertThat(seen).isEmpty();
+    assertThat(status()).isEqualTo("running");
+  }
+
+  @Test
+  void aTokenThatFollowsA401AndIsInDoubtIsTheOnlyOne() {
+    sell(shop(null, sole(() -> seen.isEmpty() ? "expired" : "old")));
+    assertThat(seen).contains("old");
+
+    deploy(shop(null, sole(() -> "new")));
+
+    assertThat(seen).isEmpty();
+    assertThat(status()).isEqualTo("running");
+  }
+
+  @Test
+  void aNameThatIsDeclaredWhileTheTokenStaysLetsItChangeLater() {
+    sell(shop(null, attempt -> pay(attempt, "header", "old")));
+    deploy(shop("a", attempt -> pay(attempt, "header", "old")), false);
+
+    deploy(shop("a", attempt -> pay(attempt, "header", "new")));
+
+    assertThat(status()).isEqualTo("completed");
+  }
+
+  /** Pays by an {@link HttpAction}, which can renew a token only in its next attempt. */
+  private static Function<Attempt, CompletionStage<String>> sole(Supplier<String> token) {
+    return new Sole(token);
+  }
+
   private CompletionStage<String> payAndRenew(Attempt attempt) {
     return pay(attempt, "header", "expired")
         .exceptionallyCompose(turnedAway -> pay(attempt, "header", "new"));
@@ -150,8 +248,10 @@ class AccountsTest {
 
   private Http.Response take(String token) throws IOException {
     seen.add(token);
-    if (token.equals("expired")) {
+    if (token.equals("expired") || token.equals(revoked)) {
       return FakeResponse.status(401);
+    } else if (token.startsWith("busy")) {
+      return FakeResponse.status(429);
     } else if (!bankAnswers) {
       throw new IOException("no answer");
     }
@@ -186,11 +286,15 @@ class AccountsTest {
   }
 
   private void deploy(App build) {
+    deploy(build, true);
+  }
+
+  private void deploy(App build, boolean answered) {
     Node node = cluster.node(0);
     node.crash();
     node.install(build);
     seen.clear();
-    bankAnswers = true;
+    bankAnswers = answered;
     node.start();
     cluster.time().runFor(120_000);
   }

@@ -132,6 +132,10 @@ final class AttemptHandle implements Attempt {
     return !opened || (effectIsAll && effect.neverLeft());
   }
 
+  synchronized boolean mayBeLetIn() {
+    return effect.mayBeLetIn();
+  }
+
   synchronized boolean effectStands() {
     return effect.stands();
   }
@@ -222,6 +226,9 @@ final class AttemptHandle implements Attempt {
   private CompletionStage<Http.Response> send(Http.Request request, SavedRequest fresh) {
     SavedRequest saved;
     synchronized (this) {
+      if (repeats.trail().request() != null && !effect.mayBeLetIn()) {
+        repeats = repeats.with(repeats.turnedAway(flight.requestsInDoubt()));
+      }
       try {
         saved = repeats.admit(fresh, askedLookUp, effect.earlierInDoubt());
       } catch (Failure barred) {

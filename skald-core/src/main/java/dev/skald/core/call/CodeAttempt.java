@@ -349,6 +349,11 @@ final class CodeAttempt extends InFlightCall {
   }
 
   @Override
+  boolean mayBeLetIn() {
+    return attempt.mayBeLetIn();
+  }
+
+  @Override
   boolean metOverload() {
     return deliveries.metOverload();
   }

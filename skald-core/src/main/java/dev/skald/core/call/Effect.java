@@ -7,6 +7,7 @@ import static dev.skald.core.call.EffectState.NONE;
 import static dev.skald.core.call.EffectState.OPEN;
 import static dev.skald.core.call.EffectState.REFUSED;
 import static dev.skald.core.call.EffectState.REJECTED;
+import static dev.skald.core.call.EffectState.TURNED_AWAY;
 import static dev.skald.core.call.EffectState.UNKNOWN;
 import static dev.skald.core.call.EffectState.UNSENT;
 
@@ -30,6 +31,9 @@ final class Effect {
 
   /** Whether the service may also have taken that one. */
   private boolean earlierSendInDoubt;
+
+  /** Whether a send of this attempt has ended, and the service may have let it in. */
+  private boolean letIn;
 
   private boolean harmless;
 
@@ -57,6 +61,7 @@ final class Effect {
 
   void ended(EffectState end, @Nullable Throwable cause) {
     state = state.become(end);
+    letIn |= end != UNSENT && end != TURNED_AWAY;
     failure = cause;
   }
 
@@ -68,6 +73,11 @@ final class Effect {
   /** Whether an earlier attempt, or an earlier send of this one, may have been applied. */
   boolean earlierInDoubt() {
     return earlierAttemptInDoubt || earlierSendInDoubt;
+  }
+
+  /** Whether the service may have let in any send of this attempt. */
+  boolean mayBeLetIn() {
+    return letIn || state == OPEN;
   }
 
   /** Whether a refusal of the call would leave it behind. */

@@ -69,7 +69,7 @@ enum EffectState {
       return refusal.isKeyChecked() ? KEY_REFUSED : status < 500 ? REFUSED : UNKNOWN;
     } else if (thrown == null && (hasReader ? maySucceed(status) : status / 100 == 2)) {
       return APPLIED;
-    } else if (status == 401 || status == 403 || status == 429) {
+    } else if (turnsAway(status)) {
       return TURNED_AWAY;
     }
     return status / 100 == 4 && !(thrown instanceof RetryLater) ? REJECTED : UNKNOWN;
@@ -81,6 +81,10 @@ enum EffectState {
       return refusal.isKeyChecked() ? KEY_REFUSED : REFUSED;
     }
     return thrown == null ? APPLIED : UNKNOWN;
+  }
+
+  static boolean turnsAway(int status) {
+    return status == 401 || status == 403 || status == 429;
   }
 
   /** Whether a reader may take an answer with that status for a success. */

@@ -154,6 +154,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   }
 
   @Override
+  boolean mayBeLetIn() {
+    return !sentNothing() && !EffectState.turnsAway(status);
+  }
+
+  @Override
   boolean metOverload() {
     return Ending.showsOverload(status, unanswered);
   }

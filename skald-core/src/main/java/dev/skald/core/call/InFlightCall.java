@@ -146,6 +146,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   /** Whether it is certain that nothing of it has reached the service. */
   abstract boolean sentNothing();
 
+  /** False if the service has turned away whatever has reached it. */
+  abstract boolean mayBeLetIn();
+
   abstract boolean metOverload();
 
   /** Why that refusal does not show that the action has had no effect, or null if it does. */
@@ -154,6 +157,13 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   /** Whether an earlier attempt, under any leader, may have been applied. */
   final boolean earlierInDoubt() {
     return before == CallState.IN_DOUBT;
+  }
+
+  /**
+   * Those of the {@link #earlierRequests} that may have been applied, here or in a lost cluster.
+   */
+  final List<SavedRequest> requestsInDoubt() {
+    return earlierInDoubt() || restored ? earlierRequests : List.of();
   }
 
   /** The call as it is saved now. */
@@ -370,6 +380,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   Ending failure(Throwable cause) {
     if (hasOpenWork()) {
       noteLeftOpen();
+    }
+    if (trail().request() != null && !mayBeLetIn()) {
+      note(repeats().with(trail()).turnedAway(requestsInDoubt()));
     }
     if (cause instanceof Refusal refusal) {
       return new Ending.Refused(

@@ -5,6 +5,7 @@ import dev.skald.api.KeyPolicy;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,21 +49,32 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
       throw new Failure(ResultCode.FAILED, obstacle);
     }
     if (saved == null) {
-      return (fresh.weight() > MOST_SAVED_BYTES ? fresh.digest() : fresh).inScopeOf(fresh, keys);
-    } else if (!inDoubt && !restored) {
-      return saved.inScopeOf(fresh, keys);
+      saved = fresh.weight() > MOST_SAVED_BYTES ? fresh.digest() : fresh;
+    } else if (inDoubt || restored) {
+      String changed = saved.scope().differenceFrom(fresh.scope(), keys);
+      if (changed != null) {
+        throw mayBeAnotherAccount(changed);
+      }
     }
-    String changed = saved.scope().differenceFrom(fresh.scope(), keys);
-    if (changed != null) {
-      throw mayBeAnotherAccount(changed);
-    }
-    return saved;
+    return saved.in(fresh.scope().toSave(keys));
+  }
+
+  /**
+   * The trail of an attempt that the service has not let in, whose credentials bind no later one.
+   *
+   * @param inDoubt what earlier attempts have saved, if that may have been applied
+   */
+  public Trail turnedAway(List<SavedRequest> inDoubt) {
+    return trail.sending(
+        inDoubt.isEmpty()
+            ? trail.requests().stream().map(sent -> sent.in(sent.scope().unbound(keys))).toList()
+            : inDoubt);
   }
 
   private static Failure mayBeAnotherAccount(String changed) {
     return new Failure(
         ResultCode.FAILED,
-        "A call in doubt is not repeated with a change to its %s, since that may name an account that does not know its key. Go back to the first value, or resolve the call. To let later calls' credentials change, declare Service.withAccount"
+        "A call in doubt is not repeated with a change to its %s, since that may name an account that does not know its key. Go back to the first value, or resolve the call. To let later calls' credentials and headers change, declare Service.withAccount"
             .formatted(changed));
   }
 

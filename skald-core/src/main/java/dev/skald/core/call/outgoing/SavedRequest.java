@@ -162,9 +162,7 @@ public record SavedRequest(
     }
   }
 
-  /** This request, as sent with the credentials of {@code fresh}. */
-  SavedRequest inScopeOf(SavedRequest fresh, KeyPolicy keys) {
-    Scope kept = fresh.scope.toSave(keys);
+  SavedRequest in(Scope kept) {
     return kept.equals(scope)
         ? this
         : new SavedRequest(

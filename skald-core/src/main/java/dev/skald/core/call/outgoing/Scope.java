@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  *     {@link #ACCOUNT} or {@link #USER}; or null if a format before 5 saved the request
  */
 public record Scope(@Nullable Map<String, Long> digests) {
-  /** Holds the {@link #accountOf account}. Release 0.5.0 saved none, and no credentials. */
+  /**
+   * Holds the {@link #accountOf account}. A scope that lacks it is bound to none, as when its
+   * request has only been turned away, or release 0.5.0 saved it.
+   */
   private static final String ACCOUNT = "@";
 
   private static final String USER = ":";
@@ -90,6 +93,16 @@ public record Scope(@Nullable Map<String, Long> digests) {
     }
     Map<String, Long> kept = new TreeMap<>(Objects.requireNonNull(digests));
     kept.keySet().removeIf(name -> isCredential(name, keys));
+    return new Scope(kept);
+  }
+
+  /** This scope, bound to no account. */
+  Scope unbound(KeyPolicy keys) {
+    if (digests == null) {
+      return this;
+    }
+    Map<String, Long> kept = new TreeMap<>(digests);
+    kept.keySet().removeIf(name -> name.equals(ACCOUNT) || isCredential(name, keys));
     return new Scope(kept);
   }
 
