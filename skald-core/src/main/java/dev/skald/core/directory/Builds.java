@@ -270,8 +270,11 @@ public final class Builds {
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build(), nodes) : null;
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
-    KeptKeys keys =
-        agreement.keys().endedAt(context.time.latest()).under(retentions.getMin(), context.now());
+    KeptKeys keys = agreement.keys();
+    if (agreement.format() < Format.V6 || keys.until() == KeptKeys.UNKNOWN) {
+      keys = keys.endedAt(context.time.latest()); // Later, no wrong clock may move that time.
+    }
+    keys = keys.under(retentions.getMin(), context.now());
     Set<Integer> outdated = outdated(nodes);
     Placements placed = agreement.placements();
     PlanRoutes routes = agreement.routes();

@@ -26,10 +26,11 @@ public record KeptKeys(long retentionMillis, long from, long until) {
     return new KeptKeys(retention, raised ? oldest : from, until);
   }
 
-  /** Begins the ledger, unless it has begun. A cluster with no retention yet is a new one. */
+  /**
+   * Has the ledger begin no later than {@code now}. Release 0.5.0 stored a time that lay ahead,
+   * before which every new event would be refused. A cluster with no retention yet is a new one.
+   */
   public KeptKeys endedAt(long now) {
-    return until != UNKNOWN
-        ? this
-        : new KeptKeys(retentionMillis, from, retentionMillis == 0 ? 0 : now);
+    return new KeptKeys(retentionMillis, from, Math.min(until, retentionMillis == 0 ? 0 : now));
   }
 }
