@@ -3,6 +3,8 @@ package dev.skald.node;
 import dev.skald.api.App;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Omissions;
+import dev.skald.model.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
 import dev.skald.node.config.NodeConfig;
@@ -142,7 +144,9 @@ public final class Skald implements AutoCloseable {
 
   private static void describeAndExit(App app, Path file) {
     try {
-      Files.write(file, new Catalog(app).manifest().toJson());
+      Catalog catalog = new Catalog(app);
+      Files.write(Omissions.beside(file), Json.write(Omissions.of(catalog)));
+      Files.write(file, catalog.manifest().toJson());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

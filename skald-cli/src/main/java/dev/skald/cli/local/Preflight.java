@@ -4,6 +4,7 @@ import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.Omissions;
 import dev.skald.model.deploy.UpgradeCheck;
 import dev.skald.model.json.Json;
 import dev.skald.node.Skald;
@@ -34,10 +35,24 @@ public final class Preflight implements UpgradeCheck.Cluster {
     return Json.read(manifestJsonOf(node, dir, timeout), Manifest.class);
   }
 
+  /** What a build of this release says of itself. */
+  public record Description(Manifest manifest, Omissions omissions) {}
+
+  public static Description describe(ClusterFile.Node node, Path dir, Duration timeout)
+      throws IOException, InterruptedException {
+    Manifest manifest = manifestOf(node, dir, timeout);
+    byte[] omissions = Files.readAllBytes(Omissions.beside(manifestFile(dir)));
+    return new Description(manifest, Json.read(omissions, Omissions.class));
+  }
+
+  private static Path manifestFile(Path dir) {
+    return dir.resolve("run").resolve("manifest.json");
+  }
+
   /** The manifest as the node's own release writes it. */
   public static byte[] manifestJsonOf(ClusterFile.Node node, Path dir, Duration timeout)
       throws IOException, InterruptedException {
-    Path file = dir.resolve("run").resolve("manifest.json");
+    Path file = manifestFile(dir);
     Path log = dir.resolve("run").resolve("manifest.log");
     Files.deleteIfExists(file);
     Process process =

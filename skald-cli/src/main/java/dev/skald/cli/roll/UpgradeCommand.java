@@ -10,7 +10,9 @@ import dev.skald.cli.local.Preflight;
 import dev.skald.cli.local.Probe;
 import dev.skald.cli.local.Trial;
 import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.Omissions;
 import dev.skald.model.deploy.UpgradeCheck;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.NodeSetup;
@@ -112,6 +114,7 @@ public final class UpgradeCommand extends RollingCommand {
     } else {
       if (!force) {
         Conversion.check(before, after, timeout());
+        checkWhileStopped(after);
       }
       say("No node is running, so the new code is not checked against the stored work.");
     }
@@ -146,7 +149,7 @@ public final class UpgradeCommand extends RollingCommand {
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
       directory.requireSupportedFormat();
-      check(preflight, after);
+      check(preflight, after, directory.builds().format());
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after, progress);
@@ -183,11 +186,29 @@ public final class UpgradeCommand extends RollingCommand {
     }
   }
 
-  private void check(Preflight preflight, ClusterFile after)
-      throws IOException, InterruptedException {
-    Manifest build;
+  private void checkWhileStopped(ClusterFile after) throws IOException, InterruptedException {
+    Preflight.Description build;
     try {
-      build = Preflight.manifestOf(after.model(), Path.of(after.dir()), timeout());
+      build = Preflight.describe(after.model(), Path.of(after.dir()), timeout());
+    } catch (IOException doesNotStart) {
+      return; // Then it makes no call, and skald up says why.
+    }
+    requireDeclared(build.omissions());
+  }
+
+  private void requireDeclared(Omissions omissions) throws IOException {
+    if (!force && !omissions.required().isEmpty()) {
+      throw new IOException(
+          "The new code was not deployed. " + String.join(". ", omissions.required()) + ".");
+    }
+    omissions.required().forEach(this::warn);
+  }
+
+  private void check(Preflight preflight, ClusterFile after, int format)
+      throws IOException, InterruptedException {
+    Preflight.Description build;
+    try {
+      build = Preflight.describe(after.model(), Path.of(after.dir()), timeout());
     } catch (IOException doesNotStart) {
       if (!force) {
         throw doesNotStart;
@@ -195,7 +216,14 @@ public final class UpgradeCommand extends RollingCommand {
       say("The new code can't be checked, because it does not start beside the running nodes.");
       return;
     }
-    UpgradeCheck check = new UpgradeCheck(preflight, build);
+    requireDeclared(build.omissions());
+    List<String> unnamed = build.omissions().withoutAccount();
+    if (format < Format.V6 && !unnamed.isEmpty()) {
+      warn(
+          "From this release on, a call in doubt stalls if any header or credential differs in its repeat, unless its service has withAccount(name). These have none: "
+              + String.join(", ", unnamed));
+    }
+    UpgradeCheck check = new UpgradeCheck(preflight, build.manifest());
     try {
       if (force) {
         check.force();
