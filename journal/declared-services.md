@@ -13,7 +13,7 @@ It took three hours for any service's lifetime, and took any changed `Authorizat
 | A node does not start without it. | This was the plan. Two independent testers' programs, about other faults, declare none and need no repeat. They would not have started. |
 | With no lifetime, a call in doubt is never repeated. | Chosen. It is as safe, and needs no new state: such a service has a lifetime of zero. The node warns, the test kit refuses, and the stall names the mend. Deploying the declaration frees the calls. |
 
-The price is that a team with no test in the kit, which ignores the changelog and the warning, learns of it at its first failover.
+The price is that a team which uses neither the kit nor `skald upgrade`, and ignores the changelog and the warning, learns of it at its first failover.
 
 A lifetime of zero was not enough by itself, in two ways that I found by reading. A first attempt had to leave within the lifetime or a second, so an action with a slow look-up could never have sent its request.
 And a clock that is set back can give a call a negative age, which is less than zero. `KeyPolicy.DEFAULT` had to lose its three hours too, or `DEFAULT.withHeader(...)` would have gone on assuming them.
@@ -50,3 +50,19 @@ A request with no header and no query grows by 11 bytes, which tell it from one 
 | Nothing tested a service with no lifetime | `KeyLifetimeTest` |
 
 The check `changed-credential-charges-again` is new. It takes a call that 0.5.0 left in doubt, and two later ones, through renewed and foreign tokens on a real node.
+
+## What an independent tester found
+
+The inverted tests are as strict as before: they keep their assertions, and `AccountsTest` adds the case that they now leave out. But each renewed its token within one attempt.
+
+| fault | how it showed | mend |
+| --- | --- | --- |
+| Across attempts, any request that left counts as in doubt, so a 401 bound the call to the token that had just been turned away. Mending a wrong key stalled every call that had tried it. An `HttpAction` could never renew a token, and a 429 was enough to stall a request with an id of its own. | Seven new cases in `AccountsTest`. 0.5.0 compared none of this. | An attempt that was not let in leaves the request bound as it found it, or to no account. That is the form in which 0.5.0 saved requests, so it needs no new encoding. |
+| A name that was declared while a call was in doubt never came to cover it. Nor did anything cover a call of 0.5.0, however long it went on. | One more case, and by reading. | A repeat that passes is saved with its own credentials, or its name. A call of 0.5.0 is unchecked only in its first repeat that is let in. |
+| `skald upgrade` deployed a service with no lifetime. | `undeclared-service-is-not-deployed` | It refuses, at a stop too. The build reports this beside its manifest, since a manifest is stored and hashed. |
+
+Three other mends were turned down.
+
+- Taking a 401 for "not in doubt" would also change which refusals are believed, and when a key's age begins.
+- Passing over `traceparent`, `X-Request-Id` and `Date` would be a table that guesses what a header means. So with no name, such a header still stalls a call after a 5xx or a failover.
+- Refusing a service with no account would refuse every one that has no credentials. `skald upgrade` names them once, as the cluster leaves 0.5.0.

@@ -25,7 +25,7 @@ The hard part was the time at which the ledger began. 0.5.0 stored it with a ten
 | Take it off what 0.5.0 stored. | The retention may have been raised since, and 0.4.0's nodes went on delivering for a moment of that roll. Either would apply an event twice. |
 | Keep a stored time as it is, and add no margin to a new one. | Chosen. An upgrade from 0.4.0 now happens at a stop, so nothing is delivered after it. |
 
-So a cluster that left 0.4.0 under 2.4 hours before this upgrade refuses new events for the rest of that time, unless it declares `drainedWebhook`. And 0.4.0 accepted events that were dated up to a twentieth of the retention ahead.
+So a cluster that had left 0.4.0 under 2.4 hours before refused new events for the rest of that time, until the mend in the last section. And 0.4.0 accepted events that were dated up to a twentieth of the retention ahead.
 If a provider's clock was ahead by more than the stop, the operator must name that later time. A cluster that was founded on 0.5.0 has no such time, and refuses nothing.
 
 ## `refundedBy`
@@ -73,3 +73,14 @@ The planted bugs `any-step-refunds` and `offer-not-withdrawn` were each caught a
 | The history checker's "a used signal is not listed" | The same, with `refundedBy` in its plans |
 
 `ledger-through-roll` is new. In one run, 434 events that were two days old were each credited once through a roll from 0.5.0, and none was turned down.
+
+## What an independent tester found
+
+The replacements are as strict. The six deleted checks differed only in what the new build made of an old event, and such an event now gets no offer, whatever is made of it.
+`upgrade-refuses-awaited-payment` is truly inverted: that payment waits for `drainedWebhook`, as the check that replaces it shows.
+
+Keeping the time that 0.5.0 stored was a regression. A team that wants no stop rolls from 0.4.0 to 0.5.0 and on in one afternoon. All its new payments would then have had 409 for a tenth of the retention, and their repeats too.
+The ledger now begins no later than the roll. That subtracts nothing from the stored time, so neither objection above applies: 0.4.0 has gone before any node of this release can run.
+It assumes what a direct upgrade does, that no provider dated an event further ahead than that. The time is never moved in format 6, so a wrong clock can't lower it later. The check is `second-roll-refuses-payments`.
+
+These held: `refundedBy` with children, none or some of which were applied, with rounds, and inside a child. So did resending events after a restore of either release's backup, in `restored-ledger-credits-once`.

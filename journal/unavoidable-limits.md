@@ -42,6 +42,16 @@ Up to next week every answer is the same. `compensated` is final, so Skald could
 
 **What would shrink it:** a webhook for `refund.failed` that opens a case in the application.
 
+## A webhook's event with no id
+
+1. A payment's event completes sale A. A deploy changes the function, and the provider's repeat now goes to sale B.
+2. The same, but what arrives after the deploy is a second payment, whose body is the same.
+
+The bytes are the same, and only the second may complete B. Comparing bodies would not even find every repeat, since a provider may change a field in each copy.
+Waiting would hold every signal with no id after any deploy, for ever.
+
+**What removes it:** the id, which only the application can read from the event.
+
 ## A Kafka sink with a new name and new handlers
 
 1. A sink is renamed and given other handlers. It then replays a record that it had applied.

@@ -20,7 +20,8 @@ public sealed interface Delivery {
 
   /**
    * The same, for an event that is named by another delivery in its {@link #orElse} chain. If none
-   * names it, a repeat can't be told from a second event, and is listed for an operator.
+   * names it, a repeat can't be told from a second event, and is listed for an operator. If a later
+   * build sends that repeat to another saga, both take it.
    */
   static Delivery signal(
       Saga<?, ?> saga, @Nullable String id, String name, @Nullable Object value) {

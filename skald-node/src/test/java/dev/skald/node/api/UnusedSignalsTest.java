@@ -27,8 +27,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -57,6 +60,18 @@ class UnusedSignalsTest extends ApiFixture {
       }
     }
   }
+
+  private static final AtomicBoolean OPEN = new AtomicBoolean();
+
+  private static final Saga<String, Long> KEPT_PAYMENT =
+      Saga.of(
+          "kept-payment",
+          String.class,
+          plan -> {
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            return paid.refundedBy(
+                plan.step("keep", (in, done) -> new Wallet.Keep(100, false).to("ann")));
+          });
 
   /** Its input names the steps that refuse. */
   private static final Saga<String, Long> SALE =
@@ -155,6 +170,51 @@ class UnusedSignalsTest extends ApiFixture {
         });
   }
 
+  /** Its input is the cents that its undo gives back, or none if it refuses. */
+  private static final Saga<Long, Void> KEEPER =
+      Saga.of(
+          "keeper",
+          Long.class,
+          plan -> plan.step("keep", (cents, done) -> new Wallet.Keep(cents, cents == 0).to("ann")));
+
+  /** Its input lists its children's inputs. */
+  private static final Saga<String, Long> SHARED =
+      Saga.of(
+          "shared",
+          String.class,
+          plan -> {
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            paid.refundedBy(
+                plan.children(
+                    "keep",
+                    KEEPER,
+                    (in, done) -> new Scanner(in).tokens().map(Long::valueOf).toList(),
+                    String::valueOf));
+            return plan.awaitSignal("fetched", Long.class, ofHours(1));
+          });
+
+  /** Its refunding step is refused until {@link #OPEN} is set. */
+  private static final Saga<String, Long> ROUNDS =
+      Saga.of(
+          "rounds",
+          String.class,
+          plan -> {
+            var paid = plan.awaitSignal("paid", Long.class, ofHours(1));
+            paid.refundedBy(
+                plan.step("keep", (in, done) -> new Wallet.Keep(100, !OPEN.get()).to("ann"))
+                    .retryRefusals(Duration.ofSeconds(20), Duration.ofSeconds(20)));
+            return plan.awaitSignal("fetched", Long.class, ofHours(1));
+          });
+
+  private static final Saga<String, Long> PARENT =
+      Saga.of(
+          "parent",
+          String.class,
+          plan -> {
+            plan.deadline(ofHours(9)).child("pay", KEPT_PAYMENT, (in, done) -> in);
+            return plan.awaitSignal("fetched", Long.class, ofHours(1));
+          });
+
   private static final App SHOP =
       App.named("shop")
           .object("wallet", new Wallet(0))
@@ -164,6 +224,11 @@ class UnusedSignalsTest extends ApiFixture {
           .saga(REFUND_FIRST)
           .saga(HALVES)
           .saga(SECOND_TRY)
+          .saga(KEEPER)
+          .saga(SHARED)
+          .saga(ROUNDS)
+          .saga(PARENT)
+          .saga(KEPT_PAYMENT)
           .saga(NO_REFUND);
   private static final Delivery PAID = Delivery.signal(SALE, "s", "paid", 100L);
   private static final Delivery NAMED =
@@ -415,6 +480,46 @@ class UnusedSignalsTest extends ApiFixture {
     startAndPay("no-refund", NO_REFUND, "s");
 
     assertListedOnce("no-refund", "s", 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'60 40', 100, 0", "'60 0', 60, 1", "'0', 0, 1", "'', 100, 0"})
+  void itIsListedUnlessAllOfItsRefundingChildrenWereAppliedOrThereAreNone(
+      String shares, long cents, int listed) throws IOException {
+    delivery = Delivery.signal(SHARED, "s", "paid", 100L).orElse(refund);
+    begin("");
+    send(Request.start("shared", "s", Json.write(shares), 0));
+    assertThat(pay()).isEqualTo(200);
+    cluster.time().runFor(2000);
+
+    send(Request.cancel("shared", "s"));
+
+    assertThat(cents()).isEqualTo(cents);
+    assertThat(stalled()).hasSize(listed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 30000", "false, 5000", "false, 60000"})
+  void itIsRefundedOnceWhicheverRoundTheSagaEndsIn(boolean opens, long millis) throws IOException {
+    OPEN.set(false);
+    startAndPay("rounds", ROUNDS, "s");
+    cluster.time().runFor(1000);
+    OPEN.set(opens);
+    cluster.time().runFor(millis);
+
+    send(Request.cancel("rounds", "s"));
+
+    assertRefundedOnce();
+  }
+
+  @Test
+  void aChildRefundsItsOwnPaymentWhenItsParentIsUndone() throws IOException {
+    startAndPay("parent", KEPT_PAYMENT, "s~parent.pay");
+    assertThat(cents()).isZero();
+
+    send(Request.cancel("parent", "s"));
+
+    assertRefundedOnce();
   }
 
   private void payLater(String input) throws IOException {
