@@ -25,4 +25,5 @@ Reasons of refusals and exceptions are the application's own text, and we don't 
 | `ScopesTest`'s rows for journals and the feed | Only a token with `journal:` has them. |
 | `ScopesTest.aRefusedMessagesBodyIsListedOnlyToThoseWhoMayReadItsType` | Three tests, over five routes. |
 | `scopes-cover-finding` | It also tries journals, and tokens with the new scope. |
+| `client-reports-already-ran` | It uses the admin token, since one of its six requests reads a journal. |
 | `ClientTest` and the clients' tests read journals with the client token | They expect 403 from it, and read the same entries with the admin token. |
