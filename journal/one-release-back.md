@@ -70,5 +70,6 @@ The planted bug `format-agreed-too-early` is caught by seed 15. The checks of ol
 | `going-back-charges-again`, an open bug | Deleted. It ran only 0.3.0's code, and the manual no longer offers that way back. |
 | `HandOverInUpgradeTest.evenAfterAFailedAttempt`, an open bug | The saga must be undone. |
 | `UnnoticedOldDisksTest.disksOfTwoStops…`, an open bug | `CopiesTest` shows both refusals on real folders. Simulated disks have no record of starts. |
+| `ResidentTest` and `SettingsKeyTest` each wrote something in format 4 | Each reads it: a stream in one long row, and a list that 0.5.0 wrote. |
 | `InheritedLossTest` began in format 4 by default | It commits a batch of format 4. |
 | `ReleasedClusterTest` restored 0.3.0's copy unasked | It passes `--one-stop`. |

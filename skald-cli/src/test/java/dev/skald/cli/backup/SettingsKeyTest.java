@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.backup.BackupStore.Origin;
+import dev.skald.node.backup.BackupStore.Sealed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,14 +34,10 @@ class SettingsKeyTest {
   }
 
   private Origin backUp(SettingsKey key) throws IOException {
-    return backUp(key, 5);
-  }
-
-  private Origin backUp(SettingsKey key, int format) throws IOException {
     Origin origin = new Origin("c", 1, 1, Map.of(), APP, null, List.of(), Map.of());
     try (BackupFolder folder = BackupFolder.forWriting(temp.resolve("folder"))) {
       Origin sealed = key.seal(origin, said -> {}, warnings::add);
-      String name = folder.write(Instant.EPOCH, new Contents(format, sealed, List.of()));
+      String name = folder.write(Instant.EPOCH, new Contents(5, sealed, List.of()));
       assertThat(temp.resolve("folder/backups/" + name + ".json"))
           .content()
           .doesNotContain("made-up");
@@ -59,13 +56,21 @@ class SettingsKeyTest {
   }
 
   @Test
-  void aListOfAnEarlierFormatShowsItsReleaseNoSealedSettings() throws IOException {
-    Origin origin = backUp(key("home"), 4);
+  void aListOfFormat4GivesTheSealedSettingsThatItHidFromItsRelease() throws IOException {
+    String writtenBy050 =
+        """
+        {"format": 4, "checksum": "b3779634ce22f4be",
+         "contents": {"format": 4, "origin": {"cluster": "c", "nodes": 1, "shards": 1, "settings": {"rebuildAfter": "this backup's settings [secret] are encrypted: give each with --app, and add --set rebuildAfter=300s"}, "app": {}, "mainClass": null, "classpath": [], "code": {}}, "shards": []},
+         "full": {"origin": {"cluster": "c", "nodes": 1, "shards": 1, "settings": {}, "app": {}, "mainClass": null, "classpath": [], "code": {}, "sealed": {"names": ["secret"], "values": "opaque"}}, "checksum": "12ea9e836b33baee"}}
+        """;
+    try (BackupFolder folder = BackupFolder.forWriting(temp)) {
+      Files.writeString(temp.resolve("backups/19700101T000000.000Z.json"), writtenBy050);
 
-    assertThat(key("home").open(origin, Set.of()).app()).isEqualTo(APP);
-    assertThat(origin.settings()).isEmpty();
-    byte[] list = Files.readAllBytes(temp.resolve("folder/backups/19700101T000000.000Z.json"));
-    assertThat(Json.tree(list).at("/contents/origin").has("sealed")).isFalse();
+      Origin origin = folder.read("19700101T000000.000Z").origin();
+
+      assertThat(origin.sealed()).isEqualTo(new Sealed(List.of("secret"), "opaque"));
+      assertThat(origin.settings()).isEmpty();
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.skald.core.port.Position;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import dev.skald.testsupport.Cases;
 import java.util.List;
 import java.util.Map;
@@ -108,12 +109,18 @@ class ResidentTest {
   }
 
   @Test
-  void aLongStreamIsSavedAsSmallRowsOnceEveryNodeCanReadThem() {
-    rows = new Rows(state, () -> 4);
-    rows.record(KIND, Tallies::new, 200, true).work().add("x".repeat(200_000), 1);
+  void aLongStreamIsSavedAsSmallRowsThoughFormat4HadItInOne() {
+    lead().add("x".repeat(200_000), 1);
     commit();
     restartFromTheStore();
-    assertThat(store.rows).hasSize(2);
+    byte[] first = Table.META.key().u8(KIND.ordinal()).toBytes();
+    Map<byte[], byte[]> parts = store.rows.tailMap(first);
+    Output whole = new Output(0);
+    parts.values().forEach(whole::raw);
+    parts.clear();
+    store.rows.put(first, whole.toBytes());
+    state = new CommittedState(store);
+    assertThat(lead().counts).containsOnlyKeys("x".repeat(200_000));
 
     // Some of these end the stream exactly where a row ends.
     for (int length :
