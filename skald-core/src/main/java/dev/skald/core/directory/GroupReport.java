@@ -1,11 +1,11 @@
 package dev.skald.core.directory;
 
-import dev.skald.core.replication.Standing;
+import dev.skald.core.replication.LeaderContact;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 
 /**
- * A leader's {@link Standing}, as a {@link Heartbeat} carries it.
+ * A leader's {@link LeaderContact}, as a {@link Heartbeat} carries it.
  *
  * @param age how long before the heartbeat it certainly still led, in milliseconds
  * @param silence how long the quietest follower has been silent, in milliseconds
@@ -15,13 +15,13 @@ record GroupReport(long age, boolean copying, boolean refusing, int quietest, lo
   private static final long OLDEST = 1L << 40;
 
   static GroupReport of(Leadership led, long now) {
-    Standing standing = led.standing();
+    LeaderContact contact = led.contact();
     return new GroupReport(
-        now - Math.clamp(standing.confirmedAt(), now - OLDEST, now),
-        standing.copying(),
+        now - Math.clamp(contact.confirmedAt(), now - OLDEST, now),
+        contact.copying(),
         led.refusing(),
-        standing.quietest(),
-        Math.max(0, now - standing.heardAt()));
+        contact.quietest(),
+        Math.max(0, now - contact.heardAt()));
   }
 
   static GroupReport read(Input in) {

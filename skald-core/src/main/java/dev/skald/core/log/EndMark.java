@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
  * A file that says how far the log went when it was last at rest. Without it, a log whose end has
  * been zeroed, or whose last files are gone, would look like one that had never been longer. It is
  * only a lower bound, so a mark that is old, torn or missing raises no false alarm. After a {@link
- * Cut} it says how far the log must go before the loss is on record.
+ * LogCut} it says how far the log must go before the loss is on record.
  */
 final class EndMark {
   private static final Logger LOG = LoggerFactory.getLogger(EndMark.class);

@@ -33,7 +33,7 @@ final class Recovery {
   }
 
   /** Fills the catalog, and gives the cut that is due if damage has cost part of the log. */
-  @Nullable Cut recoverInto(SegmentCatalog catalog) throws IOException {
+  @Nullable LogCut recoverInto(SegmentCatalog catalog) throws IOException {
     try {
       List<String> names =
           disk.list().stream().filter(SEGMENT_NAME.asMatchPredicate()).sorted().toList();
@@ -167,10 +167,10 @@ final class Recovery {
   }
 
   /** Takes out the files that are not kept, in an order that a crash can't turn into a gap. */
-  private @Nullable Cut clearAway(List<String> names) throws IOException {
+  private @Nullable LogCut clearAway(List<String> names) throws IOException {
     if (damage != null) {
       for (String name : disk.list()) {
-        if (name.endsWith(Cut.SET_ASIDE)) {
+        if (name.endsWith(LogCut.SET_ASIDE)) {
           disk.delete(name);
         }
       }
@@ -181,7 +181,7 @@ final class Recovery {
     }
     List<String> beyond = names.subList(from + used.size(), names.size());
     if (damage != null) {
-      return new Cut(damage, nextSequence(), beyond, unused);
+      return new LogCut(damage, nextSequence(), beyond, unused);
     }
     for (String name : beyond.reversed()) {
       SegmentPool.retire(disk, name);

@@ -28,7 +28,7 @@ final class SegmentPool {
 
   // These belong to the one round of housekeeping that runs at a time.
   private final ArrayDeque<Segment> trimmed = new ArrayDeque<>();
-  private @Nullable Cut cut;
+  private @Nullable LogCut cut;
   private long nextSequence;
   private long freeFilesFrom;
 
@@ -50,7 +50,7 @@ final class SegmentPool {
       LogThreads threads,
       RandomGenerator random,
       SegmentCatalog catalog,
-      @Nullable Cut cut) {
+      @Nullable LogCut cut) {
     this.cut = cut;
     this.disk = disk;
     this.limits = limits;

@@ -41,7 +41,7 @@ public final class WriteAheadLog {
       List<Integer> stores)
       throws IOException {
     SegmentCatalog catalog = new SegmentCatalog(limits.retained());
-    Cut cut = new Recovery(disk, onlyCopy).recoverInto(catalog);
+    LogCut cut = new Recovery(disk, onlyCopy).recoverInto(catalog);
     if (cut != null) {
       LOG.error("DAMAGE: {}. What came after is set aside, and peers will supply it", cut.damage());
     }

@@ -70,7 +70,7 @@ final class FollowerProgress {
   }
 
   final int peer;
-  final Contact contact;
+  final FollowerContact contact;
   private final ReplicaContext context;
   private final int term;
 
@@ -82,8 +82,8 @@ final class FollowerProgress {
   private final AppendEncoder encoder;
   private final BooleanSupplier mayGather;
   private final Inflights inflights;
-  private final Pursuit pursuit;
-  private final Headway headway;
+  private final CatchUpTimer catchUp;
+  private final CopyProgress copyProgress;
 
   private State state = State.REPLICATING;
 
@@ -137,10 +137,10 @@ final class FollowerProgress {
     next = cache.last().index();
     termStart = next;
     entriesSentAt = context.now();
-    contact = new Contact(context);
+    contact = new FollowerContact(context);
     inflights = new Inflights(context.loop);
-    pursuit = new Pursuit(next, context.now());
-    headway = new Headway(context.now());
+    catchUp = new CatchUpTimer(next, context.now());
+    copyProgress = new CopyProgress(context.now());
   }
 
   /** How far the follower has synced this leader's log. Falls if the follower loses its disk. */
@@ -170,12 +170,12 @@ final class FollowerProgress {
     return readiness != Readiness.FULL
         && state != State.SNAPSHOT
         && contact.heardWithin(Timing.TRANSFER)
-        && pursuit.level(context.now());
+        && catchUp.level(context.now());
   }
 
   /** Whether it has been level for long enough to be as close behind as it gets. */
   boolean settled() {
-    return pursuit.settled(context.now());
+    return catchUp.settled(context.now());
   }
 
   /** Whether it is level, and would campaign if asked. */
@@ -194,12 +194,12 @@ final class FollowerProgress {
 
   /** Whether it is behind, and has just been getting closer. */
   boolean copying() {
-    return !level() && headway.gaining(context.now());
+    return !level() && copyProgress.gaining(context.now());
   }
 
-  /** See {@link Headway#outrun}. */
+  /** See {@link CopyProgress#outrun}. */
   boolean outrun() {
-    return headway.outrun(context.now());
+    return copyProgress.outrun(context.now());
   }
 
   /** Whether the follower needs an entry that is neither readable nor in a checkpoint. */
@@ -226,11 +226,11 @@ final class FollowerProgress {
     if (index > match) {
       match = index;
       lastHint = -1;
-      headway.took(now);
+      copyProgress.took(now);
     }
-    pursuit.note(match, Math.max(termStart, log.committed()), now);
-    if (pursuit.level(now)) {
-      headway.drewLevel();
+    catchUp.note(match, Math.max(termStart, log.committed()), now);
+    if (catchUp.level(now)) {
+      copyProgress.drewLevel();
     }
     // A full follower drops entries, and one that has installed a snapshot is past them.
     if (inflights.answered(reply.round()) > index || index >= next) {
@@ -244,8 +244,8 @@ final class FollowerProgress {
     if (said != Readiness.FULL && readiness == Readiness.FULL) {
       readiness = said;
       send();
-    } else if (said == Readiness.FULL && (state == State.SNAPSHOT || headway.tookSnapshot())) {
-      headway.busy(context.now());
+    } else if (said == Readiness.FULL && (state == State.SNAPSHOT || copyProgress.tookSnapshot())) {
+      copyProgress.busy(context.now());
     }
   }
 
@@ -263,7 +263,7 @@ final class FollowerProgress {
     lastHint = hint;
     if (hint < match) {
       match = hint;
-      pursuit.fellBack(context.now());
+      catchUp.fellBack(context.now());
     }
     readiness = Readiness.FOLLOWING;
     goOnAfter(hint);
@@ -273,10 +273,10 @@ final class FollowerProgress {
   void pulled(Pull pull) {
     if (snapshot != null) {
       if (!snapshot.pulled()) {
-        headway.beganSnapshot();
+        copyProgress.beganSnapshot();
       }
       snapshot.serve(pull);
-      headway.took(context.now());
+      copyProgress.took(context.now());
     }
   }
 

@@ -118,7 +118,7 @@ final class LeaderState implements Role {
         && (progress.match() >= log.last().index() - CLOSE_BEHIND || progress.settled());
   }
 
-  Standing standing() {
+  LeaderContact contact() {
     long confirmedAt = Long.MIN_VALUE;
     int quietest = NOBODY;
     long heardAt = context.now();
@@ -133,7 +133,7 @@ final class LeaderState implements Role {
       }
       copying |= follower.copying();
     }
-    return new Standing(confirmedAt, copying, quietest, heardAt);
+    return new LeaderContact(confirmedAt, copying, quietest, heardAt);
   }
 
   /** Whether either follower could go on with the other, were this leader to stop. */

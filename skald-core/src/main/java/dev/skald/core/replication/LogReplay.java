@@ -9,15 +9,15 @@ import java.util.function.Consumer;
 
 /**
  * Reads the log at a start: applies what is known to be committed, and collects the rest. Since the
- * log is written ahead of the store, any gap between the two shows a {@link Loss}.
+ * log is written ahead of the store, any gap between the two shows a {@link LostFiles}.
  */
 final class LogReplay {
   private static final int READ_BYTES = 2 << 20;
   private static final long POLL_MILLIS = 5;
 
   /** How far the owner has got, and the entries after that. */
-  record Result(Position applied, List<Log.Entry> rest, Loss loss, UnusableEntries unusable) {
-    Result(Position applied, List<Log.Entry> rest, Loss loss) {
+  record Result(Position applied, List<Log.Entry> rest, LostFiles loss, UnusableEntries unusable) {
+    Result(Position applied, List<Log.Entry> rest, LostFiles loss) {
       this(applied, rest, loss, UnusableEntries.NONE);
     }
   }
@@ -47,7 +47,7 @@ final class LogReplay {
       // An earlier replica in this process left writes that can't be read yet.
       context.after(POLL_MILLIS, this::start);
     } else if (context.storeLost()) {
-      lost(Loss.STORE);
+      lost(LostFiles.STORE);
     } else if (log.lastIndex() < stored.index()) {
       missesStore();
     } else if (log.lastIndex() == stored.index() && log.firstIndex() <= stored.index()) {
@@ -79,7 +79,7 @@ final class LogReplay {
 
   private void take(List<Log.Entry> entries) {
     if (entries.isEmpty()) {
-      lost(Loss.LOG);
+      lost(LostFiles.LOG);
       return;
     }
     for (Log.Entry entry : entries) {
@@ -112,7 +112,7 @@ final class LogReplay {
     if (last.equals(stored) && (stored.index() <= log.expectedSnapshot() || log.lastIndex() == 0)) {
       goOnFromStore();
     } else {
-      lost(Loss.LOG);
+      lost(LostFiles.LOG);
     }
   }
 
@@ -122,10 +122,10 @@ final class LogReplay {
   }
 
   private void finish() {
-    done.accept(new Result(applied, rest, log.rebuilding() ? Loss.LOG : Loss.NONE));
+    done.accept(new Result(applied, rest, log.rebuilding() ? LostFiles.LOG : LostFiles.NONE));
   }
 
-  private void lost(Loss loss) {
+  private void lost(LostFiles loss) {
     if (context.peers.isEmpty()) {
       String found =
           "has a store at entry %d and a log of entries %d to %d, which can't be followed past %d"
@@ -136,7 +136,7 @@ final class LogReplay {
       done.accept(new Result(applied, rest, loss));
     } else {
       readUnusable(
-          loss == Loss.STORE && !log.rebuilding(),
+          loss == LostFiles.STORE && !log.rebuilding(),
           unusable -> done.accept(new Result(applied, rest, loss, unusable)));
     }
   }

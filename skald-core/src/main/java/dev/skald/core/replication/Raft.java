@@ -39,7 +39,7 @@ final class Raft {
   private final ReplicaContext context;
   private final RestartGuard guard;
   private final ElectionTimer timer;
-  private final Pursuit pursuit;
+  private final CatchUpTimer catchUp;
   private Role role = UNATTACHED;
 
   /** Its latest spell as a follower, which may be the present one. */
@@ -54,7 +54,7 @@ final class Raft {
     this.guard = guard;
     this.log = log;
     timer = new ElectionTimer(context, wake);
-    pursuit = new Pursuit(0, context.now());
+    catchUp = new CatchUpTimer(0, context.now());
     becomeUnattached(Math.max(guard.floor(), log.last().term()));
   }
 
@@ -98,7 +98,7 @@ final class Raft {
 
   /** Whether it was failing to keep up when it last heard a leader. */
   boolean trailing() {
-    return followed != null && !leads() && !pursuit.level(followed.heardAt());
+    return followed != null && !leads() && !catchUp.level(followed.heardAt());
   }
 
   /** Follows up on whatever has just happened: a message, a sync or the passing of time. */
@@ -184,7 +184,7 @@ final class Raft {
       long hint = log.hint(request.previous());
       log.gate.send(from, new AppendRejected(term(), request.round(), hint));
     }
-    pursuit.note(log.committed(), request.committed(), context.now());
+    catchUp.note(log.committed(), request.committed(), context.now());
     long waited = log.gate.waitedMillis();
     if (installingOnTime || (waited >= Timing.TICK && waited < Timing.STUCK_SYNC)) {
       // Promises nothing, but keeps a slow sync or a long installation from looking like a failure.

@@ -292,9 +292,9 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public @Nullable Standing standing() {
+  public @Nullable LeaderContact contact() {
     LeaderState leading = leaderState();
-    return leading == null ? null : leading.standing();
+    return leading == null ? null : leading.contact();
   }
 
   @Override
@@ -389,7 +389,7 @@ public final class RaftReplica implements Replica {
     return switch (context.phase()) {
       case NEW, REPLAYING -> "replaying its log";
       case PROBING -> startup.obstacle();
-      case JOINED -> Activity.of(context, requireNonNull(raft), guard, snapshots);
+      case JOINED -> StatusText.of(context, requireNonNull(raft), guard, snapshots);
       case INSTALLING -> "installing a snapshot";
       case HALTED, CLOSED -> "stopped";
     };
@@ -483,7 +483,7 @@ public final class RaftReplica implements Replica {
     trimTo(position.index());
     owner.restored();
     if (!context.closed()) {
-      join(open(new LogReplay.Result(position, List.of(), Loss.NONE)));
+      join(open(new LogReplay.Result(position, List.of(), LostFiles.NONE)));
       settle();
     }
   }

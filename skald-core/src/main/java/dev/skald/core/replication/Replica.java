@@ -145,7 +145,7 @@ public interface Replica {
   boolean inStep(int node);
 
   /** Null unless this replica leads. */
-  @Nullable Standing standing();
+  @Nullable LeaderContact contact();
 
   /** Whether a snapshot is replacing the store. */
   boolean installing();

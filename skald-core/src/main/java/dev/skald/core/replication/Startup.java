@@ -17,11 +17,11 @@ import org.slf4j.LoggerFactory;
  * Says when a replica that has started may join its group: once its log is recovered, and its
  * {@link RestartGuard} has heard enough from its peers. It exchanges the probes that this takes.
  *
- * <p>A replica that finds a {@link Loss} is rebuilding until it has caught up, and its log says so
- * from before anything is cleared. It goes only by peers that are not rebuilding, and keeps what it
- * has until it has heard enough from those, and handed them its tail. So the last copy of an entry
- * is never given up. Meanwhile it reports its {@link UnusableEntries}, so that its peers don't go
- * on without those either.
+ * <p>A replica that finds a {@link LostFiles} is rebuilding until it has caught up, and its log
+ * says so from before anything is cleared. It goes only by peers that are not rebuilding, and keeps
+ * what it has until it has heard enough from those, and handed them its tail. So the last copy of
+ * an entry is never given up. Meanwhile it reports its {@link UnusableEntries}, so that its peers
+ * don't go on without those either.
  */
 final class Startup {
   private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
@@ -36,7 +36,7 @@ final class Startup {
   private @Nullable RaftLog recovered;
 
   /** What it has lost and not yet made good. */
-  private Loss loss = Loss.NONE;
+  private LostFiles loss = LostFiles.NONE;
 
   /** Where the entries end that it has, but can't use, until it gives them up. */
   private Position unusableEnd = Position.NONE;
@@ -54,11 +54,11 @@ final class Startup {
   }
 
   /** The log has been replayed, so peers that were given an upper bound can have the truth. */
-  void recovered(RaftLog log, Loss found, UnusableEntries unusable) {
+  void recovered(RaftLog log, LostFiles found, UnusableEntries unusable) {
     context.become(Phase.PROBING);
     recovered = log;
     loss = found;
-    if (loss != Loss.NONE) {
+    if (loss != LostFiles.NONE) {
       LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss.words);
       unusableEnd = unusable.last();
       guard.rebuilding(unusable);
@@ -89,7 +89,7 @@ final class Startup {
         || (context.peers.isEmpty() && start.last().index() == 0)) {
       return null;
     }
-    if (loss != Loss.NONE) {
+    if (loss != LostFiles.NONE) {
       context.log.setRebuilding(true);
       if (start.last().equals(context.store.position())) {
         context.log.clear(start.last().index()); // None of it goes on from the store.
@@ -103,8 +103,8 @@ final class Startup {
 
   /** Ends the rebuilding, if the replica has now caught up. */
   void advance() {
-    if (loss != Loss.NONE && guard.caughtUp()) {
-      loss = Loss.NONE;
+    if (loss != LostFiles.NONE && guard.caughtUp()) {
+      loss = LostFiles.NONE;
       context.log.setRebuilding(false);
       rebuiltMark = context.log.written();
     }
@@ -117,7 +117,7 @@ final class Startup {
 
   /** Whether it is not rebuilding, and would not be after a crash. */
   private boolean sound() {
-    return loss == Loss.NONE && context.log.synced() >= rebuiltMark;
+    return loss == LostFiles.NONE && context.log.synced() >= rebuiltMark;
   }
 
   void tick() {
@@ -159,7 +159,7 @@ final class Startup {
   /** See {@link TailReceiver#take}. */
   void take(int peer, Tail tail, @Nullable Raft raft, int leastTerm) {
     RaftLog log = raft != null ? raft.log : recovered;
-    if (log != null && loss == Loss.NONE) {
+    if (log != null && loss == LostFiles.NONE) {
       tailReceiver.take(peer, tail, log, raft, leastTerm);
     }
   }
@@ -172,7 +172,7 @@ final class Startup {
           : "waiting for a peer to take its last entries, since " + loss.words;
     }
     var unheard = guard.unheard().stream().map(ReplicaContext::name).toList();
-    if (loss != Loss.NONE) {
+    if (loss != LostFiles.NONE) {
       return "waiting for a sound replica on " + unheard + ", since " + loss.words;
     }
     return guard.passedOverAPeer()

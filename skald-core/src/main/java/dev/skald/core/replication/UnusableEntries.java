@@ -5,7 +5,7 @@ import dev.skald.core.port.Position;
 import java.util.List;
 
 /**
- * What the log of a replica with a {@link Loss} shows of entries that it can no longer apply.
+ * What the log of a replica with a {@link LostFiles} shows of entries that it can no longer apply.
  *
  * @param last where they end. It may overstate the term.
  * @param committed the last that is known to be committed. It may understate the term.

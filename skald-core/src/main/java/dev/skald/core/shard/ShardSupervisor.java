@@ -14,8 +14,8 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.SplitChild;
+import dev.skald.core.replication.LeaderContact;
 import dev.skald.core.replication.Replica;
-import dev.skald.core.replication.Standing;
 import dev.skald.core.state.UnreadableRowException;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,8 +229,8 @@ final class ShardSupervisor {
 
   /** What to tell the directory, or null unless it leads and its group is not about to end. */
   @Nullable Leadership leadership() {
-    Standing standing = shard != null && shard.takesOrders() ? shard.replica().standing() : null;
-    return standing == null ? null : new Leadership(counters.load(), counters.refusing(), standing);
+    LeaderContact contact = shard != null && shard.takesOrders() ? shard.replica().contact() : null;
+    return contact == null ? null : new Leadership(counters.load(), counters.refusing(), contact);
   }
 
   void endSecond(long millis) {

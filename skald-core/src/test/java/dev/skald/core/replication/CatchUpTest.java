@@ -238,11 +238,11 @@ class CatchUpTest {
     trimWhileNode2IsAway();
     for (int second = 0; second < 20; second++) {
       group.pass(1000);
-      assertThat(group.run(0).replica.standing().copying()).isTrue();
+      assertThat(group.run(0).replica.contact().copying()).isTrue();
     }
     group.isolate(2);
     group.pass(3000);
-    assertThat(group.run(0).replica.standing().copying()).isFalse();
+    assertThat(group.run(0).replica.contact().copying()).isFalse();
   }
 
   @Test
@@ -251,12 +251,12 @@ class CatchUpTest {
     trimWhileNode2IsAway();
     group.await(2000, () -> group.run(2).replica.installing());
     group.pass(5000);
-    assertThat(group.run(0).replica.standing().copying()).isTrue();
+    assertThat(group.run(0).replica.contact().copying()).isTrue();
     assertThat(group.run(2).replica.fetching()).isTrue();
 
     group.pass(4000);
     for (int second = 0; second < 20; second++) {
-      assertThat(group.run(0).replica.standing().copying()).isFalse();
+      assertThat(group.run(0).replica.contact().copying()).isFalse();
       assertThat(group.run(2).replica.fetching()).isFalse();
       assertThat(group.run(2).replica.installing()).isTrue();
       group.commit(1, 8);
@@ -274,7 +274,7 @@ class CatchUpTest {
     group.snapshotBytes = 50 << 20;
     group.await(5000, () -> group.run(2).replica.installing());
     group.pass(9500);
-    assertThat(group.run(0).replica.standing().copying()).isTrue();
+    assertThat(group.run(0).replica.contact().copying()).isTrue();
     assertThat(group.run(2).replica.fetching()).isTrue();
   }
 

@@ -67,7 +67,7 @@ class InvariantTest {
     var context = new ReplicaContext(1, group.spec, run, run.log, run.store, run, broken -> {});
     var inSync = new InSyncSet(context, new RestartGuard(List.of(), 0, 0), Bytes.EMPTY);
     RaftLog log =
-        new RaftLog(context, new LogReplay.Result(run.applied, List.of(), Loss.NONE), inSync);
+        new RaftLog(context, new LogReplay.Result(run.applied, List.of(), LostFiles.NONE), inSync);
     long written = run.log.written();
 
     assertThatThrownBy(() -> log.commitTo(13)).hasMessageContaining("13 is past its end at 12");

@@ -1,7 +1,7 @@
 package dev.skald.core.replication;
 
 /** What a starting replica finds that it has lost. No crash can cause either loss. */
-enum Loss {
+enum LostFiles {
   NONE(""),
   STORE("its store is missing or older than its log"),
 
@@ -11,7 +11,7 @@ enum Loss {
   /** For an operator. */
   final String words;
 
-  Loss(String words) {
+  LostFiles(String words) {
     this.words = words;
   }
 }

@@ -1,7 +1,7 @@
 package dev.skald.core.replication;
 
 /** Whether a follower that is behind is getting anywhere. */
-final class Headway {
+final class CopyProgress {
   /** Longer than between two of the node's reports to the directory. */
   private static final long GAINING_MILLIS = 2500;
 
@@ -17,7 +17,7 @@ final class Headway {
   /** How many it has begun to fetch since it was last level. */
   private int snapshots;
 
-  Headway(long now) {
+  CopyProgress(long now) {
     gainedAt = now - GAINING_MILLIS;
   }
 

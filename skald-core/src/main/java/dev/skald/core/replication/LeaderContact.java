@@ -8,4 +8,4 @@ package dev.skald.core.replication;
  * @param quietest the follower that has been silent the longest, or nobody
  * @param heardAt when that was last heard, or else when the term began
  */
-public record Standing(long confirmedAt, boolean copying, int quietest, long heardAt) {}
+public record LeaderContact(long confirmedAt, boolean copying, int quietest, long heardAt) {}

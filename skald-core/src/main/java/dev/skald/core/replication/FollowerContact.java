@@ -1,7 +1,7 @@
 package dev.skald.core.replication;
 
 /** When a leader last heard from one follower, and which of its messages that has answered. */
-final class Contact {
+final class FollowerContact {
   private final ReplicaContext context;
 
   /**
@@ -25,7 +25,7 @@ final class Contact {
   private long timedRoundSentAt;
   private long confirmedAt = Long.MIN_VALUE;
 
-  Contact(ReplicaContext context) {
+  FollowerContact(ReplicaContext context) {
     this.context = context;
     heardAt = context.now();
     foundAt = heardAt - Timing.EXCLUSION;

@@ -4,13 +4,13 @@ package dev.skald.core.replication;
  * Whether a log keeps up with the commits. A count of entries can't tell: a few may be megabytes,
  * and a distant member of a busy shard always lacks many. So it is given a goal, and timed.
  */
-final class Pursuit {
+final class CatchUpTimer {
   private long goal;
   private long goalSetAt;
   private long levelAt;
   private long levelSince;
 
-  Pursuit(long goal, long now) {
+  CatchUpTimer(long goal, long now) {
     this.goal = goal;
     goalSetAt = now;
     levelAt = now - Timing.KEEPING_UP;

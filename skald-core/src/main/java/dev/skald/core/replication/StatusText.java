@@ -1,8 +1,8 @@
 package dev.skald.core.replication;
 
 /** What a replica that has joined its group is doing or waiting for, in words for an operator. */
-final class Activity {
-  private Activity() {}
+final class StatusText {
+  private StatusText() {}
 
   static String of(
       ReplicaContext context, Raft raft, RestartGuard guard, SnapshotInstaller snapshots) {

@@ -14,7 +14,7 @@ import java.util.List;
  * @param beyond the segments that follow those kept, in order
  * @param unused those of them that were never written to
  */
-record Cut(String damage, long next, List<String> beyond, List<String> unused) {
+record LogCut(String damage, long next, List<String> beyond, List<String> unused) {
   static final String SET_ASIDE = ".damaged";
 
   /** Must succeed before a segment is made or trimmed. It may be repeated after a failure. */
