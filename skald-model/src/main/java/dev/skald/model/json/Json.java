@@ -243,6 +243,11 @@ public final class Json {
     return index < arguments.length ? arguments[index] : types.constructType(Object.class);
   }
 
+  /** The text of a body in UTF-8, less any byte order mark. */
+  public static String text(byte[] json) {
+    return reading(() -> Parsers.text(json, 0, json.length));
+  }
+
   /** A parser of any JSON. It throws as Jackson does. */
   public static JsonParser parser(byte[] json) {
     return JsonMappers.PLAIN.createParser(orEmptyObject(json));

@@ -9,6 +9,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonFactoryBuilder;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -90,9 +91,9 @@ final class JsonMappers {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
-  /** Reads other systems' answers. */
+  /** Reads other systems' answers. A service that has taken the money can't be asked for UTF-8. */
   static final JsonMapper LENIENT =
-      common(factory(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN))
+      common(new Parsers(limits(MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN), true))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .addModule(
               new SimpleModule("constructors").setDeserializerModifier(new DirectConstructors()))
@@ -109,15 +110,18 @@ final class JsonMappers {
   }
 
   private static JsonFactory factory(int maxDepth, int maxName) {
-    return new Parsers(
-        JsonFactory.builder()
-            .rootValueSeparator((String) null)
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .streamReadConstraints(
-                StreamReadConstraints.builder()
-                    .maxNestingDepth(maxDepth)
-                    .maxNameLength(maxName)
-                    .build()));
+    return new Parsers(limits(maxDepth, maxName));
+  }
+
+  private static JsonFactoryBuilder limits(int maxDepth, int maxName) {
+    return JsonFactory.builder()
+        .rootValueSeparator((String) null)
+        .recyclerPool(JsonRecyclerPools.threadLocalPool())
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(maxDepth)
+                .maxNameLength(maxName)
+                .build());
   }
 
   private static JsonMapper.Builder common(JsonFactory factory) {

@@ -99,6 +99,7 @@ final class Problems {
       case Worded worded when worded.wholeSentence ->
           e.getPath().isEmpty() ? original : subject(e) + ": " + original;
       case Worded worded -> subject(worded) + " " + original;
+      case Parsers.NotUtf8 other -> "The body " + original;
       case InputCoercionException range -> subject(range) + " is out of range";
       case StreamReadException huge when huge.getCause() instanceof NumberFormatException ->
           subject(huge) + " is out of range";

@@ -1,11 +1,15 @@
 package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.TraceContext;
+import dev.skald.model.json.BadJsonException;
+import dev.skald.model.json.Json;
+import dev.skald.model.json.Parsers;
 import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -14,7 +18,6 @@ import dev.skald.node.security.Scope;
 import dev.skald.node.security.Scope.Verb;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -27,15 +30,15 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
-/** Reads and answers /v1/batch. Bodies are cut out as bytes, and only the core builds values. */
+/**
+ * Reads and answers /v1/batch. Bodies are cut out as they came, and only the core builds values.
+ */
 final class Batch {
   static final int MAX_CALLS = 1000;
   static final int MAX_BYTES = 16 << 20;
 
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] STATUS = "{\"status\":".getBytes(US_ASCII);
   private static final byte[] BODY = ",\"body\":".getBytes(US_ASCII);
   private static final byte[] NULL = "null".getBytes(US_ASCII);
@@ -65,14 +68,20 @@ final class Batch {
   private static final int REFUSE_FIELD = 8;
 
   /** A name or a number that is too long fails only its own call, when the core reads the body. */
-  private static final StreamReadConstraints LIMITS =
-      StreamReadConstraints.builder().maxNameLength(MAX_BYTES).maxNumberLength(MAX_BYTES).build();
+  private static final JsonFactory PARSERS =
+      new Parsers(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNameLength(MAX_BYTES)
+                      .maxNumberLength(MAX_BYTES)
+                      .build()));
 
-  private final byte[] json;
+  private final String json;
   private final JsonParser parser;
   private final List<Request.Call> calls = new ArrayList<>();
 
-  private Batch(byte[] json, JsonParser parser) {
+  private Batch(String json, JsonParser parser) {
     this.json = json;
     this.parser = parser;
   }
@@ -80,19 +89,17 @@ final class Batch {
   static List<Request.Call> read(
       byte[] given, String trace, String caller, Predicate<List<Request.Call>> crowded)
       throws Rejection {
-    boolean marked = given.length >= 3 && Arrays.equals(given, 0, 3, BYTE_ORDER_MARK, 0, 3);
-    byte[] json = marked ? Arrays.copyOfRange(given, 3, given.length) : given;
-    // A factory remembers the names that it has parsed, so a shared one would fill the heap.
-    JsonFactory parsers =
-        JsonFactory.builder()
-            .streamReadConstraints(LIMITS)
-            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-            .build();
-    try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), json)) {
+    String json;
+    try {
+      json = Json.text(given);
+    } catch (BadJsonException notUtf8) {
+      throw new Rejection(400, String.valueOf(notUtf8.getMessage()));
+    }
+    try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), json)) {
       return new Batch(json, parser).calls(trace, caller, crowded);
     } catch (JacksonException e) {
       String reason = String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
-      throw new Rejection(400, "The batch is not valid JSON in UTF-8: " + reason);
+      throw new Rejection(400, "The batch is not valid JSON: " + reason);
     }
   }
 
@@ -247,14 +254,15 @@ final class Batch {
   }
 
   private byte[] slice() throws Rejection {
-    int from = (int) parser.currentTokenLocation().getByteOffset();
+    int from = (int) parser.currentTokenLocation().getCharOffset();
     parser.skipChildren();
     parser.finishToken();
-    int to = (int) parser.currentLocation().getByteOffset();
-    if (to - from > Request.MAX_BODY) {
+    int to = (int) parser.currentLocation().getCharOffset();
+    byte[] body = json.substring(from, to).getBytes(UTF_8);
+    if (body.length > Request.MAX_BODY) {
       throw wrong(413, "has a body of over " + Request.MAX_BODY + " bytes");
     }
-    return Arrays.copyOfRange(json, from, to);
+    return body;
   }
 
   private Rejection wrong(int status, String problem) {
