@@ -82,6 +82,8 @@ public final class ReadableTypes {
     List<BeanPropertyDefinition> shown =
         bean.findProperties().stream()
             .filter(property -> isShown(property, bean.getClassInfo(), holder))
+            .filter(property -> !isNarrowedAway(property, type.getRawClass(), bean.getClassInfo()))
+            .filter(property -> !isNarrowedAway(property, type.getRawClass(), holder))
             .toList();
     for (String field : fieldsOf(bean)) {
       if (shown.stream().noneMatch(property -> property.getInternalName().equals(field))) {
@@ -159,6 +161,19 @@ public final class ReadableTypes {
   private static boolean isFiltered(Annotated place) {
     JsonInclude include = place.getAnnotation(JsonInclude.class);
     return include != null && include.value() == JsonInclude.Include.CUSTOM;
+  }
+
+  /** Whether {@code @JsonSerialize} has its owner written as a supertype that lacks it. */
+  private static boolean isNarrowedAway(
+      BeanPropertyDefinition property, Class<?> owner, @Nullable Annotated place) {
+    JsonSerialize writer = place == null ? null : place.getAnnotation(JsonSerialize.class);
+    return writer != null
+        && Stream.of(writer.as(), writer.contentAs())
+            .filter(view -> view != owner && view.isAssignableFrom(owner))
+            .anyMatch(
+                view ->
+                    Annotations.describe(Json.type(view)).findProperties().stream()
+                        .noneMatch(shown -> shown.getName().equals(property.getName())));
   }
 
   /** The application then answers for what its JSON holds. */

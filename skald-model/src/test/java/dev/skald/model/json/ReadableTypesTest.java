@@ -2,6 +2,7 @@ package dev.skald.model.json;
 
 import static com.fasterxml.jackson.annotation.JsonProperty.Access.READ_ONLY;
 import static com.fasterxml.jackson.annotation.JsonProperty.Access.WRITE_ONLY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 class ReadableTypesTest {
   record Terms(String owner, long debt) {}
@@ -78,6 +80,30 @@ class ReadableTypesTest {
     assertRefused(Vault.class, "Vault.secret");
     assertRefused(Filtered.class, "Filtered.note");
     assertRefused(Bean.class, "Bean.secret");
+  }
+
+  interface Public {
+    @JsonProperty
+    String name();
+  }
+
+  @Test
+  void soIsOneThatASupertypeHides() {
+    record Member(String name, Optional<String> phone) implements Public {}
+    @JsonSerialize(as = Public.class)
+    record Guest(String name, Optional<String> phone) implements Public {}
+    record Club(@JsonSerialize(as = Public.class) Member chair) {}
+    record Roll(@JsonSerialize(contentAs = Public.class) List<Member> all) {}
+    @JsonSerialize(as = Public.class)
+    record Alias(String name) implements Public {}
+
+    assertThat(Json.writeAnswer(new Club(new Member("a", Optional.of("1")))))
+        .asString(UTF_8)
+        .doesNotContain("phone");
+    assertRefused(Guest.class, "Guest.phone");
+    assertRefused(Club.class, "Member.phone");
+    assertRefused(Roll.class, "Member.phone");
+    assertThat(answered(new Alias("a"))).isEqualTo(new Alias("a"));
   }
 
   @Test
