@@ -2,8 +2,6 @@ package dev.skald.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
 import dev.skald.api.Command;
@@ -16,7 +14,6 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
-import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -164,15 +161,25 @@ class KeptResultsTest {
   }
 
   @Test
-  void anApplicationWithAMigrationMayDeclareNoOpenResult() {
+  void anOpenResultIsRepeatedUntilAnyNewMigration() {
     record Bag(Object item) {}
     Saga<String, Bag> bag = mapped("bag", Bag::new).returning(Bag.class);
+    App loose = MIGRATED.object("loose", new Loose()).saga(bag);
+    List<Request> requests =
+        List.of(Request.call("loose", "a", "any", Json.write(Map.of()), "k"), start("bag", "b"));
 
-    assertThatCode(() -> new Catalog(FIRST.object("loose", new Loose()).saga(bag)))
-        .doesNotThrowAnyException();
-    assertThatThrownBy(() -> Sim.of(MIGRATED.object("loose", new Loose())))
-        .hasMessageContainingAll("Loose$Any", "JsonNode");
-    assertThatThrownBy(() -> Sim.of(MIGRATED.saga(bag))).hasMessageContaining("saga bag");
+    for (Request request : requests) {
+      Response first = askOn(loose, request);
+
+      assertThat(first.status()).isEqualTo(200);
+      assertThat(askOn(loose.object("kiosk", new Kiosk()), request).body()).isEqualTo(first.body());
+    }
+    for (Request request : requests) {
+      Response late = askOn(withFourMore(loose), request);
+
+      assertThat(late.status()).isEqualTo(410);
+      assertThat(Json.tree(late.body()).path("detail").asString()).contains("{\"amount\":5}");
+    }
   }
 
   private static <R> Saga<String, R> mapped(String name, Function<Receipt, R> result) {

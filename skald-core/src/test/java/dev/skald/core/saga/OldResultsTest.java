@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
+import dev.skald.api.Callback;
 import dev.skald.api.Command;
+import dev.skald.api.Outcome;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
@@ -150,6 +152,43 @@ class OldResultsTest {
     assertThat(ofFormat4(App.named("bank").saga(issue.returning(Card.class)), card, 0))
         .endsWith("\"number\":\"****\"}");
     assertThat(ofFormat4(App.named("bank"), card.picture, 0)).hasSize(600_002);
+  }
+
+  record Ticket(String code) {
+    @Override
+    @SuppressWarnings("unused") // Jackson calls it.
+    public String code() {
+      return "#".repeat(1 << 20);
+    }
+  }
+
+  record Holder() {
+    record Issued() implements Callback<Holder, Ticket> {
+      @Override
+      public Holder apply(Holder holder, Outcome<Ticket> outcome, Turn<Holder> turn) {
+        return holder;
+      }
+    }
+  }
+
+  @Test
+  void soIsASmallOneWhoseClientsFormWasLarge() {
+    App app = App.named("gate").object("holder", new Holder());
+
+    assertThat(ofFormat4(app, new Ticket("4111"), 0)).startsWith("410").doesNotContain("4111");
+    assertThat(ofFormat4(app, new Price(5), 0)).isEqualTo("{\"euros\":5}");
+    assertThat(ofFormat4(app, List.of(1), 0)).isEqualTo("[1]");
+  }
+
+  @Test
+  void anOpenClassDoesNotSayWhatItsPartsHide() {
+    record Envelope(Object card) {}
+    record Typed(Card card) {}
+    App app = App.named("bank").saga(sagaOf(new Envelope("")).returning(Envelope.class));
+
+    assertThat(ofFormat4(app, new Typed(new Card("x".repeat(600_000), "4111")), 0))
+        .startsWith("410")
+        .doesNotContain("4111");
   }
 
   @Test

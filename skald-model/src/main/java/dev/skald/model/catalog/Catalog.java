@@ -106,7 +106,6 @@ public final class Catalog {
     indexes = app.indexes().stream().map(this::addIndex).toList();
     objects.values().forEach(object -> object.indexBy(indexesOf(object.name())));
     objects.values().forEach(this::hashAnswers);
-    requireClosedResults();
     manifest = describe(format);
     digest = manifest.digest();
     indexStamp = stampOf(classPath.forIndexes());
@@ -177,23 +176,6 @@ public final class Catalog {
     object.handlers().stream()
         .filter(Handler::exposed)
         .forEach(handler -> answerTypes.hashOf(handler.resultCodec().type()));
-  }
-
-  private void requireClosedResults() {
-    for (ObjectModel object : objects.values()) {
-      for (Handler handler : object.handlers()) {
-        if (handler.exposed() && handler.kind() == Handler.Kind.COMMAND) {
-          keptResults.requireClosed(handler.type().getName(), handler.resultCodec().type());
-        }
-      }
-    }
-    for (String type : sagas.keySet()) {
-      for (SagaModel plan : plansOf(type)) {
-        if (plan.saga().resultType() != Object.class) {
-          keptResults.requireClosed("saga " + type, Json.type(plan.saga().resultType()));
-        }
-      }
-    }
   }
 
   private Manifest describe(int format) {

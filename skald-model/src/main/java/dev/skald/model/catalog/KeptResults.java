@@ -63,15 +63,6 @@ public final class KeptResults {
     return migrationsHash;
   }
 
-  /** Refuses a result's type if its hash could miss one of the application's migrations. */
-  void requireClosed(String what, JavaType type) {
-    if (!migrated.isEmpty() && open.contains(type)) {
-      throw new IllegalArgumentException(
-          "The result of %s has an Object or an open interface in it, which could hide a migrated record from a repeat. Declare the class of each part, or JsonNode for free-form JSON"
-              .formatted(what));
-    }
-  }
-
   /**
    * Whether no migration of that type has come since a result was kept.
    *
@@ -85,15 +76,15 @@ public final class KeptResults {
   }
 
   /**
-   * The same for a saga's result. One that its plan does not declare goes by the classes that it
-   * had.
+   * The same for a saga's result. One whose declared class is open, as {@code Object} is, goes by
+   * the classes that it had.
    *
    * @param names as {@link #namesIn} gave them. Formats before 5 kept none.
    */
   public boolean isCurrent(Class<?> declared, List<String> names, long hash, byte[] stored) {
     if (migrated.isEmpty() || names.contains(buildName())) {
       return true;
-    } else if (declared != Object.class) {
+    } else if (!open.contains(Json.type(declared))) {
       return isCurrent(Json.type(declared), hash, 0);
     } else if (names.isEmpty()) {
       return Stored.isSingleValue(stored);
@@ -123,10 +114,11 @@ public final class KeptResults {
       throw new UnreadableException("only the JSON that clients saw was kept");
     }
     List<Class<?>> had = classNames(names).stream().flatMap(name -> load(name).stream()).toList();
-    if (declared == Object.class && (had.size() != 1 || !migrated.containsAll(had))) {
-      throw new UnreadableException("its plan does not declare its class with returning");
+    boolean isKnown = !open.contains(Json.type(declared));
+    if (!isKnown && (had.size() != 1 || !migrated.containsAll(had))) {
+      throw new UnreadableException("its plan's returning does not declare the class of each part");
     }
-    Codec<Object> codec = readerOf(declared == Object.class ? had.getFirst() : declared);
+    Codec<Object> codec = readerOf(isKnown ? declared : had.getFirst());
     List<Class<?>> own = new ArrayList<>(oldTypesOf(codec));
     own.add(codec.type().getRawClass());
     if (!own.containsAll(had)) {
