@@ -69,9 +69,15 @@ public record Service<P>(
     return withKeys(keys.withLifetime(lifetime));
   }
 
-  /** Declares how the service treats idempotency keys, such as {@link KeyPolicy#STRIPE}. */
+  /**
+   * Declares how the service treats idempotency keys, such as {@link KeyPolicy#STRIPE}. An account
+   * or a lifetime that has been declared stays, unless the policy has one.
+   */
   public Service<P> withKeys(KeyPolicy policy) {
-    return with(policy.account() == null ? policy.withAccount(keys.account()) : policy);
+    Duration lifetime = keys.lifetime();
+    KeyPolicy timed =
+        policy.lifetime() == null && lifetime != null ? policy.withLifetime(lifetime) : policy;
+    return with(timed.account() == null ? timed.withAccount(keys.account()) : timed);
   }
 
   /**

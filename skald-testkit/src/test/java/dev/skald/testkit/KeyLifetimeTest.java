@@ -68,6 +68,14 @@ class KeyLifetimeTest {
   }
 
   @Test
+  void aPolicyWithNoLifetimeKeepsTheOneThatWasDeclared() {
+    Service<Bank> bank = bank(0).withKeyLifetime(Duration.ofHours(1));
+
+    assertThat(bank.withKeys(KeyPolicy.DEFAULT.withHeader("Request-Id")).keyLifetime()).hasHours(1);
+    assertThat(bank.withKeys(KeyPolicy.STRIPE).keyLifetime()).hasHours(24);
+  }
+
+  @Test
   void aNodeMakesTheFirstAttemptOfAServiceWithNoLifetime() {
     sell(bank(0));
 

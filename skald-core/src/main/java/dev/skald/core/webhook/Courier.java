@@ -197,7 +197,8 @@ public final class Courier {
     if (round.itinerary().contradicts(event.itinerary())) {
       return Response.problem(
           ResultCode.CONFLICT,
-          "The webhook " + round.route() + " has delivered that id as another message");
+          "The webhook %s has delivered that id as another message, so this had no effect. If it is a second event, give it an id of its own"
+              .formatted(round.route()));
     }
     return receiver == event.home() ? IGNORED : DELIVERED;
   }
