@@ -26,6 +26,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.SecondLook;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -608,6 +609,31 @@ class CallOutcomesTest {
 
     assertThat(sell(true)).isEqualTo("completed");
     assertThat(applied.values()).containsExactly("/charge");
+  }
+
+  /** A thread that completes a future also runs what another has left pending on its dependents. */
+  @Test
+  void norByOneThatIsHeldUpBetweenFiringAndRunningItsFallback() {
+    CompletableFuture<String> fired = new CompletableFuture<>();
+    CompletableFuture<String> resumed = new CompletableFuture<>();
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> waited =
+              post(attempt, "/charge").thenApply(String::strip).toCompletableFuture();
+          CompletionStage<String> paid =
+              waited.exceptionallyCompose(late -> attempt.then(new Bank.Last()));
+          var unused = waited.exceptionally(late -> fired.complete("") ? resumed.join() : "");
+          Thread.startVirtualThread(() -> waited.completeExceptionally(new TimeoutException()));
+          fired.join();
+          return paid;
+        };
+    sell(true);
+    resumed.complete("");
+
+    OpenBug.expect(
+        "a timer's fallback can run as if it were the effect's continuation",
+        () -> assertThat(applied.values()).containsExactly("/charge"),
+        () -> assertThat(applied.values()).containsExactly("/charge", "/last"));
   }
 
   @ParameterizedTest

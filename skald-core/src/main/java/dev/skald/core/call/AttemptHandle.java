@@ -309,7 +309,7 @@ final class AttemptHandle implements Attempt {
     } else if (effect.stands() && !deliveries.followsEffect()) {
       throw object(
           effect.retryFor(
-              "An action whose effect has been applied hands over from that effect's stage, with thenCompose. It may not do so from a timer or another thread, which may have given up on the effect"));
+              "An action whose effect has been applied hands over from that effect's stage, with thenCompose. It may not do so from a timer, another thread or an earlier look-up, which may have given up on the effect. Wait for those before the effect, or in the successor"));
     }
     next = successor;
     return CompletableFuture.completedFuture(null);
