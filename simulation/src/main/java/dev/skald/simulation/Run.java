@@ -19,6 +19,7 @@ import dev.skald.simulation.load.Provider;
 import dev.skald.simulation.load.RelayLoad;
 import dev.skald.simulation.load.ShelfLoad;
 import dev.skald.simulation.load.TapeLoad;
+import dev.skald.simulation.load.TillLoad;
 import dev.skald.simulation.load.TourLoad;
 import dev.skald.simulation.load.TripLoad;
 import dev.skald.simulation.load.WebhookLoad;
@@ -197,7 +198,8 @@ final class Run {
             () -> new ChallengeLoad(client, dice, world.cluster()),
             () -> new WebhookLoad(client, dice, world.cluster()),
             () -> new TourLoad(client, dice, time, world.provider(), world.post()),
-            () -> new BillLoad(client, dice, world.cluster(), world.provider(), world.post()));
+            () -> new BillLoad(client, dice, world.cluster(), world.provider(), world.post()),
+            () -> new TillLoad(client, dice, time, world.provider(), world.post()));
     if (onlyCheckouts) {
       return new ArrayList<>(List.of(kinds.getFirst().get()));
     }

@@ -6,11 +6,13 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Indexes;
 import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Post;
+import dev.skald.simulation.lab.Till;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Timeline;
+import dev.skald.tidewell.Payments;
 import dev.skald.tidewell.Tidewell;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -41,14 +43,21 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
     App app =
         Lab.addTo(
             Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
-            Service.of("post", Post.class, post)
-                .withKeyLifetime(Duration.ofHours(3))
-                .withAccount("lab")
-                .withLimits(RATE_PER_CALL * callLimit, callLimit));
+            declared(Service.of("post", Post.class, post), callLimit),
+            declared(
+                Service.of("till", Till.class, new Till(Payments.at(Provider.ADDRESS), post)),
+                callLimit));
     Cluster cluster = new Cluster(indexed ? Indexes.addTo(app) : app, layout, seed, reader);
     Lab.open(cluster.time());
     LogWatch.watch(cluster);
     return new World(cluster, new Client(cluster), new Provider(cluster), post);
+  }
+
+  private static <C> Service<C> declared(Service<C> service, int callLimit) {
+    return service
+        .withKeyLifetime(Duration.ofHours(3))
+        .withAccount("lab")
+        .withLimits(RATE_PER_CALL * callLimit, callLimit);
   }
 
   Timeline time() {

@@ -31,8 +31,8 @@ public final class Lab {
     this.time = time;
   }
 
-  /** Adds the lab's objects, sagas and service to an application that has Tidewell's payments. */
-  public static App addTo(App app, Service<Post> post) {
+  /** Adds the lab's objects, sagas and services to an application that has Tidewell's payments. */
+  public static App addTo(App app, Service<Post> post, Service<Till> till) {
     return app.object("tape", new Tape(List.of()))
         .object("relay", new Relay(Map.of(), Map.of(), List.of()))
         .object("account", new Account(0))
@@ -50,7 +50,9 @@ public final class Lab {
         .saga(Tour.SAGA)
         .saga(Bill.FIRST)
         .saga(Bill.SECOND)
+        .saga(Till.SAGA)
         .service(post)
+        .service(till)
         .addToFeed("account")
         .addToFeed("shelf")
         .addToFeed(Trip.DIRECT.name())

@@ -7,6 +7,7 @@ import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Bill;
 import dev.skald.simulation.lab.Post;
+import dev.skald.simulation.lab.Till;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.SecondLook;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** An operator after a restore, who looks up at the services what is listed, and nothing else. */
 public final class Reconciler {
   private static final List<String> CHARGING_SAGAS =
-      List.of("checkout", "trip", "approvedTrip", "bill");
+      List.of("checkout", "trip", "approvedTrip", "bill", TillLoad.TYPE);
   private static final int MOST_ROUNDS = 40;
   private static final int ROUNDS_OF_RECOVERY = 3;
   private static final Map<String, Object> REFUSED = Map.of("applied", false);
@@ -115,6 +117,9 @@ public final class Reconciler {
   }
 
   private Map<String, Object> lookUp(JsonNode row) {
+    if (row.path("type").asString().equals(TillLoad.TYPE)) {
+      return lookUpChain(row);
+    }
     String reference = row.at("/body/reference").asString();
     if (!row.path("body").has("card")) {
       boolean posted = post.letters(reference) > 0 && !row.at("/body/refuse").asBoolean();
@@ -131,6 +136,21 @@ public final class Reconciler {
     return applied(charges.getFirst().id());
   }
 
+  /** A chain goes on if its present action has not been made, and is else finished by hand. */
+  private Map<String, Object> lookUpChain(JsonNode row) {
+    String sale = row.path("key").asString();
+    List<Provider.Charge> charges = TillLoad.charges(provider, sale);
+    if (row.path("call").asString().contains("-undo")) {
+      return charges.getFirst().stands() ? REPEAT : applied("");
+    }
+    if (charges.isEmpty()) {
+      String card = row.path("reason").asString().contains("handed over") ? "spare" : "card";
+      return provider.keys(Bill.reference(sale, card)).isEmpty() ? REPEAT : REFUSED;
+    }
+    resolvedUnder.put(charges.getFirst().reference(), row.path("call").asString());
+    return applied(charges.getFirst().id());
+  }
+
   private static Map<String, Object> applied(String result) {
     return Map.of("applied", true, "result", result);
   }
@@ -142,7 +162,7 @@ public final class Reconciler {
             row.path("type").asString(),
             row.path("key").asString(),
             row.path("call").asString(),
-            Json.write(finding)));
+            Json.write(new TreeMap<>(finding))));
   }
 
   private void correct(JsonNode row) {
@@ -176,7 +196,16 @@ public final class Reconciler {
     Invariant.SAGAS_ARE_ATOMIC.require(
         sameCourse || charges.getFirst().stands() || !isDue(reference),
         () -> "A saga has completed, though " + charges + " was refunded");
-    String key = resolvedUnder.getOrDefault(reference, provider.keys(reference).iterator().next());
+    String first = reference;
+    if (reference.startsWith(TillLoad.TYPE)) {
+      String sale = reference.replaceFirst("-(card|spare)$", "");
+      first = Bill.reference(sale, "card"); // A chain is listed under its first action's key.
+      Invariant.STEPS_APPLY_ONCE.requireEqual(
+          "The charges of " + sale, TillLoad.charges(provider, sale), charges);
+      Invariant.STEPS_APPLY_ONCE.require(
+          post.letters(Till.receipt(sale)) <= 1, () -> sale + " has two receipts");
+    }
+    String key = resolvedUnder.getOrDefault(reference, provider.keys(first).iterator().next());
     boolean stands =
         corrections.getOrDefault(
             key, correctionOfChild(reference).orElse(charges.getFirst().stands()));
@@ -196,7 +225,7 @@ public final class Reconciler {
     for (String type : CHARGING_SAGAS) {
       JsonNode saga = Json.tree(client.ask(Request.inspect(type, id)).body());
       if (saga.path("status").asString("").equals("completed")) {
-        return id.equals(reference) || paidBy(id, reference);
+        return id.equals(reference) || type.equals(TillLoad.TYPE) || paidBy(id, reference);
       }
     }
     return false;
