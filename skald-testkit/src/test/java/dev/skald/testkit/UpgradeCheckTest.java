@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -415,6 +416,62 @@ class UpgradeCheckTest {
     assertThat(run.result(String.class)).isEqualTo("Void");
   }
 
+  private static <I> Saga<I, String> job(Class<I> input) {
+    return Saga.of(
+        "job",
+        input,
+        plan -> {
+          plan.awaitSignal("go", Void.class, Duration.ofDays(1));
+          return plan.step("quote", (in, done) -> new Old.Quote().to("for " + in))
+              .map(any -> input.getSimpleName());
+        });
+  }
+
+  @Test
+  @SuppressWarnings("NullAway") // That is the only value of Void.
+  void aSagaWhosePlanGainsAnInputByForceWaitsRatherThanGoOnWithNull() {
+    Saga<Void, String> bare = job(Void.class);
+    Sim sim = Sim.of(OLD.saga(bare));
+    SagaRun<String> run = sim.start(bare, "s", null);
+
+    sim.forceDeploy(OLD.saga(job(String.class))).finish();
+    run.signal("go", null);
+    sim.advance(Duration.ofSeconds(2));
+
+    assertThat(sim.stalled()).singleElement().asString().contains("began with no input");
+    sim.upgrade(OLD.saga(bare));
+    assertThat(run.result(String.class)).isEqualTo("Void");
+  }
+
+  record Starter() {
+    static final Saga<String, String> JOB = job(String.class);
+
+    record Idle() implements Event<Starter> {
+      @Override
+      public Starter apply(Starter state, Turn<Starter> turn) {
+        return state;
+      }
+    }
+
+    @Exposed
+    record Begin() implements Event<Starter> {
+      @Override
+      @SuppressWarnings("NullAway") // That is the mistake.
+      public Starter apply(Starter state, Turn<Starter> turn) {
+        turn.start(JOB, "s", null);
+        return state;
+      }
+    }
+  }
+
+  @Test
+  void soNoHandlerStartsAPlanThatTakesAnInputWithNull() {
+    Sim sim = Sim.of(OLD.object("starter", new Starter()).saga(Starter.JOB));
+
+    assertThatThrownBy(() -> sim.send(new Starter.Begin(), "a"))
+        .hasMessageContaining("The input of job must not be null");
+  }
+
   record Answering() {
     record Fee() implements Event<Answering> {
       @Override
@@ -469,6 +526,37 @@ class UpgradeCheckTest {
     sim.upgrade(rest);
     assertThatThrownBy(() -> sim.upgrade(rest.object("desk", new Answering())))
         .hasMessageContaining("no result from handler desk.reserve");
+  }
+
+  private static Saga<String, String> shipFrom(Supplier<Work<?>> reserve) {
+    return Saga.of(
+        "ship",
+        String.class,
+        plan -> {
+          var bay = plan.step("reserve", (in, done) -> reserve.get());
+          plan.awaitSignal("go", Void.class, Duration.ofDays(1));
+          plan.pointOfNoReturn().finish("fee", (in, done) -> new Starter.Idle().to("a"));
+          return bay.map(held -> "from " + held);
+        });
+  }
+
+  @Test
+  void ifItGainsOneByForceThatSagaWaitsRatherThanGoOnWithNull() {
+    App rest = App.named("shop").object("starter", new Starter());
+    Saga<String, String> bare = shipFrom(() -> new Old.Reserve().to("a"));
+    App before = rest.object("desk", new Old()).saga(bare);
+    Sim sim = Sim.of(before);
+    SagaRun<String> run = sim.start(bare, "s", "");
+    sim.advance(Duration.ofSeconds(1));
+
+    Saga<String, String> answered = shipFrom(() -> new Answering.Reserve().to("a"));
+    sim.forceDeploy(rest.object("desk", new Answering()).saga(answered)).finish();
+    run.signal("go", null);
+    sim.advance(Duration.ofSeconds(2));
+
+    assertThat(sim.stalled()).singleElement().asString().contains("reserve gave no result");
+    sim.forceDeploy(before).finish();
+    assertThat(run.result(String.class)).isEqualTo("from null");
   }
 
   @Test

@@ -341,7 +341,7 @@ final class BufferedTurn implements Turn<Object> {
     if (reserved != null) {
       throw new IllegalArgumentException(reserved);
     }
-    byte[] json = encode(model.input(), input);
+    byte[] json = encode(() -> model.storeInput(input));
     Envelope start = new Envelope.Start(object.address, to, model.terms(), json, replyTo, epoch);
     add(new Effect.Post(start, to), id);
   }

@@ -46,7 +46,7 @@ record ChildPlanner(TurnContext context) {
       }
       String id = model.saga().childId(saga.address.key(), name, item.name());
       Address.checkKey("A child's id, with its parent's,", id);
-      byte[] input = plan.input().toStore(item.input());
+      byte[] input = plan.storeInput(item.input());
       context.catalog.address(type, id).writeTo(out);
       out.bytes(Failure.checkSize("a child's input", input, Request.MAX_BODY));
     }

@@ -128,7 +128,7 @@ final class Planner {
     Object input = saga.input;
     if (input == null) {
       byte[] json = originOf(saga).input();
-      input = model.input().fromStore(json);
+      input = model.readInput(json);
       keepInput(saga, input, json.length);
     }
     return input;
@@ -643,19 +643,35 @@ final class Planner {
           && !model.laterTry(branch.step, branch.tryNumber()).givesResult()) {
         return null;
       }
-      if (detail == null || detail.result().length == 0) {
+      if (detail == null) {
+        return ifVoid;
+      } else if (detail.result().length == 0) {
+        requireNoResult(handlerOf(branch, detail.name()));
         return ifVoid;
       }
       Codec<Object> codec = resultCodec(branch, detail.name());
       return codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
     }
 
+    /** A handler that is gone gives no result either. */
+    private static void requireNoResult(@Nullable Handler handler) {
+      if (handler != null && !handler.resultCodec().type().hasRawClass(Void.class)) {
+        throw new UnreadableException(
+            handler.name() + " gave no result when it ran. Give one only under another name");
+      }
+    }
+
+    private @Nullable Handler handlerOf(Branch branch, String name) {
+      ObjectModel object =
+          branch.kind == Branch.Kind.CALL ? null : catalog.object(branch.target.type());
+      return object == null ? null : object.handler(name);
+    }
+
     private Codec<Object> resultCodec(Branch branch, String name) {
       String owner = branch.target.type();
       ServiceModel service = branch.kind == Branch.Kind.CALL ? catalog.service(owner) : null;
-      ObjectModel object = branch.kind == Branch.Kind.CALL ? null : catalog.object(owner);
       ActionModel action = service == null ? null : service.action(name);
-      Handler handler = object == null ? null : object.handler(name);
+      Handler handler = handlerOf(branch, name);
       if (action != null) {
         return action.resultCodec();
       } else if (handler != null) {

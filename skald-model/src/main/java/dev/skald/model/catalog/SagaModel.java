@@ -143,6 +143,30 @@ public final class SagaModel {
     return input;
   }
 
+  /** Throws IllegalArgumentException at a null, unless the plan takes no input. */
+  public byte[] storeInput(@Nullable Object value) {
+    if (value == null && takesInput()) {
+      throw new IllegalArgumentException(
+          "The input of %s must not be null. Declare it as Void, or use a record with an optional field"
+              .formatted(saga.name()));
+    }
+    return input.toStore(value);
+  }
+
+  /** Only a plan that takes no input can have stored a null. */
+  public Object readInput(byte[] stored) {
+    Object value = input.fromStore(stored);
+    if (value == null && takesInput()) {
+      throw new UnreadableException(
+          "the saga began with no input. Give it one only in another version of the plan");
+    }
+    return value;
+  }
+
+  boolean takesInput() {
+    return !input.type().hasRawClass(Void.class);
+  }
+
   /**
    * The value of the field that {@link Plan#fairBy} names, or null if there is none. It reads the
    * input only as far as that field, and runs none of the application's code.

@@ -44,7 +44,7 @@ record StoredTypes(Schema schema) {
 
   void add(SagaModel plan) {
     add(Schema.inputOf(plan.part()), Use.MESSAGE, plan.input());
-    schema.addBody(Schema.inputOf(plan.part()), !plan.input().type().hasRawClass(Void.class));
+    schema.addBody(Schema.inputOf(plan.part()), plan.takesInput());
     for (int step = 0; step < plan.saga().steps().size(); step++) {
       String what = plan.step(step).kind().waits() ? "the signal " : "the results of step ";
       String signal = what + plan.step(step).name() + " of " + plan.part();
