@@ -30,7 +30,7 @@ The price is a hand-over for each further effect, and that effects which ran sid
   turned away. One that has succeeded may not: two equal requests may be meant as two effects, and the service would drop the second in silence.
   Allowing a resend only after a 401 was no simpler, and some services answer 403 to an expired token.
 - **Polling is `RetryLater`,** from the reader or from a successor that looks up.
-- **A token is a look-up, and the request is given as a stage.** An attempt that has asked for its effect has no other, so if that never left, nothing did.
+- **A token is a look-up, and the request is given as a stage.** That form declares that the action has no other effect, so if the request never left, nothing did.
   An attempt that has not asked may be using a client of its own, and stays in doubt. We first meant to clear the doubt whenever no request had been saved. But a restore and
   an operator's `--repeat` also leave doubt with no saved request, and an action that fetches a token for its own client would have been dropped after a time-out, with no undo.
 - **Blocking code that only reads is a look-up too,** through `attempt.fetch(work)`. Handing a token over would have stored it.
@@ -42,7 +42,7 @@ A declaration that a failure sent nothing would be one more way from `OPEN` to `
 
 **The rule alone does not stop the double charge.** The same action can give up on its charge, pause, and *hand over* to the spare card. By then the charge is
 applied, which is just what a chain looks like. So an applied effect is handed over only while the action is hearing of it, or of a look-up that it asked for then.
-That is one counter, and names no thread or future. It costs a hand-over from `thenComposeAsync`, which stalls with the mend. Two things are left. A timer that fires in the very microseconds in which
+It costs a hand-over from `thenComposeAsync`, which stalls with the mend. [What is left](#an-actions-own-timer) is below.
 the answer is delivered passes for its continuation. And a *result* is accepted at any time once the effect is applied, so an action that gave up on a derived stage can return a wrong value for a call that is rightly recorded as applied.
 
 **A second effect at first threw at once.** An action that asked for two together then ended before its first had left, so its saga dropped the call at the deadline, and a test saw only
@@ -56,6 +56,35 @@ showed ten checkouts stalled. Work that was not counted now bars only a hand-ove
 
 **Fewer lines went than we expected.** The estimate was 1,200. The change deleted 1,510 lines of the runtime and added 934, which include the two tables of states, the two new methods and the listing of old calls.
 `docs/actions.md` went from 4,899 words to about 2,400.
+
+## An action's own timer
+
+An independent tester took up what the author had left. The first rule was a counter, which was above zero during a delivery and during `run`. So a timer passed if it fired at any moment of a
+delivery, and so did a `run` that blocked, timed out and paused. Now `then` must be called by the delivery itself, which is one field that holds the loop's thread. `run` has no exception.
+
+| option | verdict |
+| --- | --- |
+| Let the effect's recorded fate alone decide. | Then an action that gives up, pauses and hands over charges both cards every time. The planted `late-hand-over` is that design. |
+| Give out stages of our own class, and fail an attempt that times one out. | It misses `allOf` and `applyToEither`, and stalls an action that times out a copy only to log a warning. 0.5.0 had both faults. |
+| Accept a *result* too only from the delivery. | It stalls `thenApplyAsync`, and a result that is combined with a slower look-up. Both are sound, and work on 0.5.0. The call is rightly recorded as applied either way. |
+| `then(stage, answer -> next)`, and no plain `then` after an applied effect. | The only exact design, since Skald would call that function itself. It stalls every chain that 0.5.0's manual taught, and no compiler would say so. Not built. |
+| **Only the delivery's own call may hand over.** | Chosen. |
+
+One race is left, and is a known issue. A thread that completes a `CompletableFuture` also runs what is still pending on its dependents. So if the answer is delivered after the timer has
+completed a derived stage, and before the timer's thread has begun the fallback, the loop runs that fallback. A test holds the timer there. We have not measured how often it happens by itself.
+
+A stand-in result is no race, but a limit. An action that maps its answer to `"pending"`, and one that returns `"pending"` from a timer once the answer has come, give Skald the same effect and the same value.
+Under any design an action computes its result, so Skald can check only that the effect was applied.
+
+## An action's own client
+
+The author took "asked for its effect, which never left" to mean that nothing was sent. That lost an undo: an action that charged with its own asynchronous client, and then failed to connect for a receipt,
+was dropped at its saga's deadline with the card charged. 0.5.0 had a test of just that, and the change had rewritten it. No compiler or test kit can refuse such a program, so 0.5.0's rule is back:
+the action must return its effect's very stage. A request that is given as a stage counts too, since that method is new and says so.
+
+For the same reason `fetch(login).thenCompose(http)` stays in doubt after a failed login, as on 0.5.0. A later attempt's request does not clear that, since the earlier one may have been a build that used its own client.
+
+A hand-over after the action's own client looks like one after a look-up, so a successor's refusal would leave that effect behind. That was so on 0.5.0, but the changelog sent people there. It now says to wait for the client in `attempt.blocking`.
 
 ## Stored calls
 
@@ -88,3 +117,14 @@ A refused action used to be forgotten at its row's due time. Parked rows are no 
 | The checks `abandoned-request-charges-both-cards`, `last-unread-charge-outlives-refusal`, `refusal-ignores-accepted-request`, `refusal-passes-pending-request`, `refusal-forgets-blocking-work` and `result-forgets-blocking-fallback` | `second-effect-never-leaves` |
 | `polled-request-stalls-saga`, `slow-warning-stalls-saga`, `harmless-work-bars-refusal` and `held-look-up-stalls-saga` | The same verdicts, with the blocking code or the confirmation as a look-up. |
 | `renewed-tokens-stall-decline`, `swallowed-decline-counts-as-refund` and `ledger-through-restores` | The same verdicts, with one request. |
+
+### An independent tester's verdict
+
+I compared the names of the tests in five classes with 0.5.0's, and read the changes to six checks. I did not read every replacement.
+
+- `anActionThatMayHaveUsedAnotherClientStaysInDoubt` was **not** as strict: see above. `CallOutcomesTest.aCallStaysInDoubtIfAClientOfItsOwnMayHaveActedBesideAnUnsentRequest` restores it, in three orders.
+  `SimTest.waitingForAServiceThatIsNotFakedFailsWithTheCause` had failed from the same cause.
+- `aRequestCountsHoweverTheActionTakesItsAnswerAfterATimedWait` is weaker on purpose: a stand-in result is now accepted, which is the limit above.
+- The other tests that went need two effects in one action, or a refusal after a success. The replacements assert that these never leave, or stall.
+- No seed handed a call over. `TillLoad` now does, with four ways to slip in a second charge. Seeds among the first 100 catch `second-effect-leaves`, `late-hand-over`, `hand-over-in-doubt` and the new `undo-ends-at-hand-over`.
+- `chains-keep-ledger-through-roll` pays in six ways through a roll from 0.5.0, six kills and six pauses. All of its 1,637 orders ended by themselves, and agreed with the bank's ledger.

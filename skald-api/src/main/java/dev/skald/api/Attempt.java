@@ -44,7 +44,7 @@ public interface Attempt {
   /**
    * Sends the action's effect once its request is ready, as when that needs an access token. This
    * declares that the action uses no client of its own. So if {@code request} fails, or can't be
-   * sent, the attempt leaves nothing in doubt.
+   * sent, the attempt leaves nothing in doubt. The request is the effect even if it is a GET.
    */
   <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader);
 
