@@ -35,3 +35,10 @@ As a second line, a click counts only if the pointer was moved onto its control 
 | `ConsoleTest` pressed Record twice for a second look | It types the number. `noSecondPressPassesForASecondLook` shows that no press sends one. |
 | `aClickIsIgnoredIfAnotherRowsButtonHasSlidUnderThePointer` | The pointer also trembles. |
 | A removed node's row vanished under the pointer | The test moves the pointer away first. |
+
+## An independent tester's review
+
+The changed tests are as strict. One more way to slide remained: the page was scrolled to its end, and a notice below the list went. The browser then scrolled back, which the trial layout can't see.
+A spare notch of the wheel had left the second line believing that the operator was scrolling, so Retry went to the row above. A page now gets no shorter while its list is held.
+
+The command sends no count of hand-overs, and needs none. "Applied" is said of the whole call, so no later hand-over makes it false. A stale "not applied" names an attempt that is no longer the last, which `aSecondLookAtOneActionDoesNotHoldForTheNext` shows.

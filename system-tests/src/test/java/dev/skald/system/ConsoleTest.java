@@ -575,6 +575,29 @@ class ConsoleTest {
   }
 
   @Test
+  void aPageThatIsScrolledToItsEndStaysStillWhenItGetsShorter() {
+    pretendStalled(() -> "500");
+    var rows =
+        IntStream.range(-30, 3)
+            .mapToObj(i -> Map.of("type", "checkout", "key", "s" + i, "since", 0, "failures", 1))
+            .toList();
+    pretend("admin/stalled*", Map.of("stalled", rows, "unavailable", List.of(1)));
+    Locator notice = part("p", "This list is incomplete");
+    notice.hover();
+    page.mouse().wheel(0, 5000);
+    awaitRefreshes();
+    Runnable shorten =
+        () -> {
+          page.mouse().wheel(0, 100); // One notch too many, which scrolls nothing.
+          pretend("admin/stalled*", Map.of("stalled", rows));
+          assertThat(notice).hasCount(0);
+          awaitRefreshes();
+        };
+
+    assertThat(retriedAfter(shorten)).containsExactly("s1");
+  }
+
+  @Test
   void aNoticeThatWouldMoveTheListUnderThePointerWaits() {
     pretendStalled(() -> "500");
     Locator row = part("tr", "checkout/s1");

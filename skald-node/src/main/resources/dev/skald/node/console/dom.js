@@ -24,6 +24,8 @@ export function show(parent, ...children) {
   const fresh = parent.cloneNode();
   fresh.append(...present(children));
   const held = parent.querySelector("[data-list]:hover:has(tr)");
+  // The browser would scroll a page that got shorter while its end was in view.
+  parent.style.minHeight = held ? `${parent.getBoundingClientRect().height}px` : "";
   const twin = held && fresh.querySelector(`[data-list="${CSS.escape(held.dataset.list)}"]`);
   const waits = Boolean(held) && (!twin || wouldMove(held, parent, twin, fresh));
   parent.classList.toggle("waits", waits);
