@@ -131,6 +131,23 @@ class ResolvingTest {
         .isEqualTo(200);
   }
 
+  /** The command sends no count of hand-overs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"repeat", "newKey", "undone"})
+  void aSecondLookAtOneActionDoesNotHoldForTheNext(String flag) {
+    stall(KeyPolicy.DEFAULT);
+    Response stopped = ask(finding(Map.of("applied", false)));
+    keys.add(HANDS_OVER);
+    ask(new Request.Retry(SALE));
+    pass(Duration.ofMinutes(1));
+    assertThat(described().path("handOvers").asInt()).isEqualTo(1);
+
+    for (boolean given : new boolean[] {false, true}) {
+      Request stale = finding(Map.of("applied", false, flag, given));
+      assertThat(ask(SecondLook.confirming(stale, stopped)).status()).isEqualTo(409);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCallThatHasStoppedByItselfNeedsASecondLookToo(boolean repeat) {

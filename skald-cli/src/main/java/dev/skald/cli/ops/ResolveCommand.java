@@ -39,7 +39,8 @@ final class ResolveCommand extends ClusterCommand {
 
   @Option(
       names = "--applied",
-      description = "The service carried the call out, or you have done it by hand.")
+      description =
+          "The whole call was carried out, with any action that it hands over to, by the service or by hand.")
   private boolean applied;
 
   @Option(
