@@ -51,3 +51,11 @@ The code for clusters of format 4 went. In all, the connector gained 239 lines.
 | `noRecordGoesToAnotherHistoryUntilTheOffsetsAreSet` | It also makes three requests that Connect does not carry out. Two more tests cover a half-done request and a sink with no offsets. |
 | Tests and three checks that change a sink's handlers | They give leave, and then assert what they did before. |
 | Tests of a cluster of format 4, and of a connector of 0.4.0 | Deleted with that code. Keys that 0.4.0 stored are still tested, by sending them directly. |
+
+## An independent tester's review
+
+The replacements above are as strict as what they replace. `connectors-roll-and-rewind` adds what nobody had run: a roll and a change of plugin from 0.5.0, with two tasks, four partitions and a trimmed topic.
+
+- **Every sink must now name its converters,** since a task checks that as it starts. The exception for old sinks left a worker's change unseen. It also cost those sinks a leave later, as soon as any other setting changed. Such a task fails before it notes a digest, so naming them needs none.
+- **One deletion of offsets is not enough on a trimmed topic,** though the message advised it for a new connector. A partition at offset 0 goes on and commits, so even a new connector may have offsets to delete. The second deletion has none, which lifts the guard. The message now says so.
+- **The advice on Connect's own dead letters was wrong.** Stopping the connector does not help if an earlier replay has applied the record. It is now [a limit](unavoidable-limits.md#a-dead-letter-that-connect-writes).

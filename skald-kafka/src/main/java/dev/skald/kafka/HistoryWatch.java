@@ -18,8 +18,8 @@ import tools.jackson.databind.JsonNode;
 final class HistoryWatch {
   static final String MEND =
       "While Skald is up, stop the connector, set each partition's offset to before the loss with"
-          + " PATCH /connectors/NAME/offsets, and resume it. If it is a new connector, DELETE its"
-          + " offsets instead";
+          + " PATCH /connectors/NAME/offsets, and resume it. To start from the beginning instead, as a"
+          + " new connector does, DELETE its offsets twice";
 
   private static final Logger LOG = LoggerFactory.getLogger(HistoryWatch.class);
   private static final long ASK_EVERY_MILLIS = 2000;

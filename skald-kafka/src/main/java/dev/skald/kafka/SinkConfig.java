@@ -108,25 +108,18 @@ final class SinkConfig extends ClusterConfig {
               + DEAD_LETTERS
               + ", or set errors.tolerance to none. Connect would drop what it can't convert");
     }
+    for (String converter : List.of("key.converter", "value.converter")) {
+      if (Objects.toString(settings.get(converter), "").isBlank()) {
+        throw new ConfigException(
+            "Set %s in the connector, since the sink can't see a change of its worker's. A sink that has run must name the one that it used"
+                .formatted(converter));
+      }
+    }
     try {
       replayUntil = Instant.parse(getString(REPLAY_UNTIL));
     } catch (DateTimeException e) {
       throw new ConfigException(REPLAY_UNTIL + " must be a time such as 2030-01-31T09:00:00Z");
     }
-  }
-
-  /**
-   * A worker's default converters can change unseen. Only new settings are held to this, so that a
-   * sink which was made without them goes on.
-   */
-  SinkConfig requireConverters() {
-    for (String converter : List.of("key.converter", "value.converter")) {
-      if (Objects.toString(originals().get(converter), "").isBlank()) {
-        throw new ConfigException(
-            "Set " + converter + " in the connector, so that the sink can tell when it changes");
-      }
-    }
-    return this;
   }
 
   /** Of the settings that decide what a record becomes. It is stored, so it must never change. */

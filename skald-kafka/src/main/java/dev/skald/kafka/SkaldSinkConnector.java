@@ -26,8 +26,7 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public Config validate(Map<String, String> proposed) {
-    return ClusterConfig.validate(
-        super.validate(proposed), () -> new SinkConfig(proposed).requireConverters());
+    return ClusterConfig.validate(super.validate(proposed), () -> new SinkConfig(proposed));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.skald.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,16 @@ class ConfigTest {
         .singleElement()
         .asString()
         .contains(change.split("=", 2)[0]);
+  }
+
+  /** A worker does not validate the connectors that it already has. */
+  @Test
+  void aTaskDoesNotStartOnItsWorkersConverter() {
+    Map<String, String> settings = new HashMap<>(GOOD);
+    settings.remove("value.converter");
+
+    assertThatThrownBy(() -> new SkaldSinkTask().start(settings))
+        .hasMessageContaining("Set value.converter");
   }
 
   @Test

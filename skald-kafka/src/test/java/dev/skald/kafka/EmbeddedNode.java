@@ -51,6 +51,8 @@ abstract class EmbeddedNode {
     settings.put("skald.object", "tape");
     settings.put("skald.handler", "append");
     settings.put("consumer.override.isolation.level", "read_committed");
+    settings.put("key.converter", "ByteArrayConverter");
+    settings.put("value.converter", "ByteArrayConverter");
     Stream.of(more).map(each -> each.split("=", 2)).forEach(each -> settings.put(each[0], each[1]));
     return settings;
   }
