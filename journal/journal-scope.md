@@ -27,3 +27,8 @@ Reasons of refusals and exceptions are the application's own text, and we don't 
 | `scopes-cover-finding` | It also tries journals, and tokens with the new scope. |
 | `client-reports-already-ran` | It uses the admin token, since one of its six requests reads a journal. |
 | `ClientTest` and the clients' tests read journals with the client token | They expect 403 from it, and read the same entries with the admin token. |
+
+## An independent tester's review
+
+The replacements are as strict. The upgrade step came too late, though: a reader is refused by the first upgraded node, and `skald upgrade` said nothing. It now warns. It can't refuse, since no node knows which tokens read journals.
+`connectors-roll-and-rewind` takes one source through the roll with no stop, by listing its token as an admin's, and restarts another with no gap.

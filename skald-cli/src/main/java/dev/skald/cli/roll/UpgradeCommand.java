@@ -223,6 +223,10 @@ public final class UpgradeCommand extends RollingCommand {
           "From this release on, a call in doubt stalls if any header or credential differs in its repeat, unless its service has withAccount(name). These have none: "
               + String.join(", ", unnamed));
     }
+    if (format < Format.V6) {
+      warn(
+          "From this release on, journals and object types' feeds need the scope journal:TYPE or an admin token. Other readers, such as a Kafka source, get 403 from each upgraded node: see the changelog");
+    }
     UpgradeCheck check = new UpgradeCheck(preflight, build.manifest());
     try {
       if (force) {

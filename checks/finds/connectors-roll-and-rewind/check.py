@@ -1,0 +1,134 @@
+"""A sink with two tasks on four partitions, and two sources, go from 0.5.0 to this build by the changelog's steps: the cluster rolls, and then the plugin is replaced.
+One source's token is an admin's during the roll, and it must not stop. The other stops, and is restarted once its token has `journal:`.
+Then the topic is trimmed and `assume-lost` loses records. Half a rewind must not do, and a whole one must apply every record once, in order.
+A new sink must then start, by the mend that it is given."""
+import atexit
+import json
+import os
+import signal
+import time
+from connect import Connect, install_plugin
+from harness import CHECKOUT, HERE, JDK, LIB, TMP, Cluster, need, out, skald, until, verdict
+from operating import await_format, empty_disk, release, run, running, steady
+
+KEYS = [f"w{i}" for i in range(24)]
+SOURCES = ("steady", "waiting")
+sent = ""
+
+
+def compiled(lib, name):
+    out(JDK + "/bin/javac", "-proc:none", "-cp", lib + "/*", "-d", TMP + name, HERE + "/../sink-ignores-lost-records/Tapes.java")
+    return TMP + name
+
+
+def notes():
+    return {c.state("wallet/" + key)["notes"] for key in KEYS}
+
+
+def send(note):
+    global sent
+    sent += note
+    kafka.write("notes", [(key, json.dumps({"note": note})) for key in KEYS])
+    until(lambda: notes() == {sent} or kafka.failure("notes"), 90, 0.5)
+
+
+def expect(ok, text):
+    if not ok:
+        verdict(False, f"{text}: sent {sent}, applied {notes()}, failures {[kafka.failure(n) for n in ('notes', *SOURCES)]}")
+
+
+def set_scopes(name, file, scopes):
+    """Gives the named token those scopes in that file of every node, and takes it out of the other."""
+    for node in c.file["nodes"]:
+        for each in ("admin.tokens", "client.tokens")[:: 1 if file == "admin.tokens" else -1]:
+            path = os.path.join(os.path.dirname(node["config"]), each)
+            lines = [line for line in open(path) if not line.startswith(f"[{name}]")]
+            with open(path, "w") as f:
+                f.writelines(lines + [f"[{name}] {scopes} {tokens[name]}\n"] * (each == file))
+            time.sleep(2.5)
+
+
+def connect_all():
+    kafka.sink("notes", "write", {"tasks.max": "2", "skald.token": tokens["sink"]})
+    for name in SOURCES:
+        kafka.configure(name, {"connector.class": "dev.skald.kafka.SkaldSourceConnector", "topic": name, "skald.token": tokens[name]})
+        need(until(lambda name=name: kafka.offsets(name), 60), "a source saved no place")
+
+
+def has_every_change(topic):
+    return len({value for _, value in kafka.read(topic)}) == len(KEYS) * len(sent)
+
+
+def alter(name, method, body=None, times=1):
+    for step in [("PUT", "stop", None), *[(method, "offsets", body)] * times, ("PUT", "resume", None)]:
+        done = until(lambda s=step: kafka.ask(s[0], f"/connectors/{name}/{s[1]}", s[2])[0] // 100 == 2, 60, 1)
+        need(done, f"Connect refused {step}")
+
+
+def rewind(partitions):
+    offsets = [{"partition": {"kafka_topic": "notes", "kafka_partition": p}, "offset": {"kafka_offset": 1}} for p in partitions]
+    alter("notes", "PATCH", {"offsets": offsets})
+
+
+old = release("0.5.0")
+c = Cluster("Tapes", compiled(out(old + "/bin/build"), "/old"), checkout=old, start=False)
+atexit.register(skald, "down", "--dir", c.dir)
+run(c, "up", checkout=old)
+scopes = {"sink": ["call:wallet/write", "inspect"]} | {name: ["list:wallet"] for name in SOURCES}
+tokens = {name: run(c, "token", "add", name, *scopes[name], checkout=old).split()[-1] for name in scopes}
+kafka = Connect(c, old, partitions=4)
+connect_all()
+send("a")
+need(notes() == {"a"}, "the sink did not work on 0.5.0")
+
+set_scopes("steady", "admin.tokens", "admin")
+said = run(c, "upgrade", "--classpath", compiled(LIB, "/new"))
+expect("journal:" in said, "skald upgrade did not mention the new scope")
+await_format(c, 6)
+send("b")
+expect(notes() == {"ab"} and "journal:wallet" in str(kafka.failure("waiting")), "after the roll")
+for name in SOURCES:
+    set_scopes(name, "client.tokens", "list:wallet journal:wallet")
+kafka.ask("POST", "/connectors/waiting/tasks/0/restart")
+expect(until(lambda: all(map(has_every_change, SOURCES)), 60) and not kafka.failure("steady"), "a source lacks changes")
+
+kafka.worker.kill()
+kafka.worker.wait()
+install_plugin(CHECKOUT)
+kafka.start_worker()
+connect_all()
+send("c")
+expect(notes() == {"abc"} and until(lambda: all(map(has_every_change, SOURCES)), 60), "on the new plugin")
+
+run(c, "down")
+c.start_all()
+c.kill(1, signal.SIGTERM)
+send("d")
+need(notes() == {"abcd"}, "the sink did not work with a node down")
+time.sleep(5)
+c.kill(2)
+c.kill(0)
+empty_disk(c, 0)
+c.start(0)
+c.start(1)
+need(running(c), "a node did not start")
+run(c, "assume-lost", "n3", "--confirm", "n3")
+need(steady(c), "the shards did not go on")
+kafka.trim("notes")
+send("e")
+expect(notes() == {"abc"} and kafka.failure("notes"), "the sink did not stop at the loss")
+rewind([0, 2])
+expect(until(lambda: "nobody has set" in str(kafka.failure("notes")), 60), "half a rewind was enough")
+expect(all(sent.startswith(each) for each in notes()), "a record passed a lost one")
+rewind(range(4))
+until(lambda: notes() == {sent}, 90, 0.5)
+kafka.sink("notes", "write", {"tasks.max": "3", "skald.token": tokens["sink"]})
+send("f")
+expect(notes() == {sent} and not kafka.failure("notes"), "after a whole rewind and a rebalance")
+
+kafka.configure("late", kafka.ask("GET", "/connectors/notes/config")[1] | {"name": "late"})
+expect(until(lambda: "twice" in str(kafka.failure("late")), 60), "a new sink was not told what to do")
+alter("late", "DELETE", times=2)
+committed = until(lambda: len(kafka.offsets("late") or []) == 4, 60)
+expect(committed and notes() == {sent} and not kafka.failure("late"), "after two deletions")
+verdict(True, "every record was applied once and in order, and both sources wrote every change")
