@@ -51,3 +51,7 @@ The three client libraries have no method that scans, so only the OpenAPI descri
 | `CallsTest.noCallPassesOneThatFailedUnderTheClientsKey`, an open bug | The later call is held back, and succeeds when it is repeated. |
 | Two tests in `CallsTest` that used a 500 as a verdict | They use 400 and 422. `answersStayTrueWhenHandlersSometimesThrowAndAttemptsArriveLate` still covers random throws. |
 | `RoutesTest` and `OpsTest`, on lists with a silent shard | They ask for partial pages, and `RoutesTest` expects 503 from four lists without that. |
+
+## An independent tester's review
+
+Each behaviour in that table is gone, and its replacement asserts the new one. The seeded test of the client no longer throws at random, but the test that the table names still does.
