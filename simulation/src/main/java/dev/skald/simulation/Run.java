@@ -1,9 +1,12 @@
 package dev.skald.simulation;
 
+import dev.skald.api.App;
 import dev.skald.core.state.Table;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.check.Violation;
+import dev.skald.simulation.lab.Indexes;
+import dev.skald.simulation.lab.Toll;
 import dev.skald.simulation.load.AlarmLoad;
 import dev.skald.simulation.load.BillLoad;
 import dev.skald.simulation.load.ChallengeLoad;
@@ -20,6 +23,7 @@ import dev.skald.simulation.load.RelayLoad;
 import dev.skald.simulation.load.ShelfLoad;
 import dev.skald.simulation.load.TapeLoad;
 import dev.skald.simulation.load.TillLoad;
+import dev.skald.simulation.load.TollLoad;
 import dev.skald.simulation.load.TourLoad;
 import dev.skald.simulation.load.TripLoad;
 import dev.skald.simulation.load.WebhookLoad;
@@ -38,6 +42,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +71,14 @@ final class Run {
   /** One seed in this many begins in the last release's format. */
   private static final int ROLL_EVERY = 5;
 
+  /** One seed in this many rolls between two builds of the application. */
+  private static final int DEPLOY_EVERY = 4;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
   private final Recipe recipe;
+  private final boolean deploys;
   private final World world;
   private final Timeline time;
   private final RandomGenerator random;
@@ -78,11 +87,28 @@ final class Run {
 
   private Run(Recipe recipe, long seed, @Nullable Consumer<String> reader) {
     this.recipe = recipe;
-    world = World.found(recipe.layout(), seed, recipe.callLimit(), seed % INDEX_EVERY == 0, reader);
+    deploys = seed % DEPLOY_EVERY == 0;
+    UnaryOperator<App> indexed = app -> seed % INDEX_EVERY == 0 ? Indexes.addTo(app) : app;
+    world =
+        World.found(
+            recipe.layout(),
+            seed,
+            recipe.callLimit(),
+            app -> indexed.apply(deploys ? Toll.Newer.addTo(app) : app),
+            reader);
+    BuildRolls builds =
+        deploys
+            ? new BuildRolls(
+                world.cluster(),
+                indexed.apply(Toll.Older.addTo(World.appOf(world.post(), recipe.callLimit()))))
+            : null;
     ReleaseRoll roll = seed % ROLL_EVERY == 0 ? new ReleaseRoll(world.cluster()) : null;
     world.awaitHealth();
     if (roll != null) {
       roll.begin(recipe.millis(), !recipe.faults().contains(Fault.MOVE));
+    }
+    if (builds != null) {
+      builds.begin(recipe.millis());
     }
     time = world.time();
     random = world.cluster().newRandom();
@@ -213,6 +239,9 @@ final class Run {
     if (recipe.faults().contains(Fault.CLOCK_STEP)
         && loads.stream().noneMatch(AlarmLoad.class::isInstance)) {
       loads.add(new AlarmLoad(client, dice, time)); // A wrong clock shows best in schedules.
+    }
+    if (deploys) {
+      loads.add(new TollLoad(client, dice));
     }
     if (!world.cluster().app().indexes().isEmpty()) {
       loads.add(new IndexLoad(client, world.cluster()));

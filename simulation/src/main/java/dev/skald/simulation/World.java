@@ -3,7 +3,6 @@ package dev.skald.simulation;
 import dev.skald.api.App;
 import dev.skald.api.Service;
 import dev.skald.simulation.check.Invariant;
-import dev.skald.simulation.lab.Indexes;
 import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Post;
 import dev.skald.simulation.lab.Till;
@@ -16,6 +15,7 @@ import dev.skald.tidewell.Payments;
 import dev.skald.tidewell.Tidewell;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster that runs Tidewell and the lab, with its services and a client. */
@@ -31,26 +31,32 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
    * @param callLimit the most calls in flight to each service, or 0
    */
   static World start(Layout layout, long seed, int callLimit, @Nullable Consumer<String> reader) {
-    World world = found(layout, seed, callLimit, false, reader);
+    World world = found(layout, seed, callLimit, app -> app, reader);
     world.awaitHealth();
     return world;
   }
 
-  /** The same before any time has passed, perhaps with the lab's {@link Indexes}. */
+  /** The same before any time has passed, with whatever {@code more} adds to the application. */
   static World found(
-      Layout layout, long seed, int callLimit, boolean indexed, @Nullable Consumer<String> reader) {
+      Layout layout,
+      long seed,
+      int callLimit,
+      UnaryOperator<App> more,
+      @Nullable Consumer<String> reader) {
     Post post = new Post();
-    App app =
-        Lab.addTo(
-            Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
-            declared(Service.of("post", Post.class, post), callLimit),
-            declared(
-                Service.of("till", Till.class, new Till(Payments.at(Provider.ADDRESS), post)),
-                callLimit));
-    Cluster cluster = new Cluster(indexed ? Indexes.addTo(app) : app, layout, seed, reader);
+    Cluster cluster = new Cluster(more.apply(appOf(post, callLimit)), layout, seed, reader);
     Lab.open(cluster.time());
     LogWatch.watch(cluster);
     return new World(cluster, new Client(cluster), new Provider(cluster), post);
+  }
+
+  static App appOf(Post post, int callLimit) {
+    return Lab.addTo(
+        Tidewell.app(Provider.ADDRESS, RATE_PER_CALL * callLimit, callLimit),
+        declared(Service.of("post", Post.class, post), callLimit),
+        declared(
+            Service.of("till", Till.class, new Till(Payments.at(Provider.ADDRESS), post)),
+            callLimit));
   }
 
   private static <C> Service<C> declared(Service<C> service, int callLimit) {

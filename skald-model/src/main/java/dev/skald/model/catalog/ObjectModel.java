@@ -13,7 +13,6 @@ import dev.skald.model.value.StoredType;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,10 +100,6 @@ public final class ObjectModel {
   /** The version that {@link #write} writes. */
   public int version() {
     return codec.version();
-  }
-
-  public boolean isInitial(byte[] stored) {
-    return stored.length == 0 || Arrays.equals(stored, initial);
   }
 
   /** A fresh copy of stored state, migrated if need be. No bytes stand for the initial state. */

@@ -1,0 +1,226 @@
+package dev.skald.simulation.lab;
+
+import dev.skald.api.Action;
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Reply;
+import dev.skald.api.Result;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import dev.skald.api.StepWithResult;
+import dev.skald.api.Turn;
+import dev.skald.api.Work;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/**
+ * Two builds of a toll booth, of which the newer keeps a part of each fare in an added field. A
+ * fare passes through an input, a signal, a child, an action, a step, their results, an event and a
+ * schedule. Any of them that is used without that field leaves the booth's takings wrong.
+ */
+public final class Toll {
+  public static final String BOOTH = "booth";
+  public static final String SAGA = "toll";
+  public static final String SIGNAL = "paid";
+
+  /** The booth at which every toll's child takes the input's fare. */
+  public static final String LANES = "lanes";
+
+  private static final Duration KEY_LIFETIME = Duration.ofDays(7);
+  private static final Duration WAIT = Duration.ofSeconds(3);
+  private static final Duration BILLED_AFTER = Duration.ofMillis(700);
+
+  private interface Priced {
+    long total();
+  }
+
+  private Toll() {}
+
+  /** The build that lacks the field. */
+  public static final class Older {
+    record Fare(long cents) implements Priced {
+      @Override
+      public long total() {
+        return cents;
+      }
+    }
+
+    record Meter() {
+      record Quote(Fare fare) implements Action<Meter, Fare> {
+        @Override
+        public CompletionStage<Fare> run(Meter meter, Attempt attempt) {
+          return CompletableFuture.completedFuture(fare);
+        }
+      }
+    }
+
+    record Booth(long taken) {
+      record Take(Fare fare) implements StepWithResult<Booth, Fare> {
+        @Override
+        public Reply<Booth, Fare> apply(Booth booth, Turn<Booth> turn) {
+          return turn.reply(new Booth(booth.taken + fare.total()), fare);
+        }
+
+        @Override
+        public Booth undo(Booth booth, Fare taken, Turn<Booth> turn) {
+          return new Booth(booth.taken - taken.total());
+        }
+      }
+
+      @Exposed
+      record Pass(String name, long cents) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          turn.schedule(name, turn.now().plus(BILLED_AFTER), new Forward(new Fare(cents)));
+          return booth;
+        }
+      }
+
+      record Forward(Fare fare) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          turn.send(new Collect(fare), officeOf(turn.key()));
+          return booth;
+        }
+      }
+
+      record Collect(Fare fare) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          return new Booth(booth.taken + fare.total());
+        }
+      }
+    }
+
+    private Older() {}
+
+    public static App addTo(App app) {
+      return withSagas(
+          app.object(BOOTH, new Booth(0))
+              .service(Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)),
+          Fare.class,
+          Fare::new,
+          Meter.Quote::new,
+          (fare, booth) -> new Booth.Take(fare).to(booth));
+    }
+  }
+
+  /** The build that has it, and fills it in every fare that it makes. */
+  public static final class Newer {
+    record Fare(long cents, Optional<Long> fee) implements Priced {
+      static Fare of(long total) {
+        return new Fare(total - 1, Optional.of(1L));
+      }
+
+      @Override
+      public long total() {
+        return cents + fee.orElse(0L);
+      }
+    }
+
+    record Meter() {
+      record Quote(Fare fare) implements Action<Meter, Fare> {
+        @Override
+        public CompletionStage<Fare> run(Meter meter, Attempt attempt) {
+          return CompletableFuture.completedFuture(Fare.of(fare.total()));
+        }
+      }
+    }
+
+    record Booth(long taken) {
+      record Take(Fare fare) implements StepWithResult<Booth, Fare> {
+        @Override
+        public Reply<Booth, Fare> apply(Booth booth, Turn<Booth> turn) {
+          return turn.reply(new Booth(booth.taken + fare.total()), Fare.of(fare.total()));
+        }
+
+        @Override
+        public Booth undo(Booth booth, Fare taken, Turn<Booth> turn) {
+          return new Booth(booth.taken - taken.total());
+        }
+      }
+
+      @Exposed
+      record Pass(String name, long cents) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          turn.schedule(name, turn.now().plus(BILLED_AFTER), new Forward(Fare.of(cents)));
+          return booth;
+        }
+      }
+
+      record Forward(Fare fare) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          turn.send(new Collect(Fare.of(fare.total())), officeOf(turn.key()));
+          return booth;
+        }
+      }
+
+      record Collect(Fare fare) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          return new Booth(booth.taken + fare.total());
+        }
+      }
+    }
+
+    private Newer() {}
+
+    public static App addTo(App app) {
+      return withSagas(
+          app.object(BOOTH, new Booth(0))
+              .service(Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)),
+          Fare.class,
+          Fare::of,
+          Meter.Quote::new,
+          (fare, booth) -> new Booth.Take(fare).to(booth));
+    }
+  }
+
+  /** The booth that collects another's scheduled fares. */
+  public static String officeOf(String booth) {
+    return booth + "-office";
+  }
+
+  /**
+   * A toll that completes has taken its input and its signal twice, at the booth that has its id.
+   */
+  private static <F extends Priced> App withSagas(
+      App app,
+      Class<F> type,
+      LongFunction<F> fareOf,
+      Function<F, Action<?, F>> quote,
+      BiFunction<F, String, Work<F>> take) {
+    Saga<F, F> lane =
+        Saga.of("lane", type, plan -> plan.step("take", (fare, done) -> take.apply(fare, LANES)));
+    Saga<F, F> toll =
+        Saga.of(
+            SAGA,
+            type,
+            plan -> {
+              Result<F> passed =
+                  plan.child("lane", lane, (fare, done) -> fareOf.apply(fare.total()), type);
+              Result<F> paid = plan.awaitSignal(SIGNAL, type, WAIT);
+              Result<F> taken =
+                  plan.step(
+                      "take",
+                      (fare, done) ->
+                          take.apply(
+                              fareOf.apply(done.get(passed).total() + done.get(paid).total()),
+                              done.id()));
+              plan.pointOfNoReturn();
+              Result<F> quoted = plan.action("quote", (fare, done) -> quote.apply(done.get(taken)));
+              return plan.finish(
+                  "surcharge", (fare, done) -> take.apply(done.get(quoted), done.id()));
+            });
+    return app.saga(lane).saga(toll);
+  }
+}
