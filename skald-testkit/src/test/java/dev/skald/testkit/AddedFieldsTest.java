@@ -62,7 +62,7 @@ class AddedFieldsTest {
 
   /** It adds a fee for a rush. */
   record New(long spent) {
-    record Debit(long cents, Optional<Long> fee, List<String> tags) implements Step<New> {
+    record Debit(long cents, Optional<Long> fee) implements Step<New> {
       @Override
       public New apply(New wallet, Turn<New> turn) {
         return new New(wallet.spent + cents + fee.orElse(0L));
@@ -99,7 +99,7 @@ class AddedFieldsTest {
   private static final Saga<Order, Boolean> OLD_BUY =
       buying(order -> new Old.Debit(PRICE).to(order.wallet));
   private static final Saga<Order, Boolean> NEW_BUY =
-      buying(order -> new New.Debit(PRICE, feeFor(order.rush), List.of()).to(order.wallet));
+      buying(order -> new New.Debit(PRICE, feeFor(order.rush)).to(order.wallet));
   private static final App OLD = App.named("shop").object("wallet", new Old(0)).saga(OLD_BUY);
   private static final App NEW = App.named("shop").object("wallet", new New(0)).saga(NEW_BUY);
 

@@ -369,6 +369,11 @@ public record Schema(
               "It lacks a stored field of %s at %s, so work that has a value there would wait. Keep the field, or add an Unknown or a migration.",
               what,
               goesBack ? change.droppedValues : change.dropped);
+          add(
+              reasons,
+              "It adds an optional field with @Added to %s at %s, and the older build would take an empty one for that value. Drop the @Added, or make the field required.",
+              what,
+              change.ambiguous);
         }
       }
       add(

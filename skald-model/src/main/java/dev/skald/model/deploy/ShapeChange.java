@@ -54,11 +54,16 @@ final class ShapeChange {
   /** Those of them that the reader has nowhere to keep. */
   final SortedSet<String> dropped = new TreeSet<>();
 
-  /** Those of the dropped that are neither optional nor collections, and so always have a value. */
+  /** Those of the dropped that are not optional, or whose null is not their absence. */
   final SortedSet<String> droppedValues = new TreeSet<>();
 
   /** The reader's added fields that nothing gives a value. */
   final SortedSet<String> unfilled = new TreeSet<>();
+
+  /**
+   * The new optional fields of work that have {@code @Added}, whose null would pass for absence.
+   */
+  final SortedSet<String> ambiguous = new TreeSet<>();
 
   private final Map<String, Shape> writtenShapes;
   private final Map<String, Shape> readShapes;
@@ -132,7 +137,7 @@ final class ShapeChange {
       } else if (!kept) {
         dropped.add(path + "/" + field);
         Shape value = requireNonNull(writtenShapes.get(written.parts().get(field)));
-        if (!MAY_BE_EMPTY.contains(value.kind())) {
+        if (value.kind() != Kind.MAYBE || written.names().contains(field)) {
           droppedValues.add(path + "/" + field);
         }
       }
@@ -147,7 +152,21 @@ final class ShapeChange {
       if (!filled && rewritten && lacked.isEmpty()) {
         unfilled.add(path + "/" + field);
       }
+      if (!rewritten
+          && value.kind() == Kind.MAYBE
+          && read.names().contains(field)
+          && !wasAddedBefore(field, written)) {
+        ambiguous.add(path + "/" + field);
+      }
     }
+  }
+
+  private boolean wasAddedBefore(String field, Shape to) {
+    return writtenShapes.values().stream()
+        .anyMatch(
+            later ->
+                later.names().contains(field)
+                    && later.parts().keySet().containsAll(to.parts().keySet()));
   }
 
   /** Nothing keeps a null out of a {@code Long}, even one that is not {@code @Nullable}. */

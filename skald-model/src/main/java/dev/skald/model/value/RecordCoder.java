@@ -151,8 +151,10 @@ final class RecordCoder extends Coder {
           requireOwnTag(in.string());
         } else {
           tolerance.initial = null;
-          boolean present = in.peek() == Marker.PRESENT;
-          boolean empty = isEmpty(RawCoder.ANY.read(in)) && !present;
+          boolean empty = in.take(ValueWriter.NULL);
+          if (!empty) {
+            RawCoder.ANY.read(in);
+          }
           unknown.add(in.textSince(from));
           firstUnknown = firstUnknown == null ? name : firstUnknown;
           if (!empty && struct.unknown == null && tolerance.lostValue == null) {
@@ -210,12 +212,6 @@ final class RecordCoder extends Coder {
 
   private String lacks(String field) {
     return struct.type().getSimpleName() + " lacks the stored field \"" + field + "\"";
-  }
-
-  private static boolean isEmpty(@Nullable Object json) {
-    return json == null
-        || (json instanceof List<?> items && items.isEmpty())
-        || (json instanceof Map<?, ?> entries && entries.isEmpty());
   }
 
   private Object construct(@Nullable Object[] values) {

@@ -19,7 +19,7 @@ final class Tolerance {
   /** The first unknown field that has nowhere to be kept. */
   @Nullable String lost;
 
-  /** The first such field that is neither null nor an empty collection. */
+  /** The first such field that is not null. */
   @Nullable String lostValue;
 
   Tolerance(boolean zeroes, int stateAt, @Nullable Object initial) {

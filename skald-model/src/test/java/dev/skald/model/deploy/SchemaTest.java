@@ -171,6 +171,34 @@ class SchemaTest {
   }
 
   @Test
+  void butNotPastAListOrAFieldWhoseNullIsNotItsAbsence() {
+    record Tagged(String zip, List<String> tags) {}
+    record Waivable(String zip, @Added("5") Optional<Long> fee) {}
+    Schema former = inputOf(Set.class, Zip.class);
+
+    for (Class<?> next : List.of(Tagged.class, Waivable.class)) {
+      assertThat(Schema.empty().union(former).union(inputOf(Set.class, next)).unreadableBy(former))
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void suchAFieldMayStayButNotBeAdded() {
+    record Waivable(String zip, @Added("5") Optional<Long> fee) {}
+    record Noted(String zip, @Added("5") Optional<Long> fee, Optional<String> note) {}
+    Schema former = inputOf(Set.class, Zip.class);
+    Schema next = inputOf(Set.class, Waivable.class);
+
+    assertThat(former.unreadableBy(next))
+        .singleElement()
+        .asString()
+        .contains("/fee", "Drop the @Added");
+    assertThat(
+            Schema.empty().union(former).union(next).unreadableBy(inputOf(Set.class, Noted.class)))
+        .isEmpty();
+  }
+
+  @Test
   void aRenameIsRefusedEvenIfItTakesSeveralDeploys() {
     record Both(long balance, List<Zip> addresses, long cents) {}
     record Renamed(long cents, List<Zip> addresses) {}

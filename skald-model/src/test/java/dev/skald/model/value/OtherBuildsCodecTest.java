@@ -107,16 +107,24 @@ class OtherBuildsCodecTest {
   }
 
   @Test
-  void aMessageIsReadWithoutAnUnknownFieldOnlyIfThatIsEmpty() {
+  void aMessageIsReadWithoutAnUnknownFieldOnlyIfThatIsNull() {
     record Newer<T>(long cents, T added) {}
     record Older(long cents) {}
     ValueCodec older = message(Older.class);
 
-    for (Object empty : Arrays.asList(null, Optional.empty(), List.of(), new TreeMap<>())) {
+    for (Object empty : Arrays.asList(null, Optional.empty())) {
       byte[] stored = ValueCodec.writeUndeclared(ValueTypes.PLAIN, new Newer<>(5, empty), 0);
       assertThat(older.read(stored)).isEqualTo(new Older(5));
     }
-    for (Object value : List.of(0, false, "", List.of(0), Optional.of(Optional.empty()))) {
+    for (Object value :
+        List.of(
+            0,
+            false,
+            "",
+            List.of(),
+            new TreeMap<>(),
+            Optional.of(List.of()),
+            Optional.of(Optional.empty()))) {
       byte[] stored = ValueCodec.writeUndeclared(ValueTypes.PLAIN, new Newer<>(5, value), 0);
       assertThatThrownBy(() -> older.read(stored), "%s", value)
           .hasMessageContainingAll("\"added\"", "has a value");
