@@ -110,8 +110,8 @@ public final class BackupCommand extends FolderCommand {
     try (BackupFolder folder = BackupFolder.forWriting(path);
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       requireSameCluster(folder, cluster);
-      directory.requireSupportedFormat();
       sweep(folder);
+      directory.requireSupportedFormat();
       try {
         take(cluster, directory, folder);
       } catch (IOException failure) {
