@@ -8,7 +8,8 @@ Jackson shares one table of field names among a factory's parsers, and a parser 
 ## The change
 
 `Parsers` turns the table off. Jackson then uses its parser of characters, and decodes the bytes in a way that replaces malformed UTF-8 unseen. So `Parsers` decodes them first, and refuses what is malformed.
-Bodies in UTF-16, which Jackson used to detect, are now refused. That also removed our way around a miscompiled detection of the encoding.
+A client's body in UTF-16 or UTF-32, which Jackson used to detect, is refused by name. Services' answers and webhooks' events in those encodings still go to Jackson's detection:
+refusing them too, as we did at first, stalled a saga whose service had already taken the money.
 
 With no table, each name is a new string, and a checkout's body took 1,200 ns in place of 850. `PlainReader` now asks for the field that it expects next, which Jackson compares in place.
 
@@ -26,7 +27,8 @@ Nanoseconds of CPU to read one body, in three runs of 0.5.0 and this build side 
 
 So a checkout's body still costs 0.1 to 0.3 µs more, of about 260 µs for the whole checkout. On a real node, a small call with a map took 36 µs with either kind of key, in one run.
 
-A batch is still split by Jackson's parser of bytes, since that needs bytes' offsets. It has always had a table of its own for each request.
+A batch is decoded once and split by characters' offsets, and each body is encoded again, which gives its own bytes. An independent tester checked the other parsers of outside input:
+the stream, webhooks, services' answers and the Java client use `Parsers`, and listings and Kafka's records already had no table.
 
 ## What we did not build
 

@@ -44,3 +44,10 @@ Its first version gave an `Object` a `BigInteger`, which the test with nested ta
 | `WholeValuesTest`: `-0` before a tag (open bug) | It keeps its sign, under two late tags too. |
 | `derived-component-blocks-undo` | From 0.5.0: the upgrade is refused, and the mended program undoes the sale. |
 | `java-client-drops-shown-field`, `java-client-zeroes-nested-field`, `absent-unwrapped-record-is-misread` | The same verdicts. They catch the new exception. |
+
+## An independent tester's verdict
+
+The replacements are as strict: a value that was misread is now refused before anything is sent. One way of hiding was missed. With `@JsonSerialize(as = ...)` or `contentAs`, the client took a hidden `Optional`
+for an empty one, and such a type is now refused too. What an application's own serializer writes is still read as the value, since a mask can't be told from a format.
+
+The rest of the support for unwrapped records and composite keys is in use: clients send both, and answers show both.
