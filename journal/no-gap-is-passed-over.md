@@ -55,3 +55,4 @@ The three client libraries have no method that scans, so only the OpenAPI descri
 ## An independent tester's review
 
 Each behaviour in that table is gone, and its replacement asserts the new one. The seeded test of the client no longer throws at random, but the test that the table names still does.
+One inverted test had been missed. `ClientModelTest`'s pipeline now expects 429 behind the handler that throws, repeats that call, and checks the same totals.

@@ -1,7 +1,6 @@
 package dev.skald.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
 import dev.skald.api.Command;
@@ -20,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,20 +73,31 @@ class ClientModelTest {
   }
 
   @Test
-  void aPipelineGoesOnPastAHandlerThatThrowsAndItsQueriesSeeEarlierCalls() throws Refusal {
+  void aPipelineStopsAtAHandlerThatThrowsAndItsQueriesSeeEarlierCalls() throws Refusal {
     assertThat(client.call(new Tally.Peek(), "a")).isEmpty();
     AsyncClient async = client.async();
     for (long round = 0; round < 20; round++) {
       var first = async.call(new Tally.Add(1), "a");
       var overflow = async.call(new Tally.Add(Long.MAX_VALUE), "a");
       var second = async.call(new Tally.Add(1), "a");
-      var peek = async.call(new Tally.Peek(), "a");
-      assertThat(peek.join()).contains(2 * round + 2);
+      boolean queuedBehind = !overflow.isDone();
+      assertThat(statusOf(overflow)).isEqualTo(500);
+      assertThat(statusOf(second)).isIn(queuedBehind ? List.of(429) : List.of(200, 429));
+      if (second.isCompletedExceptionally()) {
+        second = async.call(new Tally.Add(1), "a");
+      }
+      assertThat(async.call(new Tally.Peek(), "a").join()).contains(2 * round + 2);
       assertThat(List.of(first.join(), second.join()))
           .containsExactly(2 * round + 1, 2 * round + 2);
-      assertThatThrownBy(overflow::join)
-          .cause()
-          .isInstanceOfSatisfying(SkaldException.class, e -> assertThat(e.status()).isEqualTo(500));
+    }
+  }
+
+  private static int statusOf(CompletableFuture<?> call) {
+    try {
+      call.join();
+      return 200;
+    } catch (CompletionException failure) {
+      return ((SkaldException) failure.getCause()).status();
     }
   }
 
