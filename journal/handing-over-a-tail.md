@@ -33,6 +33,13 @@ Larger bounds passed once each, and CI does not run them: three entries beside a
 - **A deadlock,** since it checks only safety. With the third replica out, a restarted peer joins on its own proof only if the other's log is no further on. It waited for the sender to clear, which waited for it to join. So a peer takes a tail before it has joined. We found that by reading, and `TailTest` holds it.
 - **Unsynced entries.** A report includes them, so a sender that restarted could clear its log on the strength of a tail that was not yet on the peer's disk. That peer now reports itself unsound until it is.
 
+## Seeds and real nodes
+
+With the hand-over planted out, 3 of 395 seeds that had the fault `LOST_STORE_AND_OLD_DISK` failed. On real nodes, `lost-store-beside-old-disk` loses a deposit on 0.5.0, and keeps it on this build, in one run each.
+
+The fault also showed a mistake in the restore drill (seed 620000668, at a7239c80). It copied the disks of nodes that ran on, though the manual says to stop them. A cut-off leader's uncommitted entry was in the copy, and the cluster then dropped it.
+The restored cluster took a saga for compensated that the lost one had gone on to charge, and listed nothing. The drill now stops the nodes, after which the best log wins. The same can still follow a true stop if that one disk then goes bad, which the README lists.
+
 ## What remains
 
 An old disk must still be the only bad one. The write is lost if the tail has a change of who is out before it, or if the peer that took the tail goes back afterwards.

@@ -10,6 +10,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
@@ -75,10 +76,24 @@ final class RestoreDrill {
     world.time().runFor(random.nextInt(20));
     List<String> knownNow = checkouts.known();
     try {
-      backup = fromCopy ? Snapshot.ofCopy(world.cluster()) : taker.take();
+      backup = fromCopy ? stopAndCopy() : taker.take();
       known = knownNow;
     } catch (IOException spoiled) {
       world.cluster().trace().note(() -> "the backup fails: " + spoiled.getMessage());
+    }
+  }
+
+  /** A copy is made while all nodes are stopped, so the best log in it also wins afterwards. */
+  private Snapshot stopAndCopy() throws IOException {
+    List<Node> running = world.cluster().nodes().stream().filter(Node::up).toList();
+    if (running.stream().anyMatch(node -> node.clockError() != 0)) {
+      throw new IOException("a node that was suspended may not be stopped yet");
+    }
+    running.forEach(Node::crash);
+    try {
+      return Snapshot.ofCopy(world.cluster());
+    } finally {
+      running.forEach(Node::start);
     }
   }
 
