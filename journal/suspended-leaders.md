@@ -46,10 +46,19 @@ Withdrawal is on in every configuration. With leaders that step down at will, it
 - **A leader counted withdrawn entries as its own sync.** Its durable log was longer than the new one, so the term's first entry committed on a follower's disk alone. The model has no unsynced state, and missed it. `StormTest` found it at seed 110.
 - **The first test of a leap compared a peer with its own last ceiling.** A node that returned after every machine had slept then deposed a leader that had long known of the sleep. That leader's stopwatch went with it, and a call stalled (`UnknownChargeTest`). A reading is now compared with the latest of all the clocks.
 - **The leader's own clock can't be the measure,** since a hypervisor may set it just after the entry was dated. It counts as it stood at the last round trip.
+- **Stepping down was not enough.** Elected again, a replica still had a dead peer's last reading, which agreed with its own stopped clock and outvoted the live peer. The time was then marked as in doubt, but waits start from such a time. Two of 4,002 seeds that had one of the new faults showed it (620002858 and 630002696, at a7239c80). Finding a suspension now ends all earlier round trips.
 - **The rewritten test passed with each rule broken.** While the slow clock was one of two, nothing fell due at all. The planted bugs showed that, and the test now sets the clock.
+
+## Seeds and real nodes
+
+The fault `SUSPENSION` does not stop the woken node until it is steady, since that is the limit that remains. With the withdrawal planted out, 3 of 475 seeds that had the fault failed.
+
+On real nodes, `suspended-leader-expires-sagas` takes 35 s off one process's clocks. In one run each, 0.5.0 ended 10 of 24 sagas early, and this build none.
+Our first version used libfaketime, under whose monotonic clock a JVM's timed waits never ended.
 
 ## Tests that were inverted
 
 | test | replacement |
 | --- | --- |
 | `SuspendedStartTest.evenIfAPeerDiesJustAsTheLeaderIsSuspended`, an open bug | Nine cases that must pass, and one open case for the limit that remains |
+| `ShardClockTest.oneWrongClockChangesNothing`, which also outvoted a peer that was fast when first heard, by a round trip from before that | The same test once all have been heard, and `aPeerThatIsFastWhenFirstHeardIsOutvotedByTheNextRoundTrip` |

@@ -134,8 +134,10 @@ public final class ShardClock {
     peer.heardAt = at;
     peer.stamp = stamp;
     long lost = peer.commonLeap(DISPUTE_MILLIS);
+    if (lost > DISPUTE_MILLIS || stoodStill) {
+      woke(at); // A dead peer's last reading stood still too, and would outvote this one.
+    }
     if (lost > DISPUTE_MILLIS) {
-      woke(at);
       leastAhead = leastAhead == UNKNOWN ? UNKNOWN : leastAhead + lost;
     }
     int echo = places[index] == 0 ? firstEcho : secondEcho;

@@ -39,6 +39,8 @@ class ShardClockTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oneWrongClockChangesNothing(int leader) {
+    roundTrip(leader, (leader + 1) % 3, 0, 0);
+    roundTrip(leader, (leader + 2) % 3, 0, 0);
     for (int wrong = 0; wrong < 3; wrong++) {
       for (long error : new long[] {DAY, -DAY}) {
         errors[wrong] = error;
@@ -49,6 +51,21 @@ class ShardClockTest {
         errors[wrong] = 0;
       }
     }
+  }
+
+  /** Until then, it looks like a peer that ran on while the other two stood still. */
+  @Test
+  void aPeerThatIsFastWhenFirstHeardIsOutvotedByTheNextRoundTrip() {
+    errors[2] = DAY;
+    roundTrip(0, 1, 0, 0);
+    roundTrip(0, 2, 0, 0);
+    assertThat(clocks[0].estimate(0).certain()).isFalse();
+    assertThat(clocks[0].passed()).isEqualTo(time);
+
+    time += 100;
+    roundTrip(0, 1, 0, 0);
+
+    assertThat(clocks[0].estimate(0)).isEqualTo(new ShardClock.Estimate(time, time, true));
   }
 
   @ParameterizedTest
@@ -266,6 +283,22 @@ class ShardClockTest {
 
       assertThat(clocks[1].hasHeardUs(0)).isFalse();
       assertThat(roundTrip(0, 1, delay, delay)).isTrue();
+    }
+  }
+
+  @Test
+  void aDeadPeersLastReadingDoesNotOutvoteOneThatRestartedDuringASuspension() {
+    talk(0, 1);
+    talk(0, 2);
+    roundTrip(0, 1, 0, 0);
+    sleep(MINUTE, 0);
+    errors[0] -= MINUTE;
+    start(1);
+
+    for (int beat = 0; beat < 40; beat++) {
+      roundTrip(0, 1, 1, 1);
+      assertThat(clocks[0].now()).isGreaterThanOrEqualTo(time - 1);
+      time += 100;
     }
   }
 
