@@ -5,6 +5,9 @@ import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.cluster.Topology;
+import dev.skald.model.wire.Format;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -18,6 +21,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
           + " in skald stalled, unless you give --same-course."
     })
 public final class ReleaseCallsCommand extends ClusterCommand {
+  private static final int AGREEMENT_SECONDS = 15;
+
   @CommandLine.Option(
       names = "--same-course",
       description =
@@ -29,6 +34,15 @@ public final class ReleaseCallsCommand extends ClusterCommand {
 
   @Override
   protected JsonNode ask(Transport cluster) {
+    if (!awaitFormat(cluster)) {
+      if (sameCourse) {
+        throw new Refused(
+            "Nothing was released, since --same-course needs every node to have run this release."
+                + " Finish skald upgrade. A lost node counts until you start it on this release,"
+                + " with an empty disk, or remove it.");
+      }
+      err().line("Nodes of 0.5.0 may remain. They send calls in doubt under their old keys.");
+    }
     int released = 0;
     Recovery recovery = Recovery.NONE;
     for (int hash = 0; hash < Topology.HASHES; ) {
@@ -39,6 +53,18 @@ public final class ReleaseCallsCommand extends ClusterCommand {
       hash = shard.path("end").asInt();
     }
     return recovery.addTo(JsonNodeFactory.instance.objectNode().put("released", released));
+  }
+
+  /** A node of 0.5.0 would ignore the flag. A restored cluster agrees once its nodes have met. */
+  private static boolean awaitFormat(Transport cluster) {
+    for (int second = 0; second < AGREEMENT_SECONDS; second++) {
+      JsonNode builds = cluster.send(HttpCall.of("GET", "v1", "admin", "builds")).join();
+      if (builds.path("format").asInt() >= Format.V6) {
+        return true;
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
+    return false;
   }
 
   @Override

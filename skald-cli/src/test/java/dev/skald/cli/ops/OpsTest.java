@@ -102,6 +102,8 @@ class OpsTest {
 
   @Test
   void aReleaseSaysWhenCallsWillStopAndHowToEndTheRecovery() {
+    answer(200, "{'format':5}"); // Its nodes have yet to meet.
+    answer(200, "{'format':6}");
     answer(200, "{'released':1,'end':5,'recovering':1,'recoveryDeadlineMillis':9000000000000}");
     answer(200, "{'released':0,'recovering':0,'end':" + Topology.HASHES + "}");
 

@@ -1,0 +1,38 @@
+"""One node of a loaded cluster of 0.5.0 has been upgraded when another is lost, and given up. `release-calls --same-course` must not
+seem to succeed while a node of 0.5.0 could ignore the flag, and must succeed once its message has been followed. A backup from
+mid-roll must then restore and open. It also fails if the audit of all that clients were told does."""
+
+import time
+from harness import Cluster, need, skald, verdict
+from operating import QUICK_JVM, await_format, empty_disk, release, run, steady
+from restoring import back_up, lose_and_restore
+from shoppers import PROVIDER, Market, Payments
+
+payments = Payments()
+c = Cluster(options=PROVIDER, jvm=QUICK_JVM, checkout=release("0.5.0"))
+await_format(c, 5)
+market = Market(c, payments)
+market.start(2)
+time.sleep(3)
+run(c, "upgrade")
+c.kill(0, 15)
+c.start(0)
+need(c.wait_healthy(), "n1 did not come back")
+market.stop()
+backup = back_up(c)
+c.kill(2)
+run(c, "assume-lost", "n3", "--confirm", "n3")
+code, said = skald("release-calls", "--same-course", "--dir", c.dir)
+if code == 0 or "empty disk" not in said:
+    verdict(False, f"beside a node of 0.5.0, the command exited with {code}: {said}")
+c.kill(1, 15)
+c.start(1)
+empty_disk(c, 2)
+c.start(2)
+need(steady(c, 90), "the nodes did not come back")
+run(c, "release-calls", "--same-course")
+wrong = market.audit(60)
+lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1)
+run(c, "release-calls", "--same-course")
+wrong += market.audit(60)
+verdict(not wrong, f"{len(wrong)} faults {wrong[:5]}")
