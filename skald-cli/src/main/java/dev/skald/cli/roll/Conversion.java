@@ -12,12 +12,13 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Checks the build that takes over a stopped cluster of 0.4.0. That release did not store which
- * plans take no input, nor which steps gave no result, so its sagas would get null for a value that
- * the build adds. Only the old build can tell.
+ * Compares the build that takes over a stopped cluster with the one before. A running saga has not
+ * stored an input or a result that the new build adds, and may not even have stored which handler
+ * gave it none.
  */
 final class Conversion {
-  private static final int FORMAT = 4;
+  /** Earlier builds don't describe their inputs and results. */
+  private static final int FIRST_DESCRIBED_FORMAT = 4;
 
   private Conversion() {}
 
@@ -25,20 +26,19 @@ final class Conversion {
       throws IOException, InterruptedException {
     ClusterFile.Node node = before.byBuild().getFirst();
     Optional<Path> data = node.loadConfig().map(NodeConfig::data);
-    // The main class of a much earlier release would start its node.
-    if (data.isEmpty() || !DataFolder.hasFormat(data.get(), FORMAT)) {
+    if (data.isEmpty() || !DataFolder.needsFormat(data.get(), FIRST_DESCRIBED_FORMAT)) {
       return;
     }
     Path dir = Path.of(before.dir());
     Manifest old;
+    Manifest next;
     try {
       old = Preflight.manifestOf(node, dir, timeout);
+      next = Preflight.manifestOf(after.model(), dir, timeout);
     } catch (IOException doesNotStart) {
-      return; // That must not bar the build which replaces it.
+      return; // An old one must not bar its replacement, and skald up tells of a new one.
     }
-    if (old.format() == FORMAT) {
-      compare(old, Preflight.manifestOf(after.model(), dir, timeout));
-    }
+    compare(old, next);
   }
 
   private static void compare(Manifest old, Manifest next) throws IOException {
@@ -51,7 +51,7 @@ final class Conversion {
     List<String> steps = old.gainingResultIn(next);
     if (!steps.isEmpty()) {
       throw new IOException(
-          "The new code was not installed. Running sagas may have had no result from %s, which now has one. Give the new handler another name, or make this change in a later deploy."
+          "The new code was not installed. Running sagas may have had no result from %s, which now has one. Give the new handler another name, or deploy this change while the cluster runs, where its sagas can be checked."
               .formatted(String.join(" or ", steps)));
     }
   }

@@ -69,11 +69,11 @@ public final class DataFolder implements AutoCloseable {
             || FileDisk.isLocked(path.resolve(LOCK))); // Earlier releases lock nothing else.
   }
 
-  /** Whether the folder at {@code path} says that it needs that format. It changes nothing. */
-  public static boolean hasFormat(Path path, int format) throws IOException {
+  /** Whether the folder at {@code path} needs that format or a later one. It changes nothing. */
+  public static boolean needsFormat(Path path, int format) throws IOException {
     Path file = path.resolve(IDENTITY);
     try {
-      return Folders.exists(file) && formatIn(readIdentity(file)) == format;
+      return Folders.exists(file) && formatIn(readIdentity(file)) >= format;
     } catch (IllegalArgumentException reportedByItsNode) {
       return false;
     }
