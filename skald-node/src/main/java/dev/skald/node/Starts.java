@@ -67,11 +67,8 @@ final class Starts {
     }
   }
 
-  /** An earlier release answers with nothing. */
   private void hear(byte[] news) {
-    if (news.length > 0) {
-      var unused = save(Json.read(news, News.class));
-    }
+    var unused = save(Json.read(news, News.class));
   }
 
   private synchronized CompletableFuture<Void> save(News news) {

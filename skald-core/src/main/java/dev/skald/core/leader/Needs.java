@@ -17,7 +17,6 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
@@ -113,15 +112,9 @@ public final class Needs {
         break;
       }
     }
-    // An earlier release's command refuses a build whose manifest lacks any name among the needs.
     List<JsonObject> parts = new ArrayList<>();
-    List<JsonObject> conditions = new ArrayList<>();
-    counts.forEach(
-        (part, n) ->
-            (Parts.isCondition(part) ? conditions : parts)
-                .add(new JsonObject().text("part", part).number("count", n)));
-    JsonObject page = JsonObject.of(Cursors.page("needs", parts, next));
-    return Response.ok(page.array("conditions", conditions).toBytes());
+    counts.forEach((part, n) -> parts.add(new JsonObject().text("part", part).number("count", n)));
+    return Response.ok(Cursors.page("needs", parts, next));
   }
 
   /** Ended sagas are many, so they are read only for a build that may strand their indexes. */

@@ -91,11 +91,6 @@ public final class Parts {
         && part.startsWith(handler(needed.substring(UNNAMED.length()), ""));
   }
 
-  /** Whether stored work asks this of a build, though it is not the name of any part. */
-  public static boolean isCondition(String needed) {
-    return needed.startsWith(SIGNALS) || needed.startsWith(NO_RESULT) || needed.startsWith(UNNAMED);
-  }
-
   /** Whether what stored work has named is among these parts. */
   public static boolean include(Collection<String> parts, String needed) {
     if (!needed.startsWith(SIGNALS)) {

@@ -30,9 +30,7 @@ public record Schema(
   private static final String MESSAGE = "the message of ";
   private static final String FIELDS = "the fields of ";
 
-  /**
-   * As long as {@link #RESULT}, since a directory of release 0.4.0 cuts either off by its length.
-   */
+  /** As long as {@link #RESULT}, since {@link #commandsUnreadableBy} cuts off either. */
   private static final String DUTIES = "the duties of ";
 
   /** Marks a collection that a forced build has replaced, until some build has it again. */

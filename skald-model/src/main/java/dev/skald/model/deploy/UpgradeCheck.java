@@ -23,7 +23,7 @@ public final class UpgradeCheck {
 
     void withdraw();
 
-    /** One page of {@code {"needs": [{"part", "count"}], "conditions": [the same], "next"}}. */
+    /** One page of {@code {"needs": [{"part", "count"}], "next"}}. */
     JsonNode needs(String cursor);
 
     long millis();
@@ -132,7 +132,7 @@ public final class UpgradeCheck {
     String cursor = "";
     do {
       JsonNode page = cluster.needs(cursor);
-      for (String list : List.of("needs", "conditions")) {
+      for (String list : List.of("needs", "conditions")) { // A node of 0.5.0 has both.
         for (JsonNode need : page.path(list)) {
           String part = need.path("part").asString();
           if (counts.test(part)) {
