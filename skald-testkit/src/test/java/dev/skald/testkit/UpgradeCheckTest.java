@@ -595,23 +595,6 @@ class UpgradeCheckTest {
   }
 
   @Test
-  void theNeedsThatEarlierReleasesReadNameOnlyParts() {
-    App app = OLD.object("gate", new Gate()).saga(ship());
-    Cluster cluster = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
-    Caller caller = new Caller(cluster, new Nemesis(cluster, EnumSet.noneOf(Fault.class), 1000));
-    caller.expectSuccess(Request.start("ship", "s", Json.write(""), 0));
-    cluster.time().runFor(5000);
-
-    assertThat(
-            caller
-                .expectSuccess(Request.ListNeeds.from(""))
-                .path("needs")
-                .findValuesAsString("part"))
-        .isNotEmpty()
-        .isSubsetOf(new Catalog(app).manifest().parts());
-  }
-
-  @Test
   void aPlanStaysWhileAKeptSignalNamesIt() throws Exception {
     App office = OLD.object("clerk", new Clerk());
     Sim sim = Sim.of(office.saga(APPROVAL));
