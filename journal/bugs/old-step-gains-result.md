@@ -12,4 +12,4 @@ In later deploys, a decided saga with such a step holds up any change to the res
 
 **Cost.** The change must wait for a later deploy, even if no saga uses that handler. A forced or stopped upgrade is not checked, and the plan then gets null.
 
-**Test.** `UpgradeCheckTest.twoManifestsShowAStepThatGainsAResult`, `SagaEngineTest.aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndStallsNoSaga`, and the checks `old-step-gains-result` and `old-step-gains-result-later`.
+**Test.** `UpgradeCheckTest.twoManifestsShowAStepThatGainsAResult`, `SagaEngineTest.aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndNeverReadAsANullResult`, and the checks `old-step-gains-result` and `old-step-gains-result-later`.

@@ -6,4 +6,4 @@
 
 **Fix.** That guess is gone. The upgrade's check refuses a handler that gains a result instead.
 
-**Test.** `SagaEngineTest.aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndStallsNoSaga`, and the check `replaced-step-undoes-old-saga`.
+**Reversed in 0.6.0,** since a plan that did not allow for that null [gave a wrong answer](../one-release-back.md#an-independent-test). The check is now `replaced-step-gets-null`.

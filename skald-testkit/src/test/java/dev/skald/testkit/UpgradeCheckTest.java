@@ -40,9 +40,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A build that is accepted finishes all stored work, and its roll undoes no sound saga. */
 @SuppressWarnings("SameNameButDifferent") // Builds of one application share their names.
@@ -528,34 +529,56 @@ class UpgradeCheckTest {
         .hasMessageContaining("no result from handler desk.reserve");
   }
 
-  private static Saga<String, String> shipFrom(Supplier<Work<?>> reserve) {
+  private static Saga<String, String> shipFrom(int version, Work<?> reserve, boolean finishes) {
     return Saga.of(
         "ship",
+        version,
         String.class,
         plan -> {
-          var bay = plan.step("reserve", (in, done) -> reserve.get());
+          var bay = plan.step("reserve", (in, done) -> reserve);
           plan.awaitSignal("go", Void.class, Duration.ofDays(1));
-          plan.pointOfNoReturn().finish("fee", (in, done) -> new Starter.Idle().to("a"));
+          if (finishes) { // Only then does the saga store which handler it used.
+            plan.pointOfNoReturn().finish("fee", (in, done) -> new Starter.Idle().to("a"));
+          }
           return bay.map(held -> "from " + held);
         });
   }
 
-  @Test
-  void ifItGainsOneByForceThatSagaWaitsRatherThanGoOnWithNull() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifItGainsOneByForceThatSagaWaitsRatherThanGoOnWithNull(boolean finishes) {
     App rest = App.named("shop").object("starter", new Starter());
-    Saga<String, String> bare = shipFrom(() -> new Old.Reserve().to("a"));
+    Saga<String, String> bare = shipFrom(1, new Old.Reserve().to("a"), finishes);
     App before = rest.object("desk", new Old()).saga(bare);
     Sim sim = Sim.of(before);
     SagaRun<String> run = sim.start(bare, "s", "");
     sim.advance(Duration.ofSeconds(1));
 
-    Saga<String, String> answered = shipFrom(() -> new Answering.Reserve().to("a"));
+    Saga<String, String> answered = shipFrom(1, new Answering.Reserve().to("a"), finishes);
     sim.forceDeploy(rest.object("desk", new Answering()).saga(answered)).finish();
     run.signal("go", null);
     sim.advance(Duration.ofSeconds(2));
 
     assertThat(sim.stalled()).singleElement().asString().contains("reserve gave no result");
     sim.forceDeploy(before).finish();
+    assertThat(run.result(String.class)).isEqualTo("from null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseStepNowSendsAnotherMessageUntilThatIsAnotherVersion(boolean finishes) {
+    App rest = OLD.object("starter", new Starter());
+    Saga<String, String> bare = shipFrom(1, new Old.Reserve().to("a"), finishes);
+    Sim sim = Sim.of(rest.saga(bare));
+    SagaRun<String> run = sim.start(bare, "s", "");
+    sim.advance(Duration.ofSeconds(1));
+
+    sim.upgrade(rest.saga(shipFrom(1, new Old.Quote().to("a"), finishes)));
+    run.signal("go", null);
+    sim.advance(Duration.ofSeconds(2));
+
+    assertThat(sim.stalled()).singleElement().asString().contains("reserve gave no result");
+    sim.upgrade(rest.saga(bare).saga(shipFrom(2, new Old.Quote().to("a"), finishes)));
     assertThat(run.result(String.class)).isEqualTo("from null");
   }
 

@@ -51,7 +51,7 @@ final class Conversion {
     List<String> steps = old.gainingResultIn(next);
     if (!steps.isEmpty()) {
       throw new IOException(
-          "The new code was not installed. Running sagas may have had no result from %s, which now has one. Give the new handler another name, or deploy this change while the cluster runs, where its sagas can be checked."
+          "The new code was not installed. Running sagas may have had no result from %s, which now has one. Give it another name and its plans another version, or deploy this change while the cluster runs, where its sagas can be checked."
               .formatted(String.join(" or ", steps)));
     }
   }

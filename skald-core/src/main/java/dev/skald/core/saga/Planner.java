@@ -12,6 +12,7 @@ import dev.skald.api.StepOptions;
 import dev.skald.api.Work;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
@@ -33,6 +34,7 @@ import dev.skald.model.value.NoResult;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -534,6 +536,9 @@ final class Planner {
     /** Leads to those read before it. A race between a function's threads only costs a decoding. */
     private volatile @Nullable StepResults lastRead;
 
+    /** A bit for each step that is known to have no results. A race only costs another look. */
+    private BigInteger resultless = BigInteger.ZERO;
+
     Done(SagaRow saga, SagaModel model) {
       this(saga, model, saga.stages);
     }
@@ -605,15 +610,13 @@ final class Planner {
     }
 
     private StepResults findResults(int step) {
-      Object ifVoid = model.step(step).kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
       StepResults results = new StepResults(context.user, step, lastRead);
       if (saga.pages != null) {
         pagedOut(saga)
             .filter(done -> done.branch().step == step)
             .map(
                 done ->
-                    new PagedResult(
-                        context, saga, done, detail -> decode(done.branch(), detail, ifVoid)))
+                    new PagedResult(context, saga, done, detail -> decode(done.branch(), detail)))
             .forEach(results::add);
       }
       for (int i = 0; i < saga.branches.size(); i++) {
@@ -622,16 +625,14 @@ final class Planner {
         if (branch.step == step && branch.kind == Branch.Kind.CHILDREN) {
           children.results(saga, model, i).forEach(results::add);
         } else if (branch.step == step && branch.state != Branch.State.CLOSED) {
-          results.add(
-              () -> decode(branch, branch.hasDetail ? detailOf(saga, index) : null, ifVoid));
+          results.add(() -> decode(branch, branch.hasDetail ? detailOf(saga, index) : null));
         }
       }
       lastRead = results;
       return results;
     }
 
-    private @Nullable Object decode(
-        Branch branch, SagaStore.@Nullable Detail detail, @Nullable Object ifVoid) {
+    private @Nullable Object decode(Branch branch, SagaStore.@Nullable Detail detail) {
       if (branch.isWait()) {
         if (saga.signal(model.step(branch.step).name()) == null) {
           return null; // Its time ran out.
@@ -643,35 +644,54 @@ final class Planner {
           && !model.laterTry(branch.step, branch.tryNumber()).givesResult()) {
         return null;
       }
-      if (detail == null) {
-        return ifVoid;
-      } else if (detail.result().length == 0) {
-        requireNoResult(handlerOf(branch, detail.name()));
-        return ifVoid;
+      if (detail == null || detail.result().length == 0) {
+        return noResult(branch.step);
       }
       Codec<Object> codec = resultCodec(branch, detail.name());
-      return codec.type().hasRawClass(Void.class) ? ifVoid : codec.fromStore(detail.result());
+      return isVoid(codec) ? noResult(branch.step) : codec.fromStore(detail.result());
     }
 
-    /** A handler that is gone gives no result either. */
-    private static void requireNoResult(@Nullable Handler handler) {
-      if (handler != null && !handler.resultCodec().type().hasRawClass(Void.class)) {
+    /** Stands for a result that the step did not give, unless this build's plan expects one. */
+    private @Nullable Object noResult(int index) {
+      Plan.Entry<Object> step = model.step(index);
+      if (!resultless.testBit(index) && expectsResults(step)) {
         throw new UnreadableException(
-            handler.name() + " gave no result when it ran. Give one only under another name");
+            "the step %s gave no result when it ran. Give it one only in another version of the plan"
+                .formatted(step.name()));
+      }
+      resultless = resultless.setBit(index);
+      return step.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
+    }
+
+    /** A plan does not declare the type of a step's result, so its work must tell. */
+    private boolean expectsResults(Plan.Entry<Object> step) {
+      try {
+        List<?> all = step.work().apply(inputOf(saga, model), this);
+        return !all.isEmpty() && all.stream().map(this::resultCodecOf).noneMatch(Done::isVoid);
+      } catch (UnreadableException | DamagedException passedOn) {
+        throw passedOn;
+      } catch (Refusal | RuntimeException givesNoWork) {
+        return false;
       }
     }
 
-    private @Nullable Handler handlerOf(Branch branch, String name) {
-      ObjectModel object =
-          branch.kind == Branch.Kind.CALL ? null : catalog.object(branch.target.type());
-      return object == null ? null : object.handler(name);
+    private Codec<Object> resultCodecOf(Object work) {
+      FinalWork.OnObject<?> addressed = addressed(work);
+      return addressed != null
+          ? catalog.handlerOf(addressed.message()).resultCodec()
+          : catalog.actionOf((Action<?, ?>) work).resultCodec();
+    }
+
+    private static boolean isVoid(Codec<Object> codec) {
+      return codec.type().hasRawClass(Void.class);
     }
 
     private Codec<Object> resultCodec(Branch branch, String name) {
       String owner = branch.target.type();
       ServiceModel service = branch.kind == Branch.Kind.CALL ? catalog.service(owner) : null;
+      ObjectModel object = branch.kind == Branch.Kind.CALL ? null : catalog.object(owner);
       ActionModel action = service == null ? null : service.action(name);
-      Handler handler = handlerOf(branch, name);
+      Handler handler = object == null ? null : object.handler(name);
       if (action != null) {
         return action.resultCodec();
       } else if (handler != null) {

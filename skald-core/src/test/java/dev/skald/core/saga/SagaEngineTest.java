@@ -403,7 +403,7 @@ public class SagaEngineTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"held", "assigned"})
-  void aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndStallsNoSaga(String type)
+  void aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndNeverReadAsANullResult(String type)
       throws Failure {
     Request.Start start = Request.start(type, "s", Json.write(""), 0);
     sagas.start(start.address(), start, 0, answer -> {});
@@ -424,7 +424,8 @@ public class SagaEngineTest {
 
     sagas.callApplied(calls.added.getFirst(), Json.write("receipt"));
 
-    assertThat(requireNonNull(SagaStore.stored(context.rows, start.address())).ended()).isTrue();
+    assertThat(requireNonNull(SagaStore.stored(context.rows, start.address())).ended())
+        .isEqualTo(type.equals("held")); // Only the other plan expects a result.
   }
 
   private void start() throws Failure {

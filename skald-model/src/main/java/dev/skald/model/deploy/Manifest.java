@@ -30,12 +30,18 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
     return parts.stream().filter(part -> !hasInput(part) && next.hasInput(part)).toList();
   }
 
-  /** The handlers that may have been steps with no result here, and have one in {@code next}. */
+  /**
+   * The handlers and actions that may have been steps with no result, and have one in {@code next}.
+   */
   public List<String> gainingResultIn(Manifest next) {
     boolean hasSagas = parts.stream().anyMatch(Parts::isPlan);
     return parts.stream()
-        .filter(part -> hasSagas && !hasResult(part) && next.isStepWithResult(part))
-        .filter(part -> schema.values().containsKey(Schema.messageOf(part))) // It is no query.
+        .filter(part -> hasSagas && !hasResult(part))
+        .filter(
+            part ->
+                Parts.isAction(part)
+                    ? next.hasResult(part)
+                    : next.isStepWithResult(part) && !isQuery(part))
         .toList();
   }
 
@@ -45,6 +51,10 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
     return result != null
         && Parts.isHandler(part)
         && (result.use() == Schema.Use.COMMAND_RESULT || parts.contains(Parts.undoOf(part)));
+  }
+
+  private boolean isQuery(String handler) {
+    return !schema.values().containsKey(Schema.messageOf(handler));
   }
 
   private boolean hasResult(String part) {

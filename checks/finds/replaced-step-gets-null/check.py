@@ -1,6 +1,6 @@
 """A saga on 0.4.0 has taken a step with no result, and waits for its payment. The build that brings this checkout's Skald has
-that step send a new message, which has a result. It keeps the old message, and its plan allows for the null of sagas that sent it.
-Fails if the upgrade goes ahead, and the paid saga does not complete. With CONTROL=1 the saga begins on this checkout.
+that step send a new message, which has a result. The saga must wait and be listed with the mend, and never get null.
+Once the mend is deployed, it must complete. With CONTROL=1 the saga begins on this checkout.
 """
 
 import atexit
@@ -17,7 +17,10 @@ code, said = upgrade_at_a_stop(c, build("Shop.java", 2))
 need(code == 0, said[-300:])
 status, answer = c.ask("POST", "/v1/sagas/order/o/signals/paid", "receipt")
 need(status == 200, f"the signal got {status}")
-print("after the signal:", answer)
-until(lambda: c.saga("order/o")["status"] in ("completed", "compensated"), 30)
+if not until(lambda: "another version" in str(c.listing("stalled")), 20):
+    verdict(False, f"the paid saga is not listed with its mend: {c.saga('order/o')}")
+code, said = skald("upgrade", "--dir", c.dir, "--classpath", build("Shop.java", 3))
+need(code == 0, said[-300:])
+until(lambda: c.saga("order/o")["status"] != "running", 30)
 saga = c.saga("order/o")
-verdict(saga["status"] == "completed", f"the paid saga is {saga['status']}: {saga}")
+verdict(saga.get("result") == "shipped from the yard", f"after the mend, the paid saga is {saga}")

@@ -2,7 +2,7 @@ import dev.skald.api.*;
 import dev.skald.node.Skald;
 import java.time.Duration;
 
-/** In build 2, a step sends a new message that has a result. The old one is kept, and the plan allows for its null. */
+/** In build 2, a step sends a new message that has a result. Build 3 makes that another version of the plan. */
 public class Shop {
   public record Desk(long held) {
     public record Reserve() implements Step<Desk> {
@@ -25,16 +25,23 @@ public class Shop {
     }
   }
 
-  public static void main(String[] args) {
-    Saga<String, Void> order = Saga.of("order", String.class, plan -> {
-      plan.deadline(Duration.ofSeconds(10));
-      plan.step("reserve", (key, done) -> new Desk.Reserve().to(key)); // build 1
-      var bay = plan.step("reserve", (key, done) -> new Desk.ReserveBay().to(key)); // build 2
+  static Saga<String, String> order(int version, boolean withBay) {
+    return Saga.of("order", version, String.class, plan -> {
+      Result<String> place =
+          withBay
+              ? plan.step("reserve", (key, done) -> new Desk.ReserveBay().to(key))
+              : plan.step("reserve", (key, done) -> new Desk.Reserve().to(key)).map(none -> "the yard");
       plan.awaitSignal("paid", String.class, Duration.ofDays(1));
-      plan.step("pack", (key, done) -> new Desk.Pack("the yard").to(key)); // build 1
-      plan.step("pack", (key, done) -> new Desk.Pack(done.get(bay) == null ? "the yard" : done.get(bay)).to(key)); // build 2
-      return plan.pointOfNoReturn().finish("ship", (key, done) -> new Desk.Ship().to(key));
+      plan.step("pack", (key, done) -> new Desk.Pack(done.get(place)).to(key));
+      plan.pointOfNoReturn().finish("ship", (key, done) -> new Desk.Ship().to(key));
+      return place.map(from -> "shipped from " + from);
     });
-    Skald.run(args, config -> App.named("shop").object("desk", new Desk(0)).saga(order));
+  }
+
+  public static void main(String[] args) {
+    App app = App.named("shop").object("desk", new Desk(0));
+    Skald.run(args, config -> app.saga(order(1, false))); // build 1
+    Skald.run(args, config -> app.saga(order(1, true))); // build 2
+    Skald.run(args, config -> app.saga(order(1, false)).saga(order(2, true))); // build 3
   }
 }
