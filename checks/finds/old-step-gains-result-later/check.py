@@ -24,4 +24,4 @@ need(c.call("desk/d/open", {})[0] == 200, "the call failed")
 saga = c.ask("GET", "/v1/sagas/order/o", headers={"Prefer": "wait=60"}, timeout=70)[1]
 need(saga["status"] == "completed", f"the saga is {saga}")
 need(code == 0 or upgrade(2)[0] == 0, "the build was refused though the saga had ended")
-verdict(saga["result"] == "shipped", f"the result is {saga['result']}; the second deploy said {said[-300:]}")
+verdict(saga["result"] == "shipped", f"the result is {saga['result']}; the second deploy said {said[-300:]!r}")

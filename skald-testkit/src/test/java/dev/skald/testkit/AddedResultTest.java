@@ -14,8 +14,10 @@ import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.api.Work;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -144,6 +146,26 @@ class AddedResultTest {
     sim.advance(Duration.ofSeconds(30));
 
     assertThat(sim.stalled()).singleElement().asString().contains("none was stored");
+  }
+
+  @Test
+  void anActionsUndoShouldStallToo() {
+    sim.forceDeploy(build(false, true)).finish();
+    waiting.cancel();
+    sim.advance(Duration.ofSeconds(30));
+
+    OpenBug.expect(
+        "An action with no result stores the same as one whose result is null",
+        () -> assertThat(sim.stalled()).isNotEmpty(),
+        () -> assertThat(waiting.status()).isEqualTo(SagaRun.Status.COMPENSATED));
+  }
+
+  @Test
+  void aStoppedClusterShowsItByItsManifests() {
+    Manifest before = new Catalog(build(false, false)).manifest();
+
+    assertThat(before.gainingResultIn(new Catalog(build(true, true)).manifest()))
+        .containsExactly("action bank.charge", "handler wallet.debit");
   }
 
   @Test

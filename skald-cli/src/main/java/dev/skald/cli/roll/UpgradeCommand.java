@@ -113,8 +113,7 @@ public final class UpgradeCommand extends RollingCommand {
               + " stopped, --force installs it unchecked.");
     } else {
       if (!force) {
-        Conversion.check(before, after, timeout());
-        checkWhileStopped(after);
+        checkWhileStopped(before, after);
       }
       say("No node is running, so the new code is not checked against the stored work.");
     }
@@ -186,7 +185,8 @@ public final class UpgradeCommand extends RollingCommand {
     }
   }
 
-  private void checkWhileStopped(ClusterFile after) throws IOException, InterruptedException {
+  private void checkWhileStopped(ClusterFile before, ClusterFile after)
+      throws IOException, InterruptedException {
     Preflight.Description build;
     try {
       build = Preflight.describe(after.model(), Path.of(after.dir()), timeout());
@@ -194,6 +194,7 @@ public final class UpgradeCommand extends RollingCommand {
       return; // Then it makes no call, and skald up says why.
     }
     requireDeclared(build.omissions());
+    BuildComparison.check(before, build.manifest(), timeout());
   }
 
   private void requireDeclared(Omissions omissions) throws IOException {

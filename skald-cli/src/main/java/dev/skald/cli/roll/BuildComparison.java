@@ -12,31 +12,27 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Compares the build that takes over a stopped cluster with the one before. A running saga has not
- * stored an input or a result that the new build adds, and may not even have stored which handler
- * gave it none.
+ * Compares the build that takes over a stopped cluster with the one before, since a running saga
+ * has not stored an input or a result that the new build adds.
  */
-final class Conversion {
+final class BuildComparison {
   /** Earlier builds don't describe their inputs and results. */
   private static final int FIRST_DESCRIBED_FORMAT = 4;
 
-  private Conversion() {}
+  private BuildComparison() {}
 
-  static void check(ClusterFile before, ClusterFile after, Duration timeout)
+  static void check(ClusterFile before, Manifest next, Duration timeout)
       throws IOException, InterruptedException {
     ClusterFile.Node node = before.byBuild().getFirst();
     Optional<Path> data = node.loadConfig().map(NodeConfig::data);
     if (data.isEmpty() || !DataFolder.needsFormat(data.get(), FIRST_DESCRIBED_FORMAT)) {
       return;
     }
-    Path dir = Path.of(before.dir());
     Manifest old;
-    Manifest next;
     try {
-      old = Preflight.manifestOf(node, dir, timeout);
-      next = Preflight.manifestOf(after.model(), dir, timeout);
+      old = Preflight.manifestOf(node, Path.of(before.dir()), timeout);
     } catch (IOException doesNotStart) {
-      return; // An old one must not bar its replacement, and skald up tells of a new one.
+      return; // That must not bar the build which replaces it.
     }
     compare(old, next);
   }
