@@ -93,7 +93,7 @@ final class Listing {
   private static Answer missing(ShardSpec shard) {
     return Answer.problem(
         503,
-        "Shard %d did not answer. Ask again, or accept pages without its rows by partial=true, or --partial"
+        "Shard %d did not answer. Ask again, or list the other shards with partial=true (--partial in skald objects, sagas, running and stalled)"
             .formatted(shard.id()));
   }
 
