@@ -171,8 +171,47 @@ class OldResultsTest {
     }
   }
 
+  record Fussy(long euros) {
+    Fussy {
+      if (euros < 100) {
+        throw new IllegalArgumentException("too little");
+      }
+    }
+  }
+
+  /** None of its callbacks can take a price of 5. */
+  record Clerk() {
+    interface Ignoring<R> extends Callback<Clerk, R> {
+      @Override
+      default Clerk apply(Clerk clerk, Outcome<R> outcome, Turn<Clerk> turn) {
+        return clerk;
+      }
+    }
+
+    record Done() implements Ignoring<Void> {}
+
+    record Counted() implements Ignoring<Long> {}
+
+    record Checked() implements Ignoring<Fussy> {}
+
+    record Converted() implements Ignoring<Euros> {}
+  }
+
   @Test
-  void soIsASmallOneWhoseClientsFormWasLarge() {
+  void callbacksOfOtherClassesDoNotHoldAResultUp() {
+    App app =
+        App.named("shop")
+            .object("clerk", new Clerk())
+            .saga(sagaOf(new Price(0)).returning(Price.class))
+            .migration(
+                Euros.class, Fussy.class, old -> new Euros(1 / (old.euros - 100), List.of()));
+
+    assertThat(ofFormat4(app, new Price(5), 0)).isEqualTo("{\"euros\":5}");
+    assertThat(ofFormat4(app, new Price(100), 0)).isEqualTo("{\"euros\":100}");
+  }
+
+  @Test
+  void aSmallResultWhoseClientsFormWasLargeIsNotShownAsItIsStored() {
     App app = App.named("gate").object("holder", new Holder());
 
     assertThat(ofFormat4(app, new Ticket("4111"), 0)).startsWith("410").doesNotContain("4111");
