@@ -3,8 +3,10 @@ package dev.skald.simulation.lab;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.Callback;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Outcome;
 import dev.skald.api.Reply;
 import dev.skald.api.Result;
 import dev.skald.api.Saga;
@@ -22,8 +24,9 @@ import java.util.function.LongFunction;
 
 /**
  * Two builds of a toll booth, of which the newer keeps a part of each fare in an added field. A
- * fare passes through an input, a signal, a child, an action, a step, their results, an event and a
- * schedule. Any of them that is used without that field leaves the booth's takings wrong.
+ * fare passes through an input, a signal, a child, an action, a step, their results, an event, a
+ * callback and a schedule. Any of them that is used without that field leaves the booth's takings
+ * wrong.
  */
 public final class Toll {
   public static final String BOOTH = "booth";
@@ -45,6 +48,13 @@ public final class Toll {
 
   /** The build that lacks the field. */
   public static final class Older {
+    private static final Plans<Fare> PLANS =
+        Plans.of(
+            Fare.class,
+            Fare::new,
+            Meter.Quote::new,
+            (fare, booth) -> new Booth.Take(fare).to(booth));
+
     record Fare(long cents) implements Priced {
       @Override
       public long total() {
@@ -83,6 +93,30 @@ public final class Toll {
         }
       }
 
+      @Exposed
+      record Drive(String name, long cents) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          turn.start(PLANS.toll, name, new Fare(cents), new Driven());
+          turn.signal(PLANS.toll, name, SIGNAL, new Fare(cents), new Signalled());
+          return booth;
+        }
+      }
+
+      record Driven() implements Callback<Booth, Fare> {
+        @Override
+        public Booth apply(Booth booth, Outcome<Fare> outcome, Turn<Booth> turn) {
+          return new Booth(booth.taken + totalOf(outcome));
+        }
+      }
+
+      record Signalled() implements Callback<Booth, Void> {
+        @Override
+        public Booth apply(Booth booth, Outcome<Void> outcome, Turn<Booth> turn) {
+          return booth;
+        }
+      }
+
       record Forward(Fare fare) implements Event<Booth> {
         @Override
         public Booth apply(Booth booth, Turn<Booth> turn) {
@@ -102,18 +136,22 @@ public final class Toll {
     private Older() {}
 
     public static App addTo(App app) {
-      return withSagas(
+      return PLANS.addTo(
           app.object(BOOTH, new Booth(0))
-              .service(Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)),
-          Fare.class,
-          Fare::new,
-          Meter.Quote::new,
-          (fare, booth) -> new Booth.Take(fare).to(booth));
+              .service(
+                  Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)));
     }
   }
 
   /** The build that has it, and fills it in every fare that it makes. */
   public static final class Newer {
+    private static final Plans<Fare> PLANS =
+        Plans.of(
+            Fare.class,
+            Fare::of,
+            Meter.Quote::new,
+            (fare, booth) -> new Booth.Take(fare).to(booth));
+
     record Fare(long cents, Optional<Long> fee) implements Priced {
       static Fare of(long total) {
         return new Fare(total - 1, Optional.of(1L));
@@ -156,6 +194,30 @@ public final class Toll {
         }
       }
 
+      @Exposed
+      record Drive(String name, long cents) implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
+          turn.start(PLANS.toll, name, Fare.of(cents), new Driven());
+          turn.signal(PLANS.toll, name, SIGNAL, Fare.of(cents), new Signalled());
+          return booth;
+        }
+      }
+
+      record Driven() implements Callback<Booth, Fare> {
+        @Override
+        public Booth apply(Booth booth, Outcome<Fare> outcome, Turn<Booth> turn) {
+          return new Booth(booth.taken + totalOf(outcome));
+        }
+      }
+
+      record Signalled() implements Callback<Booth, Void> {
+        @Override
+        public Booth apply(Booth booth, Outcome<Void> outcome, Turn<Booth> turn) {
+          return booth;
+        }
+      }
+
       record Forward(Fare fare) implements Event<Booth> {
         @Override
         public Booth apply(Booth booth, Turn<Booth> turn) {
@@ -175,14 +237,15 @@ public final class Toll {
     private Newer() {}
 
     public static App addTo(App app) {
-      return withSagas(
+      return PLANS.addTo(
           app.object(BOOTH, new Booth(0))
-              .service(Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)),
-          Fare.class,
-          Fare::of,
-          Meter.Quote::new,
-          (fare, booth) -> new Booth.Take(fare).to(booth));
+              .service(
+                  Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)));
     }
+  }
+
+  private static long totalOf(Outcome<? extends Priced> outcome) {
+    return outcome instanceof Outcome.Done<? extends Priced>(Priced fare) ? fare.total() : 0;
   }
 
   /** The booth that collects another's scheduled fares. */
@@ -193,34 +256,42 @@ public final class Toll {
   /**
    * A toll that completes has taken its input and its signal twice, at the booth that has its id.
    */
-  private static <F extends Priced> App withSagas(
-      App app,
-      Class<F> type,
-      LongFunction<F> fareOf,
-      Function<F, Action<?, F>> quote,
-      BiFunction<F, String, Work<F>> take) {
-    Saga<F, F> lane =
-        Saga.of("lane", type, plan -> plan.step("take", (fare, done) -> take.apply(fare, LANES)));
-    Saga<F, F> toll =
-        Saga.of(
-            SAGA,
-            type,
-            plan -> {
-              Result<F> passed =
-                  plan.child("lane", lane, (fare, done) -> fareOf.apply(fare.total()), type);
-              Result<F> paid = plan.awaitSignal(SIGNAL, type, WAIT);
-              Result<F> taken =
-                  plan.step(
-                      "take",
-                      (fare, done) ->
-                          take.apply(
-                              fareOf.apply(done.get(passed).total() + done.get(paid).total()),
-                              done.id()));
-              plan.pointOfNoReturn();
-              Result<F> quoted = plan.action("quote", (fare, done) -> quote.apply(done.get(taken)));
-              return plan.finish(
-                  "surcharge", (fare, done) -> take.apply(done.get(quoted), done.id()));
-            });
-    return app.saga(lane).saga(toll);
+  private record Plans<F>(Saga<F, F> lane, Saga<F, F> toll) {
+    App addTo(App app) {
+      return app.saga(lane).saga(toll);
+    }
+
+    static <F extends Priced> Plans<F> of(
+        Class<F> type,
+        LongFunction<F> fareOf,
+        Function<F, Action<?, F>> quote,
+        BiFunction<F, String, Work<F>> take) {
+      Saga<F, F> lane =
+          Saga.of("lane", type, plan -> plan.step("take", (fare, done) -> take.apply(fare, LANES)));
+      Saga<F, F> toll =
+          Saga.of(
+              SAGA,
+              type,
+              plan -> {
+                Result<F> passed =
+                    plan.child("lane", lane, (fare, done) -> fareOf.apply(fare.total()), type);
+                Result<F> paid =
+                    plan.awaitSignal(SIGNAL, type, WAIT)
+                        .matching((fare, signal) -> signal.total() == fare.total());
+                Result<F> taken =
+                    plan.step(
+                        "take",
+                        (fare, done) ->
+                            take.apply(
+                                fareOf.apply(done.get(passed).total() + done.get(paid).total()),
+                                done.id()));
+                plan.pointOfNoReturn();
+                Result<F> quoted =
+                    plan.action("quote", (fare, done) -> quote.apply(done.get(taken)));
+                return plan.finish(
+                    "surcharge", (fare, done) -> take.apply(done.get(quoted), done.id()));
+              });
+      return new Plans<>(lane, toll);
+    }
   }
 }

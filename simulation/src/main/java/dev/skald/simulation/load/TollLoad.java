@@ -27,6 +27,7 @@ public final class TollLoad implements Load {
   private final Dice dice;
   private final List<String> booths;
   private final Map<String, Long> passes = new HashMap<>();
+  private final List<String> driven = new ArrayList<>();
   private final List<String> open = new ArrayList<>();
   private final Map<String, Boolean> completed = new LinkedHashMap<>();
 
@@ -44,6 +45,13 @@ public final class TollLoad implements Load {
       passes.merge(booth, FARE, Long::sum);
       client.persist(
           Request.call(Toll.BOOTH, booth, "pass", Json.write(new Pass(name, FARE)), name));
+      return;
+    } else if (dice.chance(0.3)) {
+      driven.add(name);
+      open.add(name);
+      client.persist(
+          Request.call(
+              Toll.BOOTH, driverOf(name), "drive", Json.write(new Pass(name, FARE)), name));
       return;
     }
     sendFare(
@@ -81,7 +89,8 @@ public final class TollLoad implements Load {
   @Override
   public void catchUp() {
     for (String id : List.copyOf(open)) {
-      String status = client.askOk(Request.inspect(Toll.SAGA, id)).path("status").asString();
+      String status =
+          Json.tree(client.ask(Request.inspect(Toll.SAGA, id)).body()).path("status").asString();
       if (status.equals("completed") || status.equals("compensated")) {
         open.remove(id);
         completed.put(id, status.equals("completed"));
@@ -95,7 +104,14 @@ public final class TollLoad implements Load {
     Invariant.EVERYTHING_ENDS.requireEqual("The tolls that have not ended", open, List.of());
     completed.forEach((id, whole) -> requireTaken(id, whole ? 4 * FARE : 0));
     requireTaken(Toll.LANES, FARE * completed.values().stream().filter(whole -> whole).count());
+    driven.forEach(
+        id -> requireTaken(driverOf(id), completed.getOrDefault(id, false) ? 2 * FARE : 0));
     booths.forEach(booth -> requireTaken(Toll.officeOf(booth), passes.getOrDefault(booth, 0L)));
+  }
+
+  /** The booth that starts and signals that toll, and is called back with its result. */
+  private static String driverOf(String toll) {
+    return toll + "-driver";
   }
 
   private void requireTaken(String booth, long expected) {
