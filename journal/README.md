@@ -50,7 +50,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Connectors for Kafka](kafka.md) | A record may be passed over only if every repeat of it would be turned away too. |
 | [When a sink may take a partition](sink-admission.md) | Connect tells a connector of new offsets before it sets them, so only a task can know that they were set. |
 | [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
-| [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn can be dated in the gap, and then need not wait. |
+| [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn that lands in the gap is held for that long. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
 | [Running beside one release](one-release-back.md) | A varint that no writer makes can mark new fields anywhere, at no cost while they are absent. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |

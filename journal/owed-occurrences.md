@@ -21,15 +21,24 @@ A renewed time-out lands there all the time, and an interval shorter than the ga
 | --- | --- |
 | Refuse the turn | Everyday renewals get 429, and a short interval can never be set again. |
 | Keep the occurrences in the row, and fire them after the turn, as 0.5.0 did for an equal event | It needs the comparison of events, a list of changes and its limit of 256. For a time-out it is wrong: the session expires after its renewal was acknowledged. |
-| Hold the turn until `passed` reaches its arrival, and date it then | Not built. Clients, events, steps and undos each wait in their own way, and undos have no queue at the object. Under a slow clock the wait is the clock's whole error. |
-| Fire by `now`, and hold the commit until two clocks confirm it | Not built. The handler would run early by the true time, and one renewal would delay its whole shard. |
-| **Fire by a tighter floor, and date the turn inside what is left** | Chosen. No turn waits on a healthy cluster. |
+| Hold the turn until `passed` reaches its arrival | Not built. That is a heartbeat, and under a slow clock it is the clock's whole error. |
+| Fire by `now`, and hold the commit until two clocks confirm it | Not built, though it needs the least code. The handler would run early by the true time, which both of our checkers forbid, and one renewal would delay its whole shard. |
+| Fire by a tighter floor, and date the turn 1 ms before an occurrence in what is left | Built first, and removed. No turn waited, but its time stepped back by up to 250 ms. |
+| **Fire by that floor, and hold the turn in its object's line for what is left** | Chosen. It costs that object about a network delay. |
 
 `ShardTime.reached` is that floor. It ages the peers' readings by the monotonic clock, and leaves out a clock that the last agreed time shows to be slow. Both were already
 computed for `turn.now()`, and a monotonic clock that stands still only lowers them. It keeps the best of the last second, so that one late frame does not widen the gap.
 
-What is left between `reached` and `now` is about a round trip, in which nobody can know whether the occurrence is due. The turn is then dated 1 ms before the occurrence. That is within
-the error which `turn.now()` already had, though on the other side, so it can be that much before the time of the object's last turn. Beyond 250 ms, as with two live clocks that disagree by less than a second, the turn waits.
+What is left between `reached` and `now` is about a round trip, in which nobody can know whether the occurrence is due. An independent tester showed what dating a turn back into it cost.
+With a node down and two clocks 200 ms apart, a turn saw a lease as expired, and the next renewed it at an earlier time (6 cases of 6). The new lease also counted from before its request.
+On a healthy cluster with a round trip of 80 ms, an object that sets a flush for `now()` in every turn also saw its time go back.
+
+So the turn now waits in the line that slow handlers already had, until its own time is reached. Beyond 250 ms, as with two live clocks that disagree by less than a second, it fails and blames the clocks.
+
+- Turns in a held line are dated by `reached`, but not before their arrival or the object's last turn. If each were dated `now`, each would be held in turn, and a short interval could never be set again.
+- Steps and undos may not overtake a held line. At first they did, which moved its time on: at 1,000 calls a second and 80 ms the line then fell behind.
+- Events, steps and undos are parked meanwhile, with no failure. That also holds while an owed handler is slow, for which they had been listed as stalled. An undo can be parked only from format 6 on, and its saga repeats it until then.
+
 Schedules that no turn awaits still fire by `passed`.
 
 ## What else the rule needed
@@ -40,7 +49,7 @@ Schedules that no turn awaits still fire by `passed`.
 | The time slice ends between two owed firings | 0.5.0 answered 429. A turn may now cause 16 firings, and more within 25 ms. |
 | A late firing sets its own interval again | It counted from the present, and so skipped what an outage had left. It counts from `dueAt()` if the schedule that it replaces is due. |
 | A firing replaces an occurrence of the same instant, or an earlier one that threw | It gives way. Of several that replace each other, the one that would close the circle goes ahead. |
-| An undo sets a schedule whose deletion its saga puts off | **The one exception.** The deletion waits for the undo, so if the undo waited too the saga would never end. It replaces the deletion, and what that would have dropped. Clients, events and steps wait, since a deadline ends a step's wait. |
+| An undo sets a schedule whose deletion its saga puts off | The deletion waits for the undo, so the undo [moves it](unavoidable-limits.md#an-undo-that-renews-a-time-out-whose-deletion-awaits-it), if it is a single time. At first it also replaced the schedules behind the deletion, and so lost their bills whenever the deletion did not then happen. It now waits for those, as other turns do. We did not let them pass the deletion: the undo's next run might not move it, and they would have run past their ending. |
 | A signal that passed a put-off deletion | Deleted, with its trial run and its search of the journal. It could cancel the deletion, so that bills ran on. The saga now times out, and the wait is listed. |
 
 Rows with 0.5.0's lists of changes are still read and fired (`StoredChangesTest`, `ReleasedDepotTest`). No turn adds to such a list.
@@ -77,3 +86,6 @@ but those would fire after their replacement. The order of an object's schedules
 | `random-cron-drops-late-bill` | Exactly those that owe a bill get 429, and all are billed. |
 | `missed-occurrences-fire-separately` | Its probe of the cluster set a paused schedule again, and now uses a new object. Its verdict is unchanged. |
 | `put-off-ending-holds-saga-signal`, `put-off-ending-holds-parents-signal` | The first demands the listing, the time-out and then the deletion. |
+| `anUndoDoesNotWaitForTheDeletionThatWaitsForIt`, which accepted two lost bills | One test demands those bills, and another the listing of an undo that would drop them. |
+
+An independent tester read the replacements against the tests and checks that they replace, and found them as strict, but for the last row. `RenewalsTest` and `renewals-are-never-refused` did not look at the order of turns' times, and now do.

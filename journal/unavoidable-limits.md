@@ -89,6 +89,19 @@ settle every case in which n1's process lives to the next election. The proof do
 
 **What would shrink it:** a round trip before every entry, which took a checkout's median from 57 to 77 ms.
 
+## An undo that renews a time-out whose deletion awaits it
+
+This proof has another form. A time-out is due, and its handler deletes the object. A saga has a step there, whose undo sets that time-out again. There are four things that can happen.
+
+| order | what it breaks |
+| --- | --- |
+| The time-out fires, and then the undo runs. | The undo finds its object deleted, and what it gives back is lost. |
+| The undo runs, and then the time-out fires. | An event fires after its replacement, and deletes an object that has just been renewed. |
+| Each waits for the other. | The saga never ends, in any program whose steps and undos renew a time-out that a saga can outlast. |
+| The undo runs, and the time-out fires at its new time. | An occurrence that was due has not fired at that time. |
+
+Skald takes the last, which loses neither money nor data. It applies only to a single time whose own handler has asked to delete. Any other occurrence may be a bill, so the undo waits for it, and is listed with its mend.
+
 ## Two clocks that disagree
 
 1. Two replicas run. The first clock is 0.8 s fast, and the second is right.

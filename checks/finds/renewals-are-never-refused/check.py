@@ -1,6 +1,6 @@
 """Three healthy nodes renew time-outs of 100 ms about as often as they fall due, by calls, batches, events, steps and undos.
 No renewal may be refused for its schedule, and no work be listed. No time-out that was due by a turn's time may be dropped, or
-fire early or after its renewal."""
+fire early or after its renewal. No renewal may be dated before it was sent, or before the last."""
 
 import time
 from harness import Cluster, Offer, javac, need, until, verdict
@@ -14,12 +14,13 @@ c = Cluster("Sessions", javac("Sessions.java"), jvm=QUICK_JVM)
 def use(i):
     """The answers, and the renewals that each success stands for."""
     key, node = KEYS[i % len(KEYS)], i % 3
+    body = {"sent": int(time.time() * 1000)}
     if key == "s0":
-        calls = [{"type": "session", "key": each, "handler": "use", "body": {}} for each in BATCHED]
+        calls = [{"type": "session", "key": each, "handler": "use", "body": body} for each in BATCHED]
         status, said = c.once(node, "POST", "/v1/batch", calls)
         return [(each["status"], each["body"], 1) for each in said] if status == 200 else [(status, said, 1)]
     if i % len(KEYS) < 10:
-        return [(*c.once(node, "POST", f"/v1/objects/session/{key}/use", {}), 1)]
+        return [(*c.once(node, "POST", f"/v1/objects/session/{key}/use", body), 1)]
     if i % len(KEYS) < 20:
         return [(*c.once(node, "POST", f"/v1/objects/session/r{key}/relay", {"to": key}), 1)]
     return [(*c.once(node, "PUT", f"/v1/sagas/visit/v{i}", key), 2)]

@@ -191,7 +191,7 @@ class LateSchedulesTest {
       }
     }
 
-    /** Its undo replaces both the bills and their ending. */
+    /** Its undo sets the ending again, and may first give the bills another price. */
     record Hold() implements Step<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
@@ -200,9 +200,23 @@ class LateSchedulesTest {
 
       @Override
       public Plan undo(Plan plan, Turn<Plan> turn) {
-        turn.schedule("often", EACH_MINUTE, new Bill("b"));
+        if (turn.key().equals("repriced")) {
+          if (plan.bills.endsWith("?")) {
+            turn.cancel("often");
+          }
+          turn.schedule("often", EACH_MINUTE, new Bill("b"));
+        }
         turn.schedule("termination", turn.now().plusSeconds(70), new Close());
         return new Plan(plan.bills + "-", false);
+      }
+    }
+
+    /** Stands for a build whose undo cancels the bills first. */
+    @Exposed
+    record Waive() implements Event<Plan> {
+      @Override
+      public Plan apply(Plan plan, Turn<Plan> turn) {
+        return new Plan(plan.bills + "?", false);
       }
     }
 
@@ -740,15 +754,33 @@ class LateSchedulesTest {
 
     assertThat(billsAfter(10_000)).isEqualTo("aaa");
     assertThat(stalled()).contains("cancels the schedule before it sets it");
-    assertThat(billsAfter(150_000)).matches("aaa-b+x");
+    assertThat(billsAfter(150_000)).isEqualTo("aaa-aaax");
   }
 
   @Test
-  void anUndoDoesNotWaitForTheDeletionThatWaitsForIt() {
+  void anUndoMovesTheDeletionThatWaitsForItAndTheBillsBehindThatFire() {
     putEndingOff(0);
     ask(Request.cancel("visit", "v"));
 
-    assertThat(billsAfter(100_000)).isEqualTo("aaa-bx");
+    assertThat(billsAfter(100_000)).isEqualTo("aaa-aaax");
+  }
+
+  @Test
+  void anUndoDropsNoBillBehindThatDeletionUnlessItCancelsThem() {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(0, "delete"), "repriced");
+    ask(Request.start("visit", "v", Json.write("repriced"), 0));
+    cluster.time().runFor(300_000);
+    ask(Request.cancel("visit", "v"));
+    cluster.time().runFor(100_000);
+    assertThat(billsOf("repriced")).isEqualTo("aaa");
+    assertThat(stalled()).contains("undo of hold", "cancels the schedule before it sets it");
+
+    send("waive", new Plan.Waive(), "repriced");
+    cluster.time().runFor(100_000);
+
+    assertThat(billsOf("repriced")).matches("aaa\\?-b+x");
+    assertThat(stalled()).doesNotContain("hold");
   }
 
   private void putEndingOff(int idleSchedules) {

@@ -34,9 +34,20 @@ class RenewalsTest {
 
   /**
    * @param due the next occurrence, or 0 if there is none
-   * @param faults the occurrences that were dropped, or fired out of turn
+   * @param time the latest that a turn has read
+   * @param faults the occurrences that were dropped or fired out of turn, and the renewals that
+   *     were dated before an earlier turn
    */
-  record Session(long due, int renewals, int firings, int faults) {
+  record Session(long due, long time, int renewals, int firings, int faults) {
+    @Exposed
+    record Look() implements Event<Session> {
+      @Override
+      public Session apply(Session session, Turn<Session> turn) {
+        long now = turn.now().toEpochMilli();
+        return new Session(session.due, now, session.renewals, session.firings, session.faults);
+      }
+    }
+
     @Exposed
     record Renew(int millis, boolean recurs) implements Event<Session> {
       @Override
@@ -48,8 +59,9 @@ class RenewalsTest {
           turn.schedule("s", turn.now().plusMillis(millis), new Fire(number, 0));
         }
         long now = turn.now().toEpochMilli();
-        int dropped = session.due != 0 && session.due <= now ? 1 : 0;
-        return new Session(now + millis, number, session.firings, session.faults + dropped);
+        boolean sound = (session.due == 0 || session.due > now) && now >= session.time;
+        return new Session(
+            now + millis, now, number, session.firings, session.faults + (sound ? 0 : 1));
       }
     }
 
@@ -59,6 +71,7 @@ class RenewalsTest {
         boolean sound = renewal == session.renewals && turn.dueAt().toEpochMilli() == session.due;
         return new Session(
             period == 0 ? 0 : session.due + period,
+            session.time,
             session.renewals,
             session.firings + 1,
             session.faults + (sound ? 0 : 1));
@@ -99,7 +112,7 @@ class RenewalsTest {
 
   private final Cluster cluster =
       new Cluster(
-          App.named("sessions").object("session", new Session(0, 0, 0, 0)).saga(VISIT),
+          App.named("sessions").object("session", new Session(0, 0, 0, 0, 0)).saga(VISIT),
           new Layout(3, 1, 1, Settings.DEFAULT),
           1,
           null);
@@ -124,15 +137,7 @@ class RenewalsTest {
     cluster.node(2).setClockError(-7);
     cluster.time().runFor(3000);
     for (int i = 0; i < 300; i++) {
-      submit(
-          switch (sender) {
-            case "call" -> List.of(renewal(MILLIS, false));
-            case "batch" -> Collections.nCopies(3, renewal(MILLIS, false));
-            case "event" ->
-                List.of(Request.call("session", "r", "relay", Json.write(new Session.Relay()), ""));
-            default ->
-                List.of(Request.start("visit", "v" + i, Json.write(sender.equals("undo")), 5000));
-          });
+      submit(renewalsBy(sender, i));
       cluster.node(0).submit(List.of(new Request.ListStalled(0, "", 10)), this::assertNoneStalled);
       cluster.time().runFor(MILLIS + random.nextInt(-5, 6));
     }
@@ -152,6 +157,58 @@ class RenewalsTest {
     }
 
     assertThat(settled().renewals).isEqualTo(200);
+  }
+
+  /** Each renewal is due at once, and so is owed when the next arrives. */
+  @ParameterizedTest
+  @CsvSource({"call,200", "event,200", "step,200", "undo,200", "call,80000", "undo,80000"})
+  void aBusyObjectMayFlushAfterEveryTurn(String sender, int roundTripMicros) {
+    cluster.network().setRoundTripMicros(roundTripMicros);
+    cluster.time().runFor(3000);
+    for (int i = 0; i < 1000; i++) {
+      submit(List.of(renewal(0, false)));
+      if (i % 10 == 0) {
+        submit(renewalsBy(sender, i));
+        cluster
+            .node(0)
+            .submit(List.of(new Request.ListStalled(0, "", 10)), this::assertNoneStalled);
+      }
+      cluster.time().runFor(1);
+    }
+
+    Session session = settled();
+    assertThat(session.renewals).isEqualTo(1100);
+    assertThat(session.firings).isGreaterThanOrEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1,200", "1,0,200", "2,0,200", "0,1,-200", "1,0,-200", "2,0,-200"})
+  void aRenewalIsNeverDatedBeforeAnEarlierTurn(int wrong, int dead, int error) {
+    Node through = cluster.node(wrong);
+    cluster.node(dead).crash();
+    through.setClockError(error);
+    cluster.time().runFor(5000);
+    Request look = Request.call("session", "s", "look", Json.write(new Session.Look()), "");
+    for (int pause = 900; pause < 1300; pause += 20) {
+      assertThat(cluster.ask(through, renewal(1000, false)).status()).isEqualTo(200);
+      cluster.time().runFor(pause);
+      assertThat(cluster.ask(through, look).status()).isEqualTo(200);
+    }
+
+    assertThat(state(through).faults).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"event", "step", "undo"})
+  void noWorkIsListedWhileASlowTimeOutFires(String sender) {
+    cluster.nodes().forEach(node -> node.setCosts(new Costs(15_000, 0, 0, 0)));
+    for (int i = 0; i < 100; i++) {
+      submit(renewalsBy(sender, i));
+      cluster.node(0).submit(List.of(new Request.ListStalled(0, "", 10)), this::assertNoneStalled);
+      cluster.time().runFor(100 + random.nextInt(100));
+    }
+
+    assertThat(settled().renewals).isEqualTo(100);
   }
 
   @Test
@@ -203,6 +260,17 @@ class RenewalsTest {
     } else {
       assertThat(answer.status()).isEqualTo(200);
     }
+  }
+
+  private static List<Request> renewalsBy(String sender, int number) {
+    return switch (sender) {
+      case "call" -> List.of(renewal(MILLIS, false));
+      case "batch" -> Collections.nCopies(3, renewal(MILLIS, false));
+      case "event" ->
+          List.of(Request.call("session", "r", "relay", Json.write(new Session.Relay()), ""));
+      default ->
+          List.of(Request.start("visit", "v" + number, Json.write(sender.equals("undo")), 5000));
+    };
   }
 
   private static Request renewal(int millis, boolean recurs) {

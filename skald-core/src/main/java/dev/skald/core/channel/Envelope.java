@@ -142,6 +142,18 @@ public sealed interface Envelope {
     }
   }
 
+  /** A saga's step or undo. */
+  sealed interface OfSaga extends ForHandler {
+    Address saga();
+
+    StepKey key();
+
+    @Override
+    default Address from() {
+      return saga();
+    }
+  }
+
   /** An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason. */
   record Event(
       Address from,
@@ -176,12 +188,7 @@ public sealed interface Envelope {
       byte[] body,
       boolean undoable,
       int epoch)
-      implements ForHandler {
-    @Override
-    public Address from() {
-      return saga;
-    }
-
+      implements OfSaga {
     @Override
     public int destination() {
       return to.hash();
@@ -194,8 +201,17 @@ public sealed interface Envelope {
     }
   }
 
-  /** Undoes a step if it was applied, and fences it if it has not arrived. */
-  record Undo(Address saga, Address to, StepKey key, int epoch) implements Envelope {
+  /**
+   * Undoes a step if it was applied, and fences it if it has not arrived. It may be parked from
+   * format 6 on.
+   */
+  record Undo(Address saga, Address to, StepKey key, int epoch) implements OfSaga {
+    /** Empty, since only its step's record names that. */
+    @Override
+    public String handler() {
+      return "";
+    }
+
     @Override
     public int destination() {
       return to.hash();

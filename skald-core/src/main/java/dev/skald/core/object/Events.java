@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Delivers events and callbacks. One that can't be handled now is parked on disk, with all that
  * follow it from the same sender, so that its channel and other senders carry on. It also runs what
- * has been parked, slow steps included.
+ * has been parked, steps and undos included.
  */
 final class Events {
   /** Beyond this many parked messages, those who add to an object's are throttled. */
@@ -107,7 +107,11 @@ final class Events {
       if (failure == null) {
         return;
       }
-      parking.begin(object, event, reportFailure(event, event.from(), failure, 1), 1);
+      if (slow.mustJoin(event.to(), failure)) {
+        parking.begin(object, event, context.passed(), 0);
+      } else {
+        parking.begin(object, event, reportFailure(event, event.from(), failure, 1), 1);
+      }
     }
     throttleIfOverQuota(object, event);
   }
@@ -245,9 +249,18 @@ final class Events {
     long next = context.passed();
     switch (message) {
       case null -> {}
-      case Envelope.Step step -> steps.take(object, step);
+      case Envelope.OfSaga work -> {
+        if (!steps.runParked(object, work)) {
+          waitInLine(queue, codeOf(work));
+          return;
+        }
+      }
       case Envelope.Event event -> {
         Failure failure = handle(object, event);
+        if (failure != null && slow.mustJoin(event.to(), failure)) {
+          waitInLine(queue, codeOf(event));
+          return;
+        }
         if (failure != null) {
           int failures = queue.failures() + 1;
           parking.reschedule(

@@ -60,7 +60,7 @@ public final class ObjectEngine {
         new Turns(
             context, journal, outbox, calls, schedules, order, purger, stepKeys, slow, postings);
     clients = new ClientCalls(context, journal, turns);
-    steps = new Steps(context, turns, outbox, stepKeys, parking);
+    steps = new Steps(context, turns, outbox, stepKeys, parking, slow);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
     firings = new Firings(context, turns, outbox, schedules, order, slow, spacing);
     turns.fireOwedThrough(new OwedFirings(context, order, firings, slow)::fireBefore);

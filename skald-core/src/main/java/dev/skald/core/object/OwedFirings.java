@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The true time lies between {@code reached} and {@code now}, which are about a round trip
  * apart. An occurrence between them can't fire, since it might be early, and can't be dropped from
- * a turn that is dated after it. So that turn is dated just before it. See
- * journal/owed-occurrences.md.
+ * a turn that is dated after it. So that turn is held in its object's line until its own time has
+ * been reached. See journal/owed-occurrences.md.
  */
 final class OwedFirings {
-  /** A turn is dated back by no more than this. Beyond it, it waits for the clocks. */
-  private static final long MOST_DATED_BACK_MILLIS = 250;
+  /** A turn that would be held for longer than this fails, and blames the clocks. */
+  private static final long MOST_HELD_MILLIS = 250;
 
   // A turn may cause this many firings however long they take, and more within this time.
   private static final int ASSURED_FIRINGS = 16;
@@ -34,16 +34,21 @@ final class OwedFirings {
     this.slow = slow;
   }
 
-  /** Fires what is owed before the turn, and gives the time at which to run its handler again. */
-  long fireBefore(ObjectRow object, BufferedTurn turn) throws Failure {
+  /** Fires what is owed before the turn, whose handler must then be run again. */
+  void fireBefore(ObjectRow object, BufferedTurn turn) throws Failure {
     long began = context.loop.nanos();
     for (int tries = 0; ; tries++) {
       Due owed = order.firstOwed(object, turn, null);
       if (owed == null) {
-        return Math.max(turn.time(), context.time.reached());
+        return;
       }
       if (owed.occurrence() > context.time.reached()) {
-        return justBefore(owed);
+        long delay = turn.time() - context.time.reached();
+        if (delay <= MOST_HELD_MILLIS) {
+          slow.hold(object.address, owed.code(), delay);
+        }
+        throw ScheduleOrder.mustFireFirst(
+            owed, "the shard's replicas do not yet agree that it is due, so check their clocks");
       }
       if (tries > 0 && !hasRoom(tries, began)) {
         throw ScheduleOrder.mustFireFirst(owed, "its object's schedules are still catching up");
@@ -55,7 +60,7 @@ final class OwedFirings {
           next = fire(object, next);
         }
       } catch (Failure failure) {
-        // Later schedules pass one that has thrown, and undos pass a deletion that is put off.
+        // Later schedules pass one that has thrown, and an undo moves a deletion that awaits it.
         Due still = order.firstOwed(object, turn, null);
         if (still != null && isSame(order.firstOfItsObject(still), first)) {
           throw ScheduleOrder.mustFireFirst(owed, failure.reason());
@@ -71,14 +76,6 @@ final class OwedFirings {
   private boolean hasRoom(int tries, long began) {
     return context.batch.hasRoomFor(WorkClass.URGENT)
         && (tries < ASSURED_FIRINGS || context.loop.nanos() - began < MOST_NANOS);
-  }
-
-  private long justBefore(Due owed) throws Failure {
-    if (context.now() - owed.occurrence() >= MOST_DATED_BACK_MILLIS) {
-      throw ScheduleOrder.mustFireFirst(
-          owed, "the shard's replicas do not yet agree that it is due, so check their clocks");
-    }
-    return owed.occurrence() - 1;
   }
 
   /** Fires an occurrence, unless it would replace another that is owed, which it then gives. */

@@ -104,7 +104,7 @@ final class ScheduleOrder {
           cancelled = cancelled == null ? cancelledBy(turn) : cancelled;
           Due due = new Due(timer, stored);
           boolean waitsForTurn =
-              firing != null ? hasYielded(due, firing) : turn.isUndo() && awaitsUndos(due);
+              firing != null ? hasYielded(due, firing) : turn.isUndo() && isTimeOutInWait(due);
           if (!cancelled.contains(set.name()) && !waitsForTurn) {
             first = due;
           }
@@ -138,11 +138,12 @@ final class ScheduleOrder {
     return false;
   }
 
-  /** Whether it is a deletion that sagas put off, or is behind one. It then awaits every undo. */
-  private boolean awaitsUndos(Due due) {
-    Due first = firstOfItsObject(due);
-    return stallOf(due) == Stall.WAITS_TO_DELETE
-        || (first != null && stallOf(first) == Stall.WAITS_TO_DELETE);
+  /**
+   * Whether it is a single time whose deletion awaits every undo. An undo that awaited it in turn
+   * would never run, so it moves it. See journal/unavoidable-limits.md.
+   */
+  private boolean isTimeOutInWait(Due due) {
+    return !due.schedule().recurs() && stallOf(due) == Stall.WAITS_TO_DELETE;
   }
 
   /** Notes that a firing lets an occurrence go first, since it would replace that. */

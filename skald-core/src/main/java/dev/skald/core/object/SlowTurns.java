@@ -4,6 +4,7 @@ import dev.skald.api.Refusal;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.memory.Budget;
 import dev.skald.core.memory.Use;
+import dev.skald.core.request.ResultCode;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
@@ -24,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * attempt is made again, and this time is given the outcome. So an attempt must change nothing
  * before it reaches its handler.
  *
- * <p>Quick steps and all undos never wait, since stock may be held meanwhile. They overtake a side
+ * <p>Quick steps and undos don't queue, since stock may be held meanwhile. They overtake a side
  * turn, which is then run again.
+ *
+ * <p>A turn of any kind also joins the line if it awaits a firing that can't run on the spot. A
+ * line that is {@linkplain #hold held} is not overtaken, or its turns would be dated out of order.
  */
 final class SlowTurns implements SideTurn.Listener {
   /** The most threads that one handler has for one shard. */
@@ -43,7 +47,7 @@ final class SlowTurns implements SideTurn.Listener {
   /** A turn lets others go ahead for this long. A lagging interval would hold its line for ever. */
   private static final long YIELDING_MILLIS = Congestion.LIMIT_MILLIS / 4;
 
-  /** Unwinds an attempt whose handler has been started off the loop. */
+  /** Unwinds an attempt that is held, or whose handler has been started off the loop. */
   private static final class Suspended extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -52,9 +56,18 @@ final class SlowTurns implements SideTurn.Listener {
     }
   }
 
-  /** {@code refuse} is null for work that has been accepted, and so must wait however long. */
+  /**
+   * @param refuse null for work that has been accepted, and so must wait however long
+   * @param since when it came, by the monotonic clock
+   * @param arrival the same by the shard's time
+   */
   private record Waiter(
-      CodeName code, Runnable attempt, @Nullable Runnable refuse, long since, int bytes) {}
+      CodeName code,
+      Runnable attempt,
+      @Nullable Runnable refuse,
+      long since,
+      long arrival,
+      int bytes) {}
 
   private static final class Line {
     final Address object;
@@ -65,6 +78,12 @@ final class SlowTurns implements SideTurn.Listener {
 
     long sideBytes;
     int runsAside;
+
+    /**
+     * The time of the object's latest turn, or 0 unless the line has been held since it last ran a
+     * slow handler.
+     */
+    long time;
 
     Line(Address object) {
       this.object = object;
@@ -130,7 +149,7 @@ final class SlowTurns implements SideTurn.Listener {
         || (refuse != null && existing != null && isLate(existing.waiters.element()))) {
       return false;
     }
-    join(object, new Waiter(code, attempt, refuse, context.loop.millis(), bytes));
+    join(object, waiter(code, attempt, refuse, bytes));
     return true;
   }
 
@@ -148,8 +167,7 @@ final class SlowTurns implements SideTurn.Listener {
           attempt.run();
           usage.waitingFromBacklog--; // An attempt that is unwound stays in its line.
         };
-    usage.backlog.add(
-        () -> join(object, new Waiter(code, counted, null, context.loop.millis(), 0)));
+    usage.backlog.add(() -> join(object, waiter(code, counted, null, 0)));
     admitBacklog(usage);
     return true;
   }
@@ -164,11 +182,54 @@ final class SlowTurns implements SideTurn.Listener {
       enqueue(object, code, 0, attempt, null);
     } else if (context.loop.millis() - line.waiters.element().since() < YIELDING_MILLIS) {
       line.runsAside = 0;
-      line.waiters.addFirst(new Waiter(code, attempt, null, context.loop.millis(), 0));
+      line.waiters.addFirst(waiter(code, attempt, null, 0));
       usage(code).waiting++;
       ready.add(line);
       throw new Suspended();
     }
+  }
+
+  /**
+   * Unwinds the present turn, and attempts it again after a delay. If it is not in the object's
+   * line, this only opens one for it to {@linkplain #mustJoin join}.
+   */
+  void hold(Address object, CodeName awaited, long delayMillis) {
+    Line line = isAttempting(object) ? attempting : null;
+    if (line == null) {
+      enqueue(object, awaited, 0, () -> {}, null);
+    } else {
+      line.time = line.time == 0 ? context.now() : line.time;
+      context.loop.schedule(delayMillis, () -> ready.add(line));
+      throw new Suspended();
+    }
+  }
+
+  /** Whether a turn that has failed outside its object's line should be attempted again in it. */
+  boolean mustJoin(Address object, Failure failure) {
+    return failure.code() == ResultCode.BUSY && !isAttempting(object) && lines.containsKey(object);
+  }
+
+  /**
+   * Dates a turn. In a line that has been held, that is the latest time which has surely come, so
+   * that more occurrences don't keep falling due. It is never before the turn's arrival, or before
+   * the object's last turn.
+   */
+  long timeOfTurn(Address object) throws Failure {
+    Line line = lines.isEmpty() ? null : lines.get(object);
+    if (line == null || line.time == 0) {
+      return context.now();
+    }
+    if (!isAttempting(object)) {
+      throw Failure.notNow("an earlier turn awaits a schedule that is falling due");
+    }
+    long arrival = line.waiters.element().arrival();
+    long earliest = Math.max(line.time, Math.max(arrival, context.time.reached()));
+    line.time = Math.min(earliest, context.now());
+    return line.time;
+  }
+
+  private Waiter waiter(CodeName code, Runnable attempt, @Nullable Runnable refuse, int bytes) {
+    return new Waiter(code, attempt, refuse, context.loop.millis(), context.now(), bytes);
   }
 
   private static void admitBacklog(Usage usage) {
@@ -228,6 +289,7 @@ final class SlowTurns implements SideTurn.Listener {
   }
 
   private void startOrWait(Line line, SideTurn side) {
+    line.time = 0;
     Usage usage = usage(side.name);
     if (!hasThread(side.name, usage)) {
       usage.needThreads.add(line);

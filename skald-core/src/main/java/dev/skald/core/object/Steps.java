@@ -20,6 +20,7 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,16 @@ final class Steps {
   private final Outbox outbox;
   private final StepKeys keys;
   private final ParkedMessages parking;
+  private final SlowTurns slow;
 
-  Steps(TurnContext context, Turns turns, Outbox outbox, StepKeys keys, ParkedMessages parking) {
+  Steps(
+      TurnContext context,
+      Turns turns,
+      Outbox outbox,
+      StepKeys keys,
+      ParkedMessages parking,
+      SlowTurns slow) {
+    this.slow = slow;
     this.parking = parking;
     this.context = context;
     this.turns = turns;
@@ -48,17 +57,20 @@ final class Steps {
       return;
     }
     ObjectRow object = ObjectRow.load(context.rows, step.to());
-    ParkedMessages.Queue earlier = parkedSteps(object, step.saga());
+    if (parkedSteps(object, step.saga()) != null || isSlow(step) || !take(object, step, key)) {
+      park(object, step);
+    }
+  }
+
+  private void park(ObjectRow object, Envelope.OfSaga work) {
+    ParkedMessages.Queue earlier = parkedSteps(object, work.from());
     if (earlier != null) {
-      parking.append(object, earlier, step);
-    } else if (isSlow(step)) {
-      parking.begin(object, queueName(step.saga()), step, context.passed(), 0);
+      parking.append(object, earlier, work);
     } else {
-      take(object, step, key);
-      return;
+      parking.begin(object, queueName(work.from()), work, context.passed(), 0);
     }
     if (object.parkedEvents > Events.QUOTA) {
-      outbox.post(new Envelope.Congested(step.saga().hash(), step.to()));
+      outbox.post(new Envelope.Congested(work.from().hash(), work.to()));
     }
   }
 
@@ -84,12 +96,20 @@ final class Steps {
     return context.slowCode.isSlow(new CodeName(step.to().type(), step.handler()), step.to());
   }
 
-  /** Runs a step that was parked. Its undo would have withdrawn it, so it has no fence. */
-  void take(ObjectRow object, Envelope.Step step) {
-    take(object, step, new StepId(step.to().hash(), step.key()));
+  /**
+   * Runs what was parked, or returns false if it must first join its object's line. A step's undo
+   * would have withdrawn it, so it has no fence.
+   */
+  boolean runParked(ObjectRow object, Envelope.OfSaga work) {
+    StepId key = new StepId(work.to().hash(), work.key());
+    return switch (work) {
+      case Envelope.Step step -> take(object, step, key);
+      case Envelope.Undo undo -> reverseAndReply(object, undo, key, keys.find(key));
+    };
   }
 
-  private void take(ObjectRow object, Envelope.Step step, StepId key) {
+  /** Returns false if the step has not run, and must join its object's line. */
+  private boolean take(ObjectRow object, Envelope.Step step, StepId key) {
     try {
       Turns.Done done = run(object, step);
       // After the point of no return it could only be refused for ever.
@@ -123,9 +143,12 @@ final class Steps {
               done.result().length == 0 ? "" : step.handler(),
               done.result()));
     } catch (Refusal | Failure no) {
+      if (no instanceof Failure failure && slow.mustJoin(step.to(), failure)) {
+        return false;
+      }
       if (step.undoable() && no instanceof Failure failure && failure.needsAnotherBuild()) {
         defer(step, failure);
-        return;
+        return true;
       }
       byte[] reason = Failure.reasonOf(no);
       keys.add(key, StepRecord.CLOSED);
@@ -148,6 +171,7 @@ final class Steps {
               "",
               reason));
     }
+    return true;
   }
 
   /**
@@ -195,20 +219,34 @@ final class Steps {
     if (applied == null) {
       withdrawIfParked(undo);
       keys.add(key, StepRecord.CLOSED); // The step has not run, and this is its fence.
-    } else if (applied.object() != null) {
-      try {
-        reverse(undo, key, applied);
-      } catch (Refusal | Failure failure) {
-        reply(undo, Envelope.StepReply.Kind.UNDO_FAILED, Failure.reasonOf(failure));
-        return;
-      }
     }
-    reply(undo, Envelope.StepReply.Kind.UNDONE, Bytes.EMPTY);
+    ObjectRow object = ObjectRow.load(context.rows, undo.to());
+    if (!reverseAndReply(object, undo, key, applied)) {
+      park(object, undo);
+    }
+  }
+
+  /** Returns false if the undo has not run, and must join its object's line. */
+  private boolean reverseAndReply(
+      ObjectRow object, Envelope.Undo undo, StepId key, @Nullable StepRecord applied) {
+    try {
+      if (applied != null && applied.object() != null) {
+        reverse(object, undo, key, applied);
+      }
+      reply(undo, Envelope.StepReply.Kind.UNDONE, Bytes.EMPTY);
+    } catch (Refusal | Failure no) {
+      boolean mayPark = context.rows.writes(Format.V6);
+      if (mayPark && no instanceof Failure failure && slow.mustJoin(undo.to(), failure)) {
+        return false;
+      }
+      reply(undo, Envelope.StepReply.Kind.UNDO_FAILED, Failure.reasonOf(no));
+    }
+    return true;
   }
 
   @SuppressWarnings("unchecked") // The catalog has checked each message against its object.
-  private void reverse(Envelope.Undo undo, StepId key, StepRecord applied) throws Refusal, Failure {
-    ObjectRow object = ObjectRow.load(context.rows, undo.to());
+  private void reverse(ObjectRow object, Envelope.Undo undo, StepId key, StepRecord applied)
+      throws Refusal, Failure {
     Handler handler = turns.handler(object.address, applied.handler());
     if (handler.kind() == Handler.Kind.STEP_WITH_RESULT) {
       Turns.requireResult(handler, applied.result());

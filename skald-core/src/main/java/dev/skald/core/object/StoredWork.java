@@ -40,6 +40,7 @@ public final class StoredWork {
     switch (message) {
       case Envelope.Step step when step.undoable() ->
           stepNeeds(step.to().type(), step.handler(), needed);
+      case Envelope.Undo undo -> {} // Its step's key names its handler.
       case Envelope.ForHandler any -> needed.accept(Parts.handler(any.to().type(), any.handler()));
       case Envelope.Start start -> {
         needed.accept(

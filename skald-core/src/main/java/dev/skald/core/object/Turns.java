@@ -54,7 +54,7 @@ final class Turns {
 
   /** See {@link OwedFirings#fireBefore}. */
   interface Owed {
-    long fireBefore(ObjectRow object, BufferedTurn turn) throws Failure;
+    void fireBefore(ObjectRow object, BufferedTurn turn) throws Failure;
   }
 
   /** What a handler did. {@code result} is empty if it has none. */
@@ -72,7 +72,7 @@ final class Turns {
   private final StateSeals seals = new StateSeals();
   private final Postings postings;
   private final ScheduleOrder order;
-  private Owed owed = (object, turn) -> turn.time();
+  private Owed owed = (object, turn) -> {};
 
   Turns(
       TurnContext context,
@@ -143,7 +143,7 @@ final class Turns {
    */
   Done run(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
-    Done done = runAt(context.now(), object, handler, body, invocation);
+    Done done = runOnce(object, handler, body, invocation);
     if (done.turn().isFiring()) {
       return done;
     }
@@ -152,7 +152,8 @@ final class Turns {
       if (runs == MOST_RUNS) {
         throw ScheduleOrder.mustFireFirst(replaced, "more keep falling due");
       }
-      done = runAt(owed.fireBefore(object, done.turn()), object, handler, body, invocation);
+      owed.fireBefore(object, done.turn());
+      done = runOnce(object, handler, body, invocation);
     }
     checkDeletion(object, done);
     return done;
@@ -166,11 +167,10 @@ final class Turns {
     }
   }
 
-  private Done runAt(
-      long time, ObjectRow object, Handler handler, byte[] body, Invocation invocation)
+  private Done runOnce(ObjectRow object, Handler handler, byte[] body, Invocation invocation)
       throws Refusal, Failure {
     ObjectModel model = requireNonNull(context.catalog.object(handler.owner()));
-    BufferedTurn turn = new BufferedTurn(context, object, time);
+    BufferedTurn turn = new BufferedTurn(context, object, slow.timeOfTurn(object.address));
     context.counters.turn(object.address);
     // Off the loop, the row may change under it.
     int version = object.version;

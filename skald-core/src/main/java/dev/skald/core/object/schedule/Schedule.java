@@ -204,6 +204,10 @@ public record Schedule(
     return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch, changes);
   }
 
+  public boolean recurs() {
+    return rule[0] != ONCE;
+  }
+
   private boolean isCron() {
     return rule[0] == CRON || rule[0] == DRAWN_CRON;
   }
