@@ -73,8 +73,7 @@ delivery, and so did a `run` that blocked, timed out and paused. Now `then` must
 One race is left, and is a known issue. A thread that completes a `CompletableFuture` also runs what is still pending on its dependents. So if the answer is delivered after the timer has
 completed a derived stage, and before the timer's thread has begun the fallback, the loop runs that fallback. A test holds the timer there. We have not measured how often it happens by itself.
 
-A stand-in result is no race, but a limit. An action that maps its answer to `"pending"`, and one that returns `"pending"` from a timer once the answer has come, give Skald the same effect and the same value.
-Under any design an action computes its result, so Skald can check only that the effect was applied.
+A stand-in result is no race, but [a limit](unavoidable-limits.md#an-actions-result).
 
 ## An action's own client
 

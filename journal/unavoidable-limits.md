@@ -33,6 +33,15 @@ protects the buyer until the service forgets it.
 
 **What would shrink it:** shipping each call's intent off the cluster before sending it. That would settle lost ids, but not new ones.
 
+## An action's result
+
+1. A charge is applied, and its action maps the answer to `"pending"`.
+2. A charge is applied just after the action's own timer has chosen `"pending"`, which the action then returns.
+
+Skald has the same request, answer and value. The first result is meant and the second is not. Both calls are rightly recorded as applied, and a repeat can end the same way.
+
+**What would shrink it:** taking a result only from the effect's own continuation, which [stalls sound actions](one-effect.md#an-actions-own-timer).
+
 ## A refund that comes back
 
 1. The provider says that a refund has succeeded, and it stays so.
