@@ -70,6 +70,18 @@ Skald is sent the same calls. The first is a repeat, and the second is new work 
 
 **What shrinks it:** `skald.former.handlers`, by which the operator says which it is.
 
+## A dead letter that Connect writes
+
+1. A converter fails at a record, and Connect writes a dead letter. The worker dies before it commits. In the replay, the converter works.
+2. The worker dies just before it reads that record.
+
+Connect writes that dead letter without calling the task, so the task and Skald see the same in both. The second must be applied. In the other order, Connect makes a dead letter of a record that has been applied, and asks nobody.
+
+Noting each gap in the offsets would only narrow the first case, since the dead letter is written first. The sink can't run the converters itself, because a plugin can't load another's classes.
+With `errors.tolerance=none` Connect also fails the task at the sink's own dead letters, so forbidding such converters would leave their users with none at all.
+
+**What removes it:** `ByteArrayConverter` and no transform, as in the manual's example. Neither can fail.
+
 ## Folders that are put back by hand
 
 1. The nodes stop on Monday, run again until Friday, and have Monday's folders put back.
