@@ -10,7 +10,7 @@ The manual told users to declare a migration if that mattered, which bars every 
 A message, an action, a signal, an input or a result is unreadable if it has a value in a field that this build lacks. Unreadable work already waits and is listed,
 so the rule is one test in `ValueCodec.decode`. Only null is no value. A record with an `Unknown` component has declared that it can do without.
 
-The comparison of builds now counts such a field too. So while two builds run, the older is `outdated`: it leads a shard only if no other can, and waiting sagas don't time out.
+The comparison of builds now counts such a field too. So while two builds run, the older is `outdated`: it is handed no more shards, and waiting sagas don't time out.
 
 ## Options
 
@@ -52,7 +52,11 @@ That replaced the special case for sets' members and maps' keys.
 ## An independent tester's verdict
 
 The replacements are as strict. One simulated seed in four now deploys, rolls back and deploys again under faults, with a value in the added field of an input, a signal, a child, an action, a step, their results,
-an event and a schedule. With the rule taken out, 11 of the first 25 such seeds fail.
+an event, a callback and a schedule. With the rule taken out, 11 of the first 25 such seeds fail.
 
 On three real nodes, an application removed a step's field and an input's under 0.5.0, and then rolled to this release and to a build with `Unknown`s. Its stored sagas were undone and completed,
 and so were all 1,691 that began meanwhile, whose service answered in UTF-8, UTF-16 and UTF-32.
+
+**The rule has a cost in an everyday deploy.** At 60 sagas a second on three nodes of a busy machine, a build added a step's optional field and filled it at once. Every saga completed with the right sum,
+but the p99 during the roll was 20 s and the slowest took 29 s, against 0.7 s and 1.0 s for the rollback. An outdated node keeps the shards that it leads, so a step waits until that node is upgraded.
+We did not have it give them up: the first upgraded node would then lead every shard, even when the field is never filled. The manual says to fill the field in the next build.

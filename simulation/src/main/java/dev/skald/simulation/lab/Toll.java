@@ -28,6 +28,7 @@ import java.util.function.LongFunction;
  * callback and a schedule. Any of them that is used without that field leaves the booth's takings
  * wrong.
  */
+@SuppressWarnings("SameNameButDifferent") // Two builds give their classes the same names.
 public final class Toll {
   public static final String BOOTH = "booth";
   public static final String SAGA = "toll";
