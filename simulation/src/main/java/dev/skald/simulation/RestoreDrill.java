@@ -42,11 +42,12 @@ final class RestoreDrill {
   /** The sagas that clients knew of before the backup began. */
   private List<String> known = List.of();
 
-  RestoreDrill(World world, CheckoutLoad checkouts) {
+  RestoreDrill(World world, CheckoutLoad checkouts, Set<Fault> faults) {
     this.world = world;
     this.checkouts = checkouts;
     random = world.cluster().newRandom();
-    fromCopy = random.nextBoolean();
+    // A copy may have only one bad disk in each shard.
+    fromCopy = random.nextBoolean() && !faults.contains(Fault.LOST_STORE_AND_OLD_DISK);
     taker = new Snapshot.Taker(world.cluster());
   }
 

@@ -159,7 +159,8 @@ final class Run {
     // A clock that is a day fast ends the secret behind idempotency keys early, as it may.
     boolean drills = restores && !recipe.faults().contains(Fault.CLOCK_STEP);
     List<Load> loads = chooseLoads(drills);
-    RestoreDrill drill = drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst()) : null;
+    RestoreDrill drill =
+        drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst(), recipe.faults()) : null;
     // A wrong clock can end a cursor's retention.
     if (!drills && !recipe.faults().contains(Fault.CLOCK_STEP) && random.nextInt(3) == 0) {
       loads.addAll(FeedLoad.ofEachType(world.client(), world.cluster().newRandom()));
