@@ -48,7 +48,8 @@ final class RequestQueue {
   private static final int SMALLEST_FLOOD = 200;
 
   private static final Response SLOW =
-      Response.problem(ResultCode.BUSY, "too many calls are waiting for a slow handler");
+      Response.problem(
+          ResultCode.BUSY, "too many calls are waiting for a slow handler or a due schedule");
   private static final Response BEHIND =
       Response.problem(
           ResultCode.BUSY, "an earlier call of the batch to this object was not handled");
