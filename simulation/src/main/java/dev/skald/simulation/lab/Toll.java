@@ -41,7 +41,7 @@ public final class Toll {
   private static final Duration WAIT = Duration.ofSeconds(3);
   private static final Duration BILLED_AFTER = Duration.ofMillis(700);
 
-  private interface Priced {
+  interface Priced {
     long total();
   }
 
