@@ -26,7 +26,7 @@ The node that was killed just before it saved format 5 is now turned away too. T
 So the oldest format that a node offers its peers is now the agreed one.
 
 **A wrong guess.** We deleted the comparison of two builds' manifests, as a part of the roll from 0.4.0. Reading `old-saga-gains-input` and `old-step-gains-result` showed that the stop needs it just as much: a stopped cluster is not checked,
-and 0.4.0's sagas would get null. It is back, as `cli.roll.Conversion`. Separate machines, and `--force`, still pass it by.
+and 0.4.0's sagas would get null. It is back, as `cli.roll.BuildComparison`.
 
 ## Fields
 
@@ -68,8 +68,51 @@ The planted bug `format-agreed-too-early` is caught by seed 15. The checks of ol
 | Nothing | `unfinished-roll-converts-at-a-stop`: three commands and a node refuse format 4, and a loaded cluster is then converted whole |
 | `old-examples-go-on` compiled an old example unchanged | It first adds `withKeyLifetime`, as the changelog says. |
 | `going-back-charges-again`, an open bug | Deleted. It ran only 0.3.0's code, and the manual no longer offers that way back. |
-| `HandOverInUpgradeTest.evenAfterAFailedAttempt`, an open bug | The saga must be undone. |
+| `HandOverInUpgradeTest.evenAfterAFailedAttempt`, an open bug | Deleted with its class, since it ran nodes that wrote format 4. `TrailFormatsTest` reads what they stored. |
 | `UnnoticedOldDisksTest.disksOfTwoStops…`, an open bug | `CopiesTest` shows both refusals on real folders. Simulated disks have no record of starts. |
 | `ResidentTest` and `SettingsKeyTest` each wrote something in format 4 | Each reads it: a stream in one long row, and a list that 0.5.0 wrote. |
 | `InheritedLossTest` began in format 4 by default | It commits a batch of format 4. |
 | `ReleasedClusterTest` restored 0.3.0's copy unasked | It passes `--one-stop`. |
+
+## An independent test
+
+**The inverted checks** above are as strict as before. The stopped ones no longer roll from 0.4.0, which is gone. `old-format-backup-shows-secrets` has one case more.
+
+**Real rolls.** The simulation's old nodes run the new code, so only real nodes show that 0.5.0 reads our bytes.
+
+| what ran, from 0.5.0 | result |
+| --- | --- |
+| `roll-meets-every-rule`: forward, back and forward, with a split, kills, a backup, and a store lost on a node of each release | Twice right, each with about 1,600 sagas and 12,000 effects |
+| `rolls-from-last-release` with indexed trees | 8,148 sagas, all right |
+| An unchanged action with two requests, rolled to two nodes and back | The new nodes listed its calls, and 0.5.0 finished each under its keys. |
+| That action split into a chain, on either release, while its service failed | Nothing was charged twice. Calls that had saved both requests were listed on both releases. The changelog had implied that they end on 0.5.0. |
+| The project of 0.5.0's `skald new`, not even recompiled | It rolled under 931 transfers. The slowest took 0.44 s. |
+| 0.5.0's examples and Tidewell, unchanged | Tidewell's tests pass. The three examples with services fail theirs with the mend, a key lifetime. |
+
+`restart` and `remove-node` only use routes and commands that 0.4.0 has, so they need not refuse it.
+
+**`--same-course` in mid-roll.** A node of 0.5.0 ignored the flag, so the command exited with 0 and said nothing, though no word had been given. A new node said to wait for the upgrade, which a lost node never gets.
+The command now asks for the format first, and its refusal says how to make that node count no more. A restore from mid-roll needs nothing, since all its nodes are new.
+
+**Null for a result.** We looked for it in forced and stopped upgrades, and found that a checked one gave it too. If a step with no result comes to send a new message that has one, under the same version of its plan, no check objects.
+Its running sagas then went on with null, in 0.5.0 as well.
+
+| option | verdict |
+| --- | --- |
+| Wait if the handler that the saga has stored now has a result. | Our first fix. Only plans with final steps store that name, and it misses the new message. |
+| Store every step's handler. | It slows the checkout, and helps neither old sagas nor the new message. |
+| Compare the two builds at every stopped upgrade. | Kept, since it refuses early. Helm and `--force` pass it by. |
+| **When a plan reads a result that is not stored, ask it for that step's work. If that has a result, the saga waits.** | Chosen. It stores nothing, and costs one more call of a plan's function, only where a plan reads a step with no result. |
+
+0.5.0 [tried the last and took it out](bugs/replaced-step-undoes-old-saga.md), because it stalls a plan that allows for the null. We take that cost: such a saga is listed with its mend and at worst undone, where any other plan answers wrongly.
+Likewise only a plan whose input is `Void` may get null for it. Clients could never send one, and now handlers and parents can't.
+
+An action with no result stores a null, as one with a result may. So a forced deploy that gives it a result still yields null. That is a known issue.
+
+| was | is |
+| --- | --- |
+| `replaced-step-undoes-old-saga`: a plan that allows for the null completes | `replaced-step-gets-null`: the saga is listed, and completes once the mend is deployed |
+| `SagaEngineTest.aStepOfWhichFormat4StoredNothing…`: both sagas end | Only the one whose plan expects no result ends. |
+| `UpgradeCheckTest.theNeedsThatEarlierReleasesReadNameOnlyParts` | Deleted, with the second list of needs. Only 0.4.0's command wanted it. |
+
+**What else could go.** We read the mentions of an earlier release outside the `legacy` packages. Two served only 0.4.0's nodes and commands, and are deleted: about 15 lines. The rest read stored data or clients' cursors, or answer 0.5.0.
