@@ -85,11 +85,12 @@ public final class Http {
 
     Optional<String> header(String name);
 
+    /** The body, with any {@code Content-Encoding} undone. It throws if that can't be done. */
     byte[] body();
 
     /**
-     * Reads the body as JSON, ignoring fields that {@code type} lacks. It throws rather than make
-     * up a value, as for a primitive that is missing.
+     * Reads the body as JSON in its declared charset, ignoring fields that {@code type} lacks. It
+     * throws rather than make up a value, as for a primitive that is missing.
      */
     <T> T json(Class<T> type);
 

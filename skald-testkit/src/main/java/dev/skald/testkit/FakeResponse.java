@@ -33,6 +33,6 @@ public record FakeResponse(int status, Map<String, String> headers, byte[] body)
 
   @Override
   public <T> T json(Class<T> type) {
-    return OutsideJson.read(body, type);
+    return OutsideJson.read(body, header("Content-Type").orElse(null), type);
   }
 }

@@ -35,6 +35,11 @@ public final class OutsideJson {
 
   private OutsideJson() {}
 
+  /** Reads a body in the character set that its {@code Content-Type} declares. */
+  public static <T> T read(byte[] body, @Nullable String contentType, Class<T> type) {
+    return read(DeclaredCharset.inUnicode(body, contentType), type);
+  }
+
   /** Throws a {@link BadJsonException} unless the JSON says what the value is. */
   public static <T> T read(byte[] json, Class<T> type) {
     if (Json.isBlank(json) && type.isRecord() && type.getRecordComponents().length > 0) {

@@ -4,6 +4,7 @@ import dev.skald.api.Http;
 import dev.skald.model.json.OutsideJson;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import java.util.Optional;
@@ -27,6 +28,6 @@ public record WholeResponse(int status, Headers headers, byte[] body, boolean ke
 
   @Override
   public <T> T json(Class<T> type) {
-    return OutsideJson.read(body, type);
+    return OutsideJson.read(body, headers.first(HttpHeaderNames.CONTENT_TYPE), type);
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.node.outbound;
 import dev.skald.api.Http;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.usercode.Failure;
+import dev.skald.node.http.WholeResponse;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
@@ -77,9 +78,9 @@ final class OutboundRequest {
     }
   }
 
-  void succeed(Http.Response response) {
+  void succeed(WholeResponse response) {
     stopTimer();
-    outcome.complete(response);
+    outcome.complete(CompressedResponse.ifDeclared(response));
   }
 
   void fail(Throwable cause) {

@@ -63,7 +63,10 @@ final class Translator<E> {
     Class<E> type = webhook.bodyType();
     E event;
     try {
-      event = type == byte[].class ? type.cast(body) : OutsideJson.read(body, type);
+      event =
+          type == byte[].class
+              ? type.cast(body)
+              : OutsideJson.read(body, header.apply("Content-Type"), type);
     } catch (BadJsonException e) {
       return isIgnored(body)
           ? new Deliver(eventOf(Delivery.ignore()))

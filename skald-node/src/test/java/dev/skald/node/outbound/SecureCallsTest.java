@@ -2,6 +2,7 @@ package dev.skald.node.outbound;
 
 import static dev.skald.node.TestLoops.LOOPBACK;
 import static dev.skald.node.TestLoops.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +47,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -54,6 +56,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +68,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -400,6 +407,85 @@ class SecureCallsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerIsReadInItsDeclaredEncodingAndCharset(boolean http2) throws Exception {
+    URI uri = http2 ? serveHttp2(1) : serve("http", this::speakHttp1);
+    String json = "\"Zoë\"";
+    byte[] latin = json.getBytes(ISO_8859_1);
+    Map<String, byte[]> encoded =
+        Map.of(
+            "identity", latin,
+            "ISO-8859-1", latin,
+            "GZip", gzip(latin),
+            "deflate", deflate(latin, false),
+            "Deflate", deflate(latin, true),
+            "deflate, x-gzip", gzip(deflate(latin, false)));
+    for (var sent : encoded.entrySet()) {
+      Http.Response answer = echo(uri, sent.getValue(), sent.getKey(), "\"iso-8859-1\"");
+      assertThat(answer.body()).as(sent.getKey()).isEqualTo(latin);
+      assertThat(answer.json(String.class)).isEqualTo("Zoë");
+      assertThat(answer.header("Content-Encoding")).isEmpty();
+    }
+    for (String charset : List.of("windows-1252", "IBM500", "GB18030", "UTF-16LE", "UTF-16")) {
+      assertThat(echo(uri, json.getBytes(charset), null, charset).json(String.class))
+          .isEqualTo("Zoë");
+    }
+    for (String charset : List.of("utf8", "us-ascii", "binary")) {
+      assertThat(echo(uri, json.getBytes(UTF_8), null, charset).json(String.class))
+          .isEqualTo("Zoë");
+    }
+    Http.Response marked = echo(uri, ("\uFEFF" + json).getBytes(UTF_8), null, "iso-8859-1");
+    assertThat(marked.json(String.class)).isEqualTo("Zoë");
+    Http.Response wrong = echo(uri, latin, null, "EUC-KR");
+    assertThatThrownBy(() -> wrong.json(String.class)).hasMessageContaining("not in EUC-KR");
+    assertThat(echo(uri, new byte[0], "gzip", "utf-8").body()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerThatCantBeDecodedWithinTheLimitHasOnlyItsStatus(boolean http2) throws Exception {
+    URI uri = http2 ? serveHttp2(1) : serve("http", this::speakHttp1);
+    byte[] largest = gzip(new byte[ResponseReader.MAX_RESPONSE]);
+    assertThat(echo(uri, largest, "gzip", "utf-8").body()).hasSize(ResponseReader.MAX_RESPONSE);
+
+    Map<String, Http.Response> unreadable =
+        Map.of(
+            "holds over", echo(uri, gzip(new byte[ResponseReader.MAX_RESPONSE + 1]), "gzip", "x"),
+            "Unexpected end", echo(uri, Arrays.copyOf(largest, 99), "gzip", "x"),
+            "Not in GZIP", echo(uri, "{}".getBytes(UTF_8), "gzip", "x"),
+            "Accept-Encoding: gzip", echo(uri, largest, "br", "x"));
+    unreadable.forEach(
+        (reason, answer) -> {
+          assertThat(answer.status()).isEqualTo(200);
+          assertThatThrownBy(answer::body).hasMessageContaining(reason);
+        });
+  }
+
+  private Http.Response echo(URI uri, byte[] body, @Nullable String coding, String charset)
+      throws Exception {
+    Http.Request request =
+        Http.post(uri.resolve("/declared"), body)
+            .header("Content-Type", "application/json; charset=" + charset);
+    return send(coding == null ? request : request.header("Content-Encoding", coding)).get();
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(plain);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static byte[] deflate(byte[] plain, boolean bare) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new DeflaterOutputStream(bytes, new Deflater(6, bare))) {
+      out.write(plain);
+    }
+    return bytes.toByteArray();
+  }
+
   private CompletableFuture<Http.Response> post(URI uri) {
     return send(Http.post(uri, 1));
   }
@@ -454,7 +540,7 @@ class SecureCallsTest {
   }
 
   private void speakHttp1(Channel channel) {
-    channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(4096), new Echo());
+    channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(8192), new Echo());
   }
 
   private void speakHttp2(Channel channel, int streams) {
@@ -471,7 +557,7 @@ class SecureCallsTest {
                             .pipeline()
                             .addLast(
                                 new Http2StreamFrameToHttpObjectCodec(true),
-                                new HttpObjectAggregator(4096),
+                                new HttpObjectAggregator(8192),
                                 new Echo()))));
   }
 
@@ -508,7 +594,13 @@ class SecureCallsTest {
                     : request.content().retain());
         int missing = request.uri().equals("/short") ? 5 : 0;
         answer.headers().setInt("content-length", answer.content().readableBytes() + missing);
-        answer.headers().set("upgrade", "h2c");
+        if (request.uri().equals("/declared")) {
+          for (String name : List.of("content-type", "content-encoding")) {
+            answer.headers().set(name, request.headers().getAll(name));
+          }
+        } else {
+          answer.headers().set("upgrade", "h2c");
+        }
         if (request.uri().equals("/padded")) {
           answer.headers().set("padding", "x".repeat(20_000));
         }

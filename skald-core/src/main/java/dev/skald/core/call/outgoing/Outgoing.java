@@ -4,20 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Http;
 import dev.skald.model.catalog.TraceContext;
+import dev.skald.model.json.DeclaredCharset;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import java.nio.charset.Charset;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request that an action has built into what its service is sent. */
 public final class Outgoing {
   static final String CONTENT_TYPE = "Content-Type";
   static final String JSON = "application/json";
-  private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s;\"]+)");
 
   private Outgoing() {}
 
@@ -38,8 +36,7 @@ public final class Outgoing {
 
   /** Throws IllegalArgumentException if the type's charset is unknown, or lacks a character. */
   private static byte[] inCharset(String text, String contentType) {
-    Matcher declared = CHARSET.matcher(contentType);
-    Charset charset = declared.find() ? Charset.forName(declared.group(1)) : UTF_8;
+    Charset charset = DeclaredCharset.of(contentType);
     if (!charset.equals(UTF_8) && !charset.newEncoder().canEncode(text)) {
       throw new IllegalArgumentException("The request's body can't be written in " + charset);
     }
