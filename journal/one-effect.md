@@ -41,9 +41,7 @@ A declaration that a failure sent nothing would be one more way from `OPEN` to `
 ## What we got wrong
 
 **The rule alone does not stop the double charge.** The same action can give up on its charge, pause, and *hand over* to the spare card. By then the charge is
-applied, which is just what a chain looks like. So an applied effect is handed over only while the action is hearing of it, or of a look-up that it asked for then.
-It costs a hand-over from `thenComposeAsync`, which stalls with the mend. [What is left](#an-actions-own-timer) is below.
-the answer is delivered passes for its continuation. And a *result* is accepted at any time once the effect is applied, so an action that gave up on a derived stage can return a wrong value for a call that is rightly recorded as applied.
+applied, which is just what a chain looks like. So an applied effect is handed over only from [a function that had its answer](#an-actions-own-timer).
 
 **A second effect at first threw at once.** An action that asked for two together then ended before its first had left, so its saga dropped the call at the deadline, and a test saw only
 `compensated`. The second now gets a failed stage, and the call stays listed with its first.
@@ -60,18 +58,32 @@ showed ten checkouts stalled. Work that was not counted now bars only a hand-ove
 ## An action's own timer
 
 An independent tester took up what the author had left. The first rule was a counter, which was above zero during a delivery and during `run`. So a timer passed if it fired at any moment of a
-delivery, and so did a `run` that blocked, timed out and paused. Now `then` must be called by the delivery itself, which is one field that holds the loop's thread. `run` has no exception.
+delivery, and so did a `run` that blocked, timed out and paused. The second rule was that the loop's thread must call `then` as it delivered the answer.
 
 | option | verdict |
 | --- | --- |
 | Let the effect's recorded fate alone decide. | Then an action that gives up, pauses and hands over charges both cards every time. The planted `late-hand-over` is that design. |
 | Give out stages of our own class, and fail an attempt that times one out. | It misses `allOf` and `applyToEither`, and stalls an action that times out a copy only to log a warning. 0.5.0 had both faults. |
 | Accept a *result* too only from the delivery. | It stalls `thenApplyAsync`, and a result that is combined with a slower look-up. Both are sound, and work on 0.5.0. The call is rightly recorded as applied either way. |
-| `then(stage, answer -> next)`, and no plain `then` after an applied effect. | The only exact design, since Skald would call that function itself. It stalls every chain that 0.5.0's manual taught, and no compiler would say so. Not built. |
-| **Only the delivery's own call may hand over.** | Chosen. |
+| `then(stage, answer -> next)`, and no plain `then` after an applied effect. | Exact, since Skald would call that function itself. It stalls every chain that 0.5.0's manual taught, and no compiler would say so. Not built. |
+| Only the delivery's own call may hand over. | It had a race: see below. |
+| Accept `then` while a function that was given to one of our stages is running. | A bridge, `charge.handle((id, failure) -> own.complete(id))`, runs the pending fallback of `own` inside such a function. Not built. |
+| **Accept the stage of `then` only if such a function made it and returned it.** | Chosen. |
 
-One race is left, and is a known issue. A thread that completes a `CompletableFuture` also runs what is still pending on its dependents. So if the answer is delivered after the timer has
-completed a derived stage, and before the timer's thread has begun the fallback, the loop runs that fallback. A test holds the timer there. We have not measured how often it happens by itself.
+A thread that completes a `CompletableFuture` also runs what is still pending on its dependents. So if the answer came after a timer had completed a derived stage, and before the timer's thread had begun the fallback,
+the loop ran that fallback. With a real thread aimed at that moment, 4 of 1,200 sales were charged twice. With the timer held there, all 60 spellings were. Now none is (`CallOutcomesTest.norByOneThat…`).
+
+The rule no longer asks which thread runs. An attempt gives out `ActionStage`s, and each has a `Lineage`: the stage it came from, the one it waits for, and the function that made it.
+A stage that is ended by hand is cut before it ends. When the attempt ends, the hand-over must lead back to the effect through stages that are not cut.
+
+- The cut is of one stage, so an action that times out a copy to log a warning loses nothing. A pause after the answer works again, as on 0.5.0.
+- Only the methods that `ActionStage` lists keep a lineage, so one that the JDK adds is refused. The `Async` ones could be listed, and are not.
+- An action that has waited for the answer, and then hands over because something else failed, has made its own choice. That is accepted.
+- **The price:** `cached.thenCompose(token -> attempt.http(…)).thenCompose(id -> attempt.then(next))` worked, and now stalls with the mend if `cached` is the JDK's stage. Skald can't see whether that was timed out.
+  A token that is only sometimes cached shows this only then. No chain in 0.5.0's manual has that shape.
+- We hoped for 100 lines. It took about 250, most of them overrides. An `HttpAction` runs none of it.
+
+The cut could also bar a *result* from a derived stage that timed out. But `charge.thenCompose(confirm).completeOnTimeout("pending", …)` is sound, and would be repeated for as long as the confirmation is slow. `allOf` would still pass. Not built.
 
 A stand-in result is no race, but [a limit](unavoidable-limits.md#an-actions-result).
 

@@ -90,9 +90,12 @@ public interface Attempt {
    * is {@link #harmless}; otherwise the call is listed as stalled. A call may be handed over to one
    * action several times only if each has another {@link Action#callName}.
    *
-   * @throws IllegalStateException if the action has begun an effect, unless this attempt has had it
-   *     refused, or has had it applied and calls this from that stage's {@code thenCompose}. The
-   *     attempt then fails, even if this is caught.
+   * <p>After an effect that was applied, return this stage from {@code thenCompose} on that
+   * effect's stage, or on one that is chained to it and was not timed out. Otherwise the attempt
+   * fails.
+   *
+   * @throws IllegalStateException if the action has begun an effect that this attempt has not had
+   *     applied or refused. The attempt then fails, even if this is caught.
    */
   <R> CompletionStage<R> then(Action<?, R> next);
 }

@@ -26,7 +26,6 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.SecondLook;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -40,6 +39,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -612,28 +612,243 @@ class CallOutcomesTest {
   }
 
   /** A thread that completes a future also runs what another has left pending on its dependents. */
-  @Test
-  void norByOneThatIsHeldUpBetweenFiringAndRunningItsFallback() {
+  @ParameterizedTest
+  @MethodSource("timedStages")
+  void norByOneThatIsHeldUpBetweenFiringAndRunningItsFallback(
+      String style, String end, boolean looksUp) {
     CompletableFuture<String> fired = new CompletableFuture<>();
     CompletableFuture<String> resumed = new CompletableFuture<>();
     bank.run =
         attempt -> {
-          CompletableFuture<String> waited =
-              post(attempt, "/charge").thenApply(String::strip).toCompletableFuture();
-          CompletionStage<String> paid =
-              waited.exceptionallyCompose(late -> attempt.then(new Bank.Last()));
-          var unused = waited.exceptionally(late -> fired.complete("") ? resumed.join() : "");
-          Thread.startVirtualThread(() -> waited.completeExceptionally(new TimeoutException()));
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          if (attempt.number() > 1) {
+            return charge;
+          }
+          CompletableFuture<String> waited = waitFor(charge, style);
+          CompletionStage<String> paid = orSpare(attempt, waited, looksUp);
+          var unused = waited.handle((id, late) -> fired.complete("") ? resumed.join() : "");
+          Thread.startVirtualThread(() -> giveUp(waited, end));
           fired.join();
           return paid;
         };
-    sell(true);
+    String status = sell(true);
     resumed.complete("");
 
-    OpenBug.expect(
-        "a timer's fallback can run as if it were the effect's continuation",
-        () -> assertThat(applied.values()).containsExactly("/charge"),
-        () -> assertThat(applied.values()).containsExactly("/charge", "/last"));
+    assertThat(applied.values()).containsExactly("/charge");
+    assertThat(status).isEqualTo("completed");
+  }
+
+  static Stream<Arguments> timedStages() {
+    return Stream.of("derived", "copy", "allOf", "either", "bridge", "composed bridge")
+        .flatMap(
+            style ->
+                Stream.of("orTimeout", "completeOnTimeout", "cancel", "completeAsync", "obtrude")
+                    .flatMap(
+                        end ->
+                            Stream.of(
+                                Arguments.of(style, end, false), Arguments.of(style, end, true))));
+  }
+
+  private static CompletableFuture<String> waitFor(CompletableFuture<String> charge, String style) {
+    CompletableFuture<String> own = new CompletableFuture<>();
+    return switch (style) {
+      case "derived" -> charge.thenApply(String::strip);
+      case "copy" -> charge.copy();
+      case "allOf" -> CompletableFuture.allOf(charge).thenApply(all -> "done");
+      case "either" -> charge.applyToEither(own, id -> id);
+      case "bridge" -> {
+        var unused = charge.handle((id, failure) -> own.complete(id));
+        yield own;
+      }
+      default -> {
+        var unused = charge.thenCompose(id -> own.complete(id) ? own : charge);
+        yield own;
+      }
+    };
+  }
+
+  private static void giveUp(CompletableFuture<String> waited, String end) {
+    switch (end) {
+      case "orTimeout" -> waited.completeExceptionally(new TimeoutException());
+      case "completeOnTimeout" -> waited.complete("late");
+      case "cancel" -> waited.cancel(false);
+      case "obtrude" -> waited.obtrudeValue("late");
+      default -> {
+        var unused = waited.completeAsync(() -> "late", Runnable::run);
+      }
+    }
+  }
+
+  private static CompletionStage<String> orSpare(
+      Attempt attempt, CompletionStage<String> waited, boolean looksUp) {
+    return waited
+        .exceptionally(late -> "late")
+        .thenCompose(
+            id -> {
+              if (!id.equals("late")) {
+                return completedStage(id);
+              }
+              return looksUp
+                  ? attempt
+                      .fetch(Http.get(BANK))
+                      .thenCompose(token -> attempt.then(new Bank.Last()))
+                  : attempt.then(new Bank.Last());
+            });
+  }
+
+  /** Nothing is held here: a real thread gives up just as the reader returns. */
+  @ParameterizedTest
+  @ValueSource(strings = {"derived", "allOf", "either", "bridge"})
+  void norByOneThatRacesTheAnswer(String style) {
+    AtomicInteger round = new AtomicInteger();
+    bank.run =
+        attempt -> {
+          if (attempt.number() > 1) {
+            return post(attempt, "/charge");
+          }
+          CompletableFuture<CompletableFuture<String>> timed = new CompletableFuture<>();
+          CompletableFuture<Thread> timer = new CompletableFuture<>();
+          CompletableFuture<String> charge =
+              attempt
+                  .http(
+                      request(attempt, "/charge"),
+                      answer -> {
+                        timer.complete(race(timed.join(), round.incrementAndGet()));
+                        return outcome(answer);
+                      })
+                  .toCompletableFuture();
+          // The simulated loop must not go on while the other thread may still call it.
+          var unused = charge.thenRun(() -> join(timer.join()));
+          timed.complete(waitFor(charge, style));
+          return orSpare(attempt, timed.join(), false).thenCombine(after(500), (id, over) -> id);
+        };
+    for (int sale = 0; sale < 300; sale++) {
+      ask(Request.start("sale", "s" + sale, Json.write(true), 0));
+    }
+    cluster.time().runFor(60_000);
+
+    assertThat(applied.values()).hasSize(300).containsOnly("/charge");
+  }
+
+  private static Thread race(CompletableFuture<String> waited, int round) {
+    AtomicInteger ready = new AtomicInteger();
+    Thread timer =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  meet(ready, round % 20);
+                  giveUp(waited, "completeOnTimeout");
+                });
+    meet(ready, 0);
+    return timer;
+  }
+
+  private static void meet(AtomicInteger ready, int spins) {
+    ready.incrementAndGet();
+    while (ready.get() < 2) {
+      Thread.yield();
+    }
+    for (int spin = 0; spin < spins * 10; spin++) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private static void join(Thread thread) {
+    try {
+      thread.join();
+    } catch (InterruptedException interrupted) {
+      throw new IllegalStateException(interrupted);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mapped",
+        "handled",
+        "logged",
+        "token",
+        "resent",
+        "confirmed",
+        "combined",
+        "paused",
+        "warned",
+        "timed"
+      })
+  void aChainThatWaitsForItsEffectHandsOverAtTheFirstAttempt(String style) {
+    answers("/charge", style.equals("resent") ? 401 : SLOW, 200);
+    AtomicInteger attempts = new AtomicInteger();
+    bank.run =
+        attempt -> {
+          attempts.incrementAndGet();
+          Function<Object, CompletionStage<String>> charge = any -> post(attempt, "/charge");
+          Function<Object, CompletionStage<String>> next = any -> attempt.then(new Bank.Last());
+          Function<Object, CompletionStage<Http.Response>> look =
+              any -> attempt.fetch(Http.get(BANK));
+          return switch (style) {
+            case "mapped" -> charge.apply("").thenApply(String::strip).thenCompose(next);
+            case "handled" ->
+                charge
+                    .apply("")
+                    .handle((id, failure) -> next.apply(id))
+                    .thenCompose(stage -> stage);
+            case "logged" ->
+                charge
+                    .apply("")
+                    .whenComplete((id, failure) -> {})
+                    .thenAccept(id -> {})
+                    .thenRun(() -> {})
+                    .thenCompose(next);
+            case "token" -> look.apply("").thenCompose(charge).thenCompose(next);
+            case "resent" -> charge.apply("").exceptionallyCompose(charge::apply).thenCompose(next);
+            case "confirmed" ->
+                charge
+                    .apply("")
+                    .thenCompose(id -> look.apply(id).thenCompose(next).thenApply(same -> same));
+            case "combined" ->
+                look.apply("").thenCombine(charge.apply(""), (found, id) -> id).thenCompose(next);
+            case "paused" -> charge.apply("").thenCompose(id -> after(100)).thenCompose(next);
+            case "warned" -> {
+              CompletableFuture<String> charged = charge.apply("").toCompletableFuture();
+              var unused = impatient(attempt, charged, "derived");
+              yield charged.thenCompose(next);
+            }
+            default ->
+                charge
+                    .apply("")
+                    .toCompletableFuture()
+                    .copy()
+                    .orTimeout(1, TimeUnit.HOURS)
+                    .thenCompose(next);
+          };
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge", "/last");
+    assertThat(attempts).hasValue(1);
+  }
+
+  /** No timer fires, so a test sees what a node would. The last is the mend for the one before. */
+  @ParameterizedTest
+  @CsvSource({"allOf,false", "either,false", "bridge,false", "cached token,false", "nested,true"})
+  void aStageThatSkaldCannotFollowNeverHandsOver(String style, boolean handsOver) {
+    bank.run =
+        attempt -> {
+          Function<String, CompletionStage<String>> charge = token -> post(attempt, "/charge");
+          Function<String, CompletionStage<String>> next = id -> attempt.then(new Bank.Last());
+          return switch (style) {
+            case "cached token" -> completedStage("t").thenCompose(charge).thenCompose(next);
+            case "nested" ->
+                completedStage("t").thenCompose(t -> charge.apply(t).thenCompose(next));
+            default -> waitFor(charge.apply("").toCompletableFuture(), style).thenCompose(next);
+          };
+        };
+    sell(true);
+    cluster.time().runFor(600_000);
+
+    assertThat(applied).hasSize(handsOver ? 2 : 1);
+    assertThat(stalled().toString().contains("Chain to the stage of attempt.http"))
+        .isEqualTo(!handsOver);
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class AttemptHandle implements Attempt {
   private final Effect effect;
   private final int number;
   private final String trace;
+  private final AtomicLong stages = new AtomicLong();
 
   /** Its trail has the effect from the moment that this attempt asks for it. */
   private Repeats repeats;
@@ -45,7 +47,7 @@ final class AttemptHandle implements Attempt {
   private boolean closed;
 
   /** The stage of the effect's latest send. */
-  private @Nullable CompletionStage<?> effectStage;
+  private @Nullable ActionStage<?> effectStage;
 
   /** Whether the action has said that it can have no effect but that one. */
   private boolean effectIsAll;
@@ -57,6 +59,9 @@ final class AttemptHandle implements Attempt {
 
   /** The action to which the call is handed over if the attempt ends well. */
   private @Nullable Action<?, ?> next;
+
+  /** That of the stage which {@link #then} has returned. */
+  private @Nullable Lineage handOver;
 
   /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
   private @Nullable Exception objection;
@@ -121,6 +126,13 @@ final class AttemptHandle implements Attempt {
 
   /** The failure with which the attempt ends, whatever its action gave, or null. */
   synchronized @Nullable Exception objection() {
+    if (objection == null
+        && handOver != null
+        && effect.stands()
+        && !handOver.follows(requireNonNull(effectStage).lineage())) {
+      return effect.retryFor(
+          "An action whose effect has been applied hands over by returning attempt.then from thenCompose on that effect's stage. A stage that was timed out, an Async or Either stage, allOf and a future that the attempt did not give may have given up on the effect. Chain to the stage of attempt.http or attempt.blocking itself, and wait for anything else before the effect, or in the successor");
+    }
     return objection;
   }
 
@@ -175,20 +187,18 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public <T> CompletionStage<T> fetch(Callable<T> work) {
-    boolean followsEffect = beginLookUp();
-    return watchLookUp(flight.beginBlocking(work), followsEffect, result -> result);
+    beginLookUp();
+    return watchLookUp(flight.beginBlocking(work), result -> result);
   }
 
   private <T> CompletionStage<T> lookUp(Http.Request request, Reader<T> reader) {
-    boolean followsEffect = beginLookUp();
-    return watchLookUp(flight.fetch(unsaved(request)), followsEffect, reader::read);
+    beginLookUp();
+    return watchLookUp(flight.fetch(unsaved(request)), reader::read);
   }
 
-  /** Says whether the action asks for it on hearing that its effect was applied. */
-  private synchronized boolean beginLookUp() {
+  private synchronized void beginLookUp() {
     requireOpen();
     askedLookUp = true;
-    return deliveries.followsEffect() && effect.state() == EffectState.APPLIED;
   }
 
   @Override
@@ -281,7 +291,7 @@ final class AttemptHandle implements Attempt {
   public synchronized <T> CompletionStage<T> harmless(CompletionStage<T> stage) {
     if (stage == effectStage) {
       effect.declareHarmless();
-    } else if (!(stage instanceof LookUp)) {
+    } else if (!(stage instanceof ActionStage<?> given && given.isLookUp)) {
       throw object(
           failure(
               "attempt.harmless takes the very stage that attempt.http or attempt.blocking has returned"));
@@ -290,7 +300,6 @@ final class AttemptHandle implements Attempt {
   }
 
   @Override
-  @SuppressWarnings("NullAway") // The stage's null is never anyone's result.
   public synchronized <R> CompletionStage<R> then(Action<?, R> successor) {
     requireNonNull(successor, "successor");
     requireOpen();
@@ -306,13 +315,12 @@ final class AttemptHandle implements Attempt {
       throw object(
           effect.retryFor(
               "An action can't hand over until its effect is settled. Its reader or blocking code must return, or throw a Refusal: Refusal.keyChecked if it may have been applied"));
-    } else if (effect.stands() && !deliveries.followsEffect()) {
-      throw object(
-          effect.retryFor(
-              "An action whose effect has been applied hands over from that effect's stage, with thenCompose. It may not do so from a timer, another thread or an earlier look-up, which may have given up on the effect. Wait for those before the effect, or in the successor"));
     }
     next = successor;
-    return CompletableFuture.completedFuture(null);
+    handOver = new Lineage(stages, null);
+    ActionStage<R> stage = new ActionStage<>(handOver, false);
+    stage.deliver(null, null);
+    return stage;
   }
 
   /** It throws at once, or an action that tries again at each failure would never stop. */
@@ -341,19 +349,10 @@ final class AttemptHandle implements Attempt {
     EffectState judge(@Nullable A answer, @Nullable Throwable thrown);
   }
 
-  /** The stage of a look-up. */
-  private static final class LookUp<T> extends CompletableFuture<T> {}
-
   private <A, T> CompletionStage<T> watchLookUp(
-      CompletionStage<A> source, boolean followsEffect, Deliveries.Reader<A, T> reader) {
+      CompletionStage<A> source, Deliveries.Reader<A, T> reader) {
     return deliveries.relay(
-        source,
-        reader,
-        (answer, thrown) -> {
-          lookUpEnded(answer, thrown);
-          return followsEffect;
-        },
-        new LookUp<>());
+        source, reader, this::lookUpEnded, new ActionStage<>(new Lineage(stages, null), true));
   }
 
   private synchronized void lookUpEnded(@Nullable Object answer, @Nullable Throwable thrown) {
@@ -378,7 +377,7 @@ final class AttemptHandle implements Attempt {
 
   private <A, T> CompletionStage<T> watchEffect(
       CompletionStage<A> source, Deliveries.Reader<A, T> reader, Judge<A> judge) {
-    CompletableFuture<T> stage = new CompletableFuture<>();
+    ActionStage<T> stage = new ActionStage<>(new Lineage(stages, null), false);
     synchronized (this) {
       effectStage = stage;
     }
@@ -394,7 +393,6 @@ final class AttemptHandle implements Attempt {
               byStatus && answer instanceof Http.Response response
                   ? response.retryLater()
                   : thrown);
-          return true;
         },
         stage);
   }

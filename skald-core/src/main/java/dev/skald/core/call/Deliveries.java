@@ -2,7 +2,6 @@ package dev.skald.core.call;
 
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
@@ -19,28 +18,19 @@ final class Deliveries {
   /** Is told of an end just before the action is. */
   interface Listener<A> {
     /**
-     * Says whether what the action does next {@linkplain #followsEffect follows its effect}.
+     * Takes note of it.
      *
      * @param answer null if there was none
      * @param thrown why there was none, or what the reader threw
      */
-    boolean ended(@Nullable A answer, @Nullable Throwable thrown);
+    void ended(@Nullable A answer, @Nullable Throwable thrown);
   }
 
   private final CodeAttempt flight;
-  private volatile @Nullable Thread following;
   private volatile boolean overload;
 
   Deliveries(CodeAttempt flight) {
     this.flight = flight;
-  }
-
-  /**
-   * Whether the caller is being told of the action's effect, or of a look-up that it asked for
-   * then. Any other code may have stopped waiting for the effect, even if it runs at the same time.
-   */
-  boolean followsEffect() {
-    return Thread.currentThread().equals(following);
   }
 
   boolean metOverload() {
@@ -49,10 +39,7 @@ final class Deliveries {
 
   /** Completes {@code stage} with what {@code reader} makes of the end of {@code source}. */
   <A, T> CompletionStage<T> relay(
-      CompletionStage<A> source,
-      Reader<A, T> reader,
-      Listener<A> listener,
-      CompletableFuture<T> stage) {
+      CompletionStage<A> source, Reader<A, T> reader, Listener<A> listener, ActionStage<T> stage) {
     Stages.onEnd(
         source,
         (answer, cause) -> {
@@ -70,7 +57,7 @@ final class Deliveries {
       @Nullable Throwable cause,
       Reader<A, T> reader,
       Listener<A> listener,
-      CompletableFuture<T> stage) {
+      ActionStage<T> stage) {
     T result = null;
     Throwable thrown = cause;
     try {
@@ -78,11 +65,7 @@ final class Deliveries {
     } catch (Refusal | RuntimeException notApplied) {
       thrown = notApplied;
     }
-    following = listener.ended(answer, thrown) ? Thread.currentThread() : null;
-    try {
-      return thrown == null ? stage.complete(result) : stage.completeExceptionally(thrown);
-    } finally {
-      following = null;
-    }
+    listener.ended(answer, thrown);
+    return stage.deliver(result, thrown);
   }
 }
