@@ -64,6 +64,17 @@ go on from its held occurrences, which billed three past periods at the new pric
 | `renewals-are-never-refused`: about 28,000 renewals of 100 ms time-outs by calls, batches, events, steps and undos, one run each | 9,033 dropped, or fired out of turn | none, and no refusal |
 | `slow-clock-drops-renewed-bills` | 85 of 132 lost | none |
 
+The rule costs nothing that we could measure. These are microseconds of the loop's CPU for one of Tidewell's reminders, on one warm node of a crowded machine, in three alternating runs of each build.
+
+| work | 0.5.0 | now |
+| --- | --- | --- |
+| Setting it: the median and range of 9 rounds | 10.1 (9.0 to 12.3) | 10.8 (9.3 to 11.8) |
+| Setting it again | 12.4 (10.9 to 18.0) | 11.4 (10.2 to 14.2) |
+| Firing it, in those rounds | 9.2 (7.2 to 17.6) | 12.0 (7.5 to 19.2) |
+| Firing it, in three more runs of 8 rounds: each run's median | 9.8, 10.3, 10.6 | 7.9, 9.2, 11.5 |
+
+A renewal can still get 429 from a node that is short of CPU: a line refuses calls that have waited for half a second, and an interval of 2 ms may owe more firings than one turn may cause.
+
 The simulated alarm now judges each replacement by its turn's time, and seed 1 catches 0.5.0's comparison with `passed`. A planted loss that needs a slow clock passed 300 seeds, since a node was
 seldom down for long beside one. A wrong clock now usually comes with a death and with schedules, and 2 seeds of 500 catch it.
 
