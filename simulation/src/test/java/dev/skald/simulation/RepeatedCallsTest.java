@@ -36,6 +36,7 @@ import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.SecondLook;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -1147,6 +1148,28 @@ class RepeatedCallsTest {
     assertThat(stalled().toString()).contains("notify", "bad request");
     assertThat(resolve("clerk", "c", Map.of("applied", false)).status()).isEqualTo(200);
     assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void orThroughASplitAndRestartsYearsApart() {
+    answers(400);
+    for (int clerk = 0; clerk < 8; clerk++) {
+      client.askOk(client.call("clerk", "c" + clerk, new Clerk.Tell(0, false)));
+    }
+    pass(1);
+    new Reshaper(cluster).split(cluster.topology().shards().getFirst());
+    for (int year = 0; year < 2; year++) {
+      pass(60);
+      cluster.time().skip(Duration.ofDays(400).toMillis());
+      restartOn(shop().service(bankService()));
+    }
+    pass(60);
+
+    assertThat(seen).hasSize(8);
+    assertThat(cluster.topology().shards())
+        .hasSize(2)
+        .flatMap(shard -> client.askOk(Operator.listStalled(shard)).findValues("call"))
+        .hasSize(8);
   }
 
   @Test

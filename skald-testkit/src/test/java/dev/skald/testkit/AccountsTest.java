@@ -20,7 +20,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -213,6 +218,61 @@ class AccountsTest {
     deploy(shop("a", attempt -> pay(attempt, "header", "new")));
 
     assertThat(status()).isEqualTo("completed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMixOfAnswersAndCrashesTakesACallInDoubtToAnotherToken(boolean sole) {
+    Random random = new Random(1);
+    Supplier<String> token = () -> "t" + random.nextInt(3);
+    Function<Attempt, CompletionStage<String>> renewing =
+        attempt ->
+            pay(attempt, "header", token.get())
+                .exceptionallyCompose(failure -> pay(attempt, "header", token.get()));
+    cluster =
+        new Cluster(
+            shop(null, sole ? sole(token) : renewing),
+            new Layout(3, 1, 1, Settings.DEFAULT),
+            1,
+            null);
+    Map<String, Set<String>> sinceDoubt = new HashMap<>();
+    cluster
+        .outside()
+        .serve(
+            "bank.test",
+            sent -> {
+              FakeRequest request = new FakeRequest(sent);
+              String key = request.header("Idempotency-Key").orElseThrow();
+              int status = List.of(401, 401, 403, 429, 400, 503).get(random.nextInt(6));
+              boolean lost = random.nextInt(8) == 0;
+              if (lost || status == 503 || sinceDoubt.containsKey(key)) {
+                sinceDoubt
+                    .computeIfAbsent(key, unused -> new HashSet<>())
+                    .add(request.header("X-Token").orElseThrow());
+              }
+              CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+              if (!lost) {
+                cluster
+                    .time()
+                    .afterMillis(
+                        random.nextInt(500), () -> answer.complete(FakeResponse.status(status)));
+              }
+              return answer;
+            });
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(cluster.time().runUntil(cluster::healthy, 60_000)).isTrue();
+      for (int sale = 0; sale < 5; sale++) {
+        ask(Request.start("sale", round + "-" + sale, Json.write(""), 0));
+      }
+      cluster.time().runFor(random.nextInt(40_000));
+      Node node = cluster.node(random.nextInt(3));
+      node.losePower();
+      cluster.time().runFor(random.nextInt(5000));
+      node.start();
+    }
+
+    assertThat(sinceDoubt.values()).hasSizeGreaterThan(20).allMatch(tokens -> tokens.size() == 1);
   }
 
   /** Pays by an {@link HttpAction}, which can renew a token only in its next attempt. */

@@ -746,7 +746,7 @@ class CallOutcomesTest {
   private static void meet(AtomicInteger ready, int spins) {
     ready.incrementAndGet();
     while (ready.get() < 2) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     for (int spin = 0; spin < spins * 10; spin++) {
       Thread.onSpinWait();
