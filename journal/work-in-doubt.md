@@ -37,12 +37,14 @@ The first plan was to mark every call in doubt as having an unknown key, which e
 | guard | what became of it |
 | --- | --- |
 | Marks of restored backups, `--no-calls-since` | Deleted. The word covers it. Marks already in a folder or a bucket are ignored. |
-| Comparing code, saving every running build to that end, `--same-names` | Deleted, likewise. |
-| Comparing settings, `--same-hosts` | Deleted, likewise. |
+| Comparing code and settings, `--same-names`, `--same-hosts` | Deleted at first. They are now one note, and `--despite-changes`. |
 | A deploy after the word | Kept, with the hash of an embedded node's class path. It now takes the word back, which can be given again, where it used to spoil names for good. |
 | Calls with no name, hand-overs, look-ups, several plans, due times | Kept. They depend on what the lost cluster happened to do, so no operator could vouch for them. |
 
-The price is that one word now says three things. An operator who gives it after a deploy that renamed a step is charged twice, as one was who gave `--same-names`.
+**One word for three things was riskier than 0.5.0.** An independent tester found that an operator who opened the shop after `restore --app pay=OTHER_HOST`, or with code that renamed a call, paid twice,
+where 0.5.0 had listed the call. So a shard now notes each change that Skald sees, and refuses the word until it comes with `--despite-changes`. Putting the old options back on `restore` would have needed a second bit in each loss, and a
+new restore for a change of mind. The note is a row of its own, which 0.5.0 never reads, so a backup of format 5 can have it. A restore keeps the hash of the code that last led each shard, so other code is seen even if it comes from an image.
+Skald does not see a setting that is edited by hand, as before, nor an earlier restore from an older backup, which 0.5.0 marked. The word's stated risk names both.
 
 **A wrong guess.** `end-recovery --all` first released whatever was listed, since nothing was in doubt any more. Making it release nothing then stranded the calls that a word had been about to free,
 which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remembers whether the word stood.
@@ -68,6 +70,14 @@ which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remember
 | `LedgerTest`: a restored tree in format 4 | Deleted, since that format is no longer written. So are the planted bug `child-misses-restore-grace` and the line that it broke, which decided only there. The test's other cases and `restored-tree-loses-its-grace` stay. |
 
 The simulation's restores run both ways, and also give the word late. By default the provider must see no call before an operator acts, and no saga may complete on a refunded charge.
+
+### An independent tester's verdict
+
+- **Three replacements had become too easy.** With every call held, `names-deployed-after-backup`, `restore-moves-calls-to-another-host` and `rolled-back-deploy-charges-twice` passed whatever the code or the host was. They now ask to open the shop, as they did
+  in 0.5.0, and so does `upgrade-in-recovery-charges-twice` after its deploy. The other replacements are as strict.
+- **`LostPlacementTest` hides no bug.** It had hung in its own set-up, before any loss. Its third fixed order named two nodes that the shard lacked once the directory had moved a replica back. The loss and the assertions are unchanged.
+- **`child-misses-restore-grace` can't be planted any more.** A child judged its own deadline only below format 5, which is no longer written.
+- **Two cases had run only in simulation.** `doubt-crosses-shards` and `held-sagas-outlast-upsets` run them on real nodes, the second with the manual's own commands.
 
 ## What was rejected earlier
 

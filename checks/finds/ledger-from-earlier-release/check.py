@@ -1,6 +1,8 @@
 """As ledger-through-restores, but the cluster begins on release 0.3.0, and is killed with calls in doubt. STORY is one of:
 upgrade (then a restore of the upgraded cluster), restore (of 0.3.0's backup, then of the recovering cluster), back (an upgrade, then a
-restore of 0.3.0's backup), and inherit (0.3.0 restores, and is upgraded while it recovers). OLD may name a built checkout of 0.3.0."""
+restore of 0.3.0's backup), and inherit (0.3.0 restores, and is upgraded while it recovers). OLD may name a built checkout of 0.3.0.
+"""
+
 import json
 import os
 import random
@@ -48,12 +50,12 @@ else:
     upgrade()
     if STORY == "back":
         restore(backup, "--classpath", classes)
-operate(c, "release-calls", "--same-course")
+operate(c, "release-calls", "--same-course", "--despite-changes")
 market.begin()
 backup = back_up(c)
 market.upset()
 market.settle()
 restore(backup)
-operate(c, "release-calls", "--same-course")
+operate(c, "release-calls", "--same-course", "--despite-changes")
 market.settle()
 market.audit()

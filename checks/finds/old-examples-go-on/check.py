@@ -141,7 +141,7 @@ kill_all(c)
 losing.clear()
 if backup:
     print(lose_and_restore(c, backup, "--classpath", upgraded))
-    print(run(c, "release-calls", "--same-course"))
+    print(run(c, "release-calls", "--same-course", "--despite-changes"))
 else:
     print(run(c, "upgrade", "--classpath", upgraded))
     c.start_all()

@@ -30,7 +30,7 @@ c.start(1)
 empty_disk(c, 2)
 c.start(2)
 need(steady(c, 90), "the nodes did not come back")
-run(c, "release-calls", "--same-course")
+run(c, "release-calls", "--same-course", "--despite-changes")
 wrong = market.audit(60)
 lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1)
 market.told, market.answered = told, answered  # The first audit repeated the requests that had no answer.

@@ -1,9 +1,10 @@
 """After a backup, a new version of a plan is deployed, five bills are paid under it, and it is rolled back. The cluster is restored by the
-checklist: with the latest code, and without --same-course, since a deploy renamed a step. The client repeats the bills under their ids.
+checklist: with the latest code, and with --same-course unless that is refused. The client repeats the bills under their ids.
 None may be charged twice. CONTROL=1 leaves the rollback out."""
+
 from harness import BASE, CHECKOUT, CONTROL, Cluster, need, until, verdict
 from operating import QUICK_JVM, run, steady
-from restoring import Provider, back_up, compiled_for, lose_and_restore
+from restoring import Provider, back_up, compiled_for, lose_and_restore, refuses_same_course
 
 first, second = (
     compiled_for(CHECKOUT, "../backup-after-partial-deploy-charges-twice/Shop.java", number) for number in (1, 2)
@@ -32,7 +33,8 @@ if not CONTROL:
     deploy(first)
 lose_and_restore(c, backup, "--classpath", second if CONTROL else first)
 pay(0)
-run(c, "release-calls")
+if refuses_same_course(c):
+    run(c, "release-calls")
 ends = pay(3)
 twice = [name for name in bills if len(provider.keys(name)) > 1]
 listed = len(c.listing("stalled"))

@@ -1,6 +1,7 @@
 """After a backup, one payout is made with a name and one without. The backup is restored with its own code and with other
 code, and each time the client repeats both requests. The named payout must go on by itself with `release-calls --same-course`, and only then.
 Any other must be listed. None may be applied twice."""
+
 from harness import BASE, Cluster, build, need, until, verdict
 from restoring import Provider, back_up, lose_and_restore, operate, stalled_calls
 
@@ -30,7 +31,7 @@ for case, code, word, flowing in [
     ("its own code", [], [], set()),
     ("its own code and the same course", [], ["--same-course"], {"named"}),
     ("other code", ["--classpath", second], [], set()),
-    ("other code and the same course", ["--classpath", second], ["--same-course"], {"named"}),
+    ("other code and the same course", ["--classpath", second], ["--same-course", "--despite-changes"], {"named"}),
 ]:
     lose_and_restore(c, backup, *code)
     operate(c, "release-calls", *word)

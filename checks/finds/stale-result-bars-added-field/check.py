@@ -1,6 +1,7 @@
 """A backup with no running work is restored with a later build, in which a command's result has another form. A saga then
 takes that result and awaits review. It fails if the next upgrade, which only adds an optional field to the result, is
 refused. With CONTROL=1 the backup is of the later build."""
+
 import atexit
 from harness import CONTROL, TMP, Cluster, build, need, skald, until, verdict
 from operating import restore, run
@@ -14,7 +15,7 @@ run(c, "down")
 code, said = restore(c, "--from", TMP + "/backups", "--classpath", build("Shop.java", 2))
 need(code == 0, said[-300:])
 atexit.register(skald, "down", "--dir", c.dir)
-for command in (["up"], ["release-calls", "--same-course"], ["end-recovery", "--all"]):
+for command in (["up"], ["release-calls", "--same-course", "--despite-changes"], ["end-recovery", "--all"]):
     run(c, *command)
 c.saga("checkout/c1", {})
 need(until(lambda: c.saga("checkout/c1").get("step") == "review", 10), "the stock was not reserved")

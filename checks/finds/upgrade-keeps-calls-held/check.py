@@ -1,6 +1,7 @@
 """A cluster of an earlier release (FROM, 0.3.0 unless set) is restored by that release, and takes checkouts while its calls are held. It is
 then upgraded. No call may go before `release-calls`, no saga may time out meanwhile, and after the recovery the audit must pass.
 UNSTARTED=1 upgrades the restored cluster before it has ever run."""
+
 import os
 import time
 from harness import BASE, TMP, Cluster, verdict
@@ -33,7 +34,7 @@ undone = len(c.ask("GET", "/v1/sagas/checkout?status=compensated")[1]["sagas"])
 time.sleep(5)
 if payments.requests != requests or undone:
     verdict(False, f"{payments.requests - requests} calls were made while calls were held, and {undone} sagas undone")
-print(run(c, "release-calls", "--same-course"))
+print(run(c, "release-calls", "--same-course", "--despite-changes"))
 time.sleep(10)
 print(run(c, "end-recovery"))
 print(len(stalled_calls(c)), run(c, "stalled", "--limit", 3))

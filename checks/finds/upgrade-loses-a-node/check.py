@@ -1,5 +1,7 @@
 """A loaded cluster of an earlier release (FROM, 0.3.0 unless set) stops for its upgrade, and n3 does not come back. The shards wait, and
-migrate only after `assume-lost n3`. n3 then returns with its old-format disk. No disk was lost, so the audit must pass."""
+migrate only after `assume-lost n3`. n3 then returns with its old-format disk. No disk was lost, so the audit must pass.
+"""
+
 import os
 import time
 from harness import Cluster, need, until, verdict
@@ -24,7 +26,7 @@ if not steady(c, 30):
 c.start(2)
 if not (until(lambda: os.path.isdir(data(c, 2) + "/set-aside-1"), 40) and c.wait_healthy(45)):
     verdict(False, "n3 did not rejoin:\n" + describe(c))
-run(c, "release-calls", "--same-course")
+run(c, "release-calls", "--same-course", "--despite-changes")
 run(c, "end-recovery", "--all")
 for row in stalled_calls(c):
     record(c, row, {"applied": False, "repeat": True})

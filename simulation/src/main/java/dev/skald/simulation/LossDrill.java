@@ -176,7 +176,7 @@ final class LossDrill {
             .allMatch(node -> node.host().clusterMap().agreement().writes(Format.V6));
     boolean sameCourse = random.nextBoolean() && rolled;
     for (int hash = 0; hash < Topology.HASHES; ) {
-      client.askOk(new Request.ReleaseCalls(hash, sameCourse));
+      client.askOk(new Request.ReleaseCalls(hash, sameCourse, sameCourse));
       hash = client.askOk(new Request.EndRecovery(hash, 1, false)).path("end").asInt();
     }
     return client.stalled();

@@ -258,6 +258,29 @@ class LostPaymentsTest {
     assertThat(cards.ledger.values()).containsExactly(30);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"recovering", "ended", "forgotten"})
+  void heldSagasOutlastASecondRestore(String stage) throws IOException {
+    holdBookingAndBill();
+    if (!stage.equals("recovering")) {
+      endRecovery(stage.equals("forgotten"));
+    }
+    pass(Duration.ofMinutes(70));
+
+    restore(backUp());
+    endRecovery(false);
+    restart();
+    endRecovery(true);
+    pass(Duration.ofHours(3));
+
+    assertThat(cards.ledger.values()).containsExactly(30);
+    dismiss("booking", "a", DECISION);
+    assertThat(status("booking", "a")).isEqualTo("completed");
+    resolve(Map.of("applied", true, "result", "ok"));
+    assertThat(status("bill", "b")).isEqualTo("completed");
+    assertThat(cards.ledger.values()).containsExactly(30);
+  }
+
   @Test
   void retrySendsNoHeldCall() throws IOException {
     holdBookingAndBill();

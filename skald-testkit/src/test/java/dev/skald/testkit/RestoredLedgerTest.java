@@ -111,7 +111,10 @@ class RestoredLedgerTest {
     Collections.shuffle(repeats, random);
     int early = random.nextInt(repeats.size());
     repeats.subList(0, early).forEach(this::send);
-    cluster.topology().shards().forEach(shard -> send(new Request.ReleaseCalls(shard.id(), true)));
+    cluster
+        .topology()
+        .shards()
+        .forEach(shard -> send(new Request.ReleaseCalls(shard.id(), true, true)));
     pass(random.nextInt(60));
     resolve(2);
     repeats.subList(early, repeats.size()).forEach(this::send);

@@ -63,7 +63,7 @@ class ReleasedDepotTest {
     try (RealCluster cluster = new RealCluster(dir)) {
       Cli.succeed("up", "--dir", dir);
       if (restored) {
-        Cli.succeed("release-calls", "--same-course", "--dir", dir);
+        Cli.succeed("release-calls", "--same-course", "--despite-changes", "--dir", dir);
       }
       for (String layer : layers) {
         finishSales(cluster, layer, created);

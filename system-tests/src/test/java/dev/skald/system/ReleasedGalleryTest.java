@@ -60,7 +60,7 @@ class ReleasedGalleryTest {
     try (RealCluster cluster = new RealCluster(dir)) {
       Cli.succeed("up", "--dir", dir);
       assertThat(Cli.run("status", "--dir", dir).out()).contains("RECOVERING");
-      Cli.succeed("release-calls", "--same-course", "--dir", dir);
+      Cli.succeed("release-calls", "--same-course", "--despite-changes", "--dir", dir);
       for (String layer : layers) {
         List<String> lent = new ArrayList<>();
         for (String show : shows(layer)) {

@@ -49,10 +49,10 @@ public final class Reconciler {
     this.post = post;
   }
 
-  /** Runs {@code skald release-calls}, with {@code --same-course} if that is to be assumed. */
+  /** Runs {@code skald release-calls}. No simulated deploy renames a call. */
   public void release(boolean assumeSameCourse) {
     sameCourse |= assumeSameCourse;
-    tellShards(hash -> new Request.ReleaseCalls(hash, assumeSameCourse));
+    tellShards(hash -> new Request.ReleaseCalls(hash, assumeSameCourse, assumeSameCourse));
   }
 
   public void endRecovery() {

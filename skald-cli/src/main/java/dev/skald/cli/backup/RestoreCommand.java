@@ -90,6 +90,8 @@ public final class RestoreCommand extends FolderCommand {
   /** The data folders that this run has made its own. They may lie outside {@code dir}. */
   private final List<Path> claimed = new ArrayList<>();
 
+  private final List<String> changes = new ArrayList<>();
+
   private boolean ownsDir;
 
   public RestoreCommand(Example example) {
@@ -191,6 +193,11 @@ public final class RestoreCommand extends FolderCommand {
     }
     say("It makes no outside call yet. First make sure that the old cluster is stopped for good.");
     say(Recovery.choices(" --dir " + dir));
+    if (!changes.isEmpty()) {
+      say(
+          "Since %s, --same-course also needs --despite-changes. See: skald release-calls --help"
+              .formatted(String.join(" and ", changes)));
+    }
   }
 
   private String choose(BackupStore store) throws IOException {
@@ -254,6 +261,11 @@ public final class RestoreCommand extends FolderCommand {
     BackupStore.Origin origin = settingsKey.open(backup.origin(), options.givenApp().keySet());
     Path code = claimDir().toRealPath().resolve("code-from-backup");
     boolean deployed = options.namesCode();
+    // Even the backup's own code may have come back by a rollback, after other builds have run.
+    if (deployed) {
+      changes.add("restore was given --classpath");
+    }
+    options.appChangedFrom(origin).forEach(name -> changes.add("restore changed app." + name));
     options.inherit(origin, deployed ? "" : Origins.unpack(origin, store, code), example);
     options.keepGrowing(origin, backup.shards().size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
@@ -263,7 +275,8 @@ public final class RestoreCommand extends FolderCommand {
 
   private RestorePlan plan(ClusterFile cluster, BackupStore.Contents backup)
       throws IOException, InterruptedException {
-    return new RestorePlan(options.namesCode() ? buildToCheck(cluster, backup.format()) : null);
+    return new RestorePlan(
+        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null);
   }
 
   private ClusterFile restoreHere(BackupStore.Contents backup, BackupStore store)

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a backup becomes the data of a new cluster's nodes. It must be the same for them all.
  *
+ * @param changes how the new cluster differs from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
  */
-record RestorePlan(@Nullable Manifest build) {
+record RestorePlan(List<String> changes, @Nullable Manifest build) {
   /**
    * Fills these nodes' data folders, which have been claimed. Fails if the build meets an obstacle.
    */
@@ -45,6 +46,7 @@ record RestorePlan(@Nullable Manifest build) {
             config.clusterMap().nodes().subList(0, config.founders()),
             config.topology(),
             Json.fingerprint(Json.write(config.cluster())));
+    restore.note(changes);
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
         new RestoredFolder(

@@ -135,6 +135,18 @@ public final class ClusterOptions {
     return given;
   }
 
+  /** The names of those that the backup's cluster is not known to have had with that value. */
+  public List<String> appChangedFrom(BackupStore.Origin origin) {
+    Map<String, String> given = givenApp();
+    boolean sealed = origin.sealed() != null && origin.sealed().names().contains("provider");
+    // A backup names no provider if that was simulated, and so holds no charge to repeat.
+    if (!app.containsKey("provider") && !origin.app().containsKey("provider") && !sealed) {
+      given.remove("provider");
+    }
+    given.entrySet().removeAll(origin.app().entrySet());
+    return List.copyOf(given.keySet());
+  }
+
   /** Takes what no option has given from a backup. {@code classpath} is its code, or empty. */
   public void inherit(BackupStore.Origin origin, String classpath, Example example)
       throws IOException {

@@ -112,6 +112,22 @@ class OpsTest {
   }
 
   @Test
+  void noShardTakesTheSameCourseIfAnyHasSeenAChange() {
+    answer(200, "{'format':6}");
+    answer(200, "{'released':1,'changed':0,'end':5}");
+    answer(200, "{'released':1,'changed':1,'end':" + Topology.HASHES + "}");
+    problem(409, "add --despite-changes");
+
+    Run run = run("release-calls", "--same-course");
+
+    assertThat(run.exit()).isOne();
+    assertThat(run.err()).contains("--despite-changes");
+    assertThat(requests)
+        .filteredOn(request -> request.contains("same-course"))
+        .containsExactly("POST /v1/admin/release-calls/5?same-course=true");
+  }
+
+  @Test
   void theEndOfARecoveryReachesTheShardsThatLostNothing() {
     answer(200, "{'ended':0,'epoch':0,'end':5}");
     answer(200, "{'ended':1,'epoch':1,'end':" + Topology.HASHES + "}");

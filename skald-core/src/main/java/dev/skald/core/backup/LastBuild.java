@@ -34,6 +34,12 @@ public final class LastBuild {
     rows.put(KEY, new Row.Raw(encode(build, goneThrough)));
   }
 
+  /** For a restore, which may bring another release of Skald to the same code. */
+  public static void keepOnlyCode(Rows rows) {
+    byte[] last = stored(rows);
+    rows.put(KEY, new Row.Raw(Arrays.copyOf(last, Math.min(last.length, Long.BYTES))));
+  }
+
   private static byte[] stored(Rows rows) {
     Row.Raw last = rows.get(KEY, Row.Raw::read);
     return (last == null ? Row.Raw.EMPTY : last).bytes();

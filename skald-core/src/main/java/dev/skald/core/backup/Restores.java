@@ -1,5 +1,7 @@
 package dev.skald.core.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.identity.Names;
 import dev.skald.core.state.Key;
@@ -47,6 +49,7 @@ public final class Restores {
   private static final int FROM_LOSS = -3;
 
   private static final Key KEY = Key.of(Table.RESTORES.key());
+  private static final Key CHANGE = Key.of(Table.RESTORES.key().u8(1));
   private static final long NOT_YET = Long.MAX_VALUE;
 
   /**
@@ -121,6 +124,9 @@ public final class Restores {
   }
 
   private void begin(int number, long since) {
+    if (!any()) {
+      clearChange(); // It was about losses that have been forgotten.
+    }
     add(new Loss(number, Math.max(1, since), Names.haveSecret(rows), true, NOT_YET), NOT_YET);
   }
 
@@ -133,6 +139,9 @@ public final class Restores {
 
   /** This shard has lost nothing, but others may have, and may now send it their work again. */
   public void allowForOthers(long now) {
+    if (!any()) {
+      clearChange();
+    }
     List<Loss> losses = new ArrayList<>(state.losses);
     losses.removeIf(earlier -> earlier.number == 0 && earlier.endedAt == 0);
     losses.addFirst(new Loss(0, Math.max(1, now), true, true, 0));
@@ -174,6 +183,7 @@ public final class Restores {
    * was lost. It releases calls too, and gives the sagas that have waited time to catch up.
    */
   public void assumeSameCourse(long now) {
+    clearChange();
     if (ever() && !takesSameCourse()) {
       save(new State(allHeld(false), state.epoch, now, state.history));
     }
@@ -186,8 +196,30 @@ public final class Restores {
 
   /** Another build leads the shard, and the operator's word did not cover that one. */
   public void buildChanged() {
-    if (state.losses.stream().anyMatch(loss -> !loss.held)) {
+    if (any()) {
+      noteChange("another build has run");
       save(new State(allHeld(true), state.epoch, state.releasedAt, state.history));
+    }
+  }
+
+  /** Records that work in doubt may now get other keys, or go to other hosts, and why. */
+  public void noteChange(String what) {
+    String noted = change();
+    if (!noted.contains(what)) {
+      String all = noted.isEmpty() ? what : noted + "; " + what;
+      rows.put(CHANGE, new Row.Raw(all.getBytes(UTF_8)));
+    }
+  }
+
+  /** What has changed that no operator has vouched for, or empty. */
+  public String change() {
+    Row.Raw noted = rows.get(CHANGE, Row.Raw::read);
+    return noted == null ? "" : new String(noted.bytes(), UTF_8);
+  }
+
+  private void clearChange() {
+    if (!change().isEmpty()) {
+      rows.delete(CHANGE);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.backup.LastBuild;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.MapUpdate;
@@ -28,6 +29,7 @@ public final class Restore {
   private final List<ShardSpec> shards = new ArrayList<>();
   private final long backupAt;
   private final long history;
+  private List<String> changes = List.of();
 
   /**
    * @param founding the new cluster's shards by its configuration. They must be as many as the old
@@ -51,6 +53,11 @@ public final class Restore {
       throw new IllegalArgumentException("The backup lacks a shard");
     }
     backupAt = cuts.stream().mapToLong(ShardCut::time).min().orElseThrow();
+  }
+
+  /** Says how the new cluster differs from the old one, for an operator to vouch for. */
+  public void note(List<String> differences) {
+    changes = List.copyOf(differences);
   }
 
   /** In the order of the backup's. */
@@ -82,6 +89,8 @@ public final class Restore {
     Restores restores = new Restores(rows);
     restores.begin(backupAt);
     restores.setHistory(history);
+    changes.forEach(restores::noteChange);
+    LastBuild.keepOnlyCode(rows);
     new Lineage(rows).restored();
     Position last = state.position();
     state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));

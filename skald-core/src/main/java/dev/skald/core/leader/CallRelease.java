@@ -39,7 +39,17 @@ final class CallRelease {
     }
   }
 
-  Response release(Request.ReleaseCalls request) {
+  Response release(Request.ReleaseCalls request) throws Failure {
+    String change = context.restores.change();
+    if (request.sameCourse() && !request.despiteChanges() && !change.isEmpty()) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "calls in doubt could be made twice, since "
+              + change
+              + ". If every build since the backup or the loss names its steps and calls alike, and no service has"
+              + " moved to a host that lacks its keys, add --despite-changes. Otherwise leave out"
+              + " --same-course");
+    }
     JsonObject answer = new JsonObject().number("released", context.restores.holdsCalls() ? 1 : 0);
     context.restores.release(context.now());
     if (request.sameCourse()) {
@@ -47,6 +57,7 @@ final class CallRelease {
     }
     walk = newWalk();
     describe(answer::number);
+    answer.number("changed", context.restores.change().isEmpty() ? 0 : 1);
     return Response.ok(answer.number("end", context.shard.end()).toBytes());
   }
 

@@ -579,10 +579,16 @@ public sealed interface Request {
   record Hold(int hash, long number) implements OfCut {}
 
   /**
-   * Lets a restored shard make outside calls, and gives {@code {"released": 0 or 1, "end"}} with
+   * Lets a restored shard make outside calls, and gives {@code {"released", "changed", "end"}} with
    * its gauges of the recovery.
+   *
+   * @param despiteChanges whether {@code sameCourse} holds for other code and settings too
    */
-  record ReleaseCalls(int hash, boolean sameCourse) implements Request {
+  record ReleaseCalls(int hash, boolean sameCourse, boolean despiteChanges) implements Request {
+    public ReleaseCalls(int hash, boolean sameCourse) {
+      this(hash, sameCourse, false);
+    }
+
     @Override
     public int format() {
       return sameCourse ? Format.V6 : Format.oldestWritten();

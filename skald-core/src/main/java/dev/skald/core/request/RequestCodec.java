@@ -105,8 +105,9 @@ public final class RequestCodec {
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
       case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
-      case Request.ReleaseCalls r ->
-          out.u8((r.sameCourse() ? Tag.SAME_COURSE : Tag.RELEASE_CALLS).ordinal()).i32(r.hash());
+      case Request.ReleaseCalls r when r.sameCourse() ->
+          out.u8(Tag.SAME_COURSE.ordinal()).i32(r.hash()).bool(r.despiteChanges());
+      case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
       case Request.EndRecovery r ->
           out.u8(Tag.END_RECOVERY.ordinal()).i32(r.hash()).varint(r.epoch()).bool(r.all());
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
@@ -169,7 +170,7 @@ public final class RequestCodec {
       case CUT -> new Request.Cut(in.i32(), in.varlong());
       case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32(), false);
-      case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true);
+      case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true, in.bool());
       case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint(), in.bool());
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {

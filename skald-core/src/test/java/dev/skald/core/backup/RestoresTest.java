@@ -32,6 +32,28 @@ class RestoresTest {
   }
 
   @Test
+  void aChangeIsKeptUntilAnOperatorVouchesForItOrItsLossIsForgotten() {
+    Restores restores = ofNewShard();
+    restores.buildChanged();
+    assertThat(restores.change()).isEmpty();
+
+    restores.begin(1000);
+    restores.noteChange("a host has moved");
+    restores.buildChanged();
+    restores.buildChanged();
+    restores.begin(2000);
+    assertThat(restores.change()).isEqualTo("a host has moved; another build has run");
+    restores.assumeSameCourse(3000);
+    assertThat(restores.change()).isEmpty();
+
+    restores.buildChanged();
+    restores.forget();
+    assertThat(restores.change()).isNotEmpty(); // Its calls may still be listed.
+    restores.begin(4000);
+    assertThat(restores.change()).isEmpty();
+  }
+
+  @Test
   void operatorsWordCoversNoLaterLossOrBuild() {
     Restores restores = ofNewShard();
     restores.begin(1000);

@@ -35,7 +35,8 @@ final class BackupRoutes {
   static Request releaseCalls(Incoming in) throws Rejection {
     return new Request.ReleaseCalls(
         (int) number(in.segment(3), Topology.HASHES - 1),
-        in.parameter("same-course").equals("true"));
+        in.parameter("same-course").equals("true"),
+        in.parameter("despite-changes").equals("true"));
   }
 
   static Request endRecovery(Incoming in) throws Rejection {
