@@ -85,7 +85,7 @@ A stage that is ended by hand is cut before it ends. When the attempt ends, the 
 
 The cut could also bar a *result* from a derived stage that timed out. But `charge.thenCompose(confirm).completeOnTimeout("pending", …)` is sound, and would be repeated for as long as the confirmation is slow. `allOf` would still pass. Not built.
 
-A stand-in result is no race, but [a limit](unavoidable-limits.md#an-actions-result).
+A stand-in result is no race, but [an assumption](unavoidable-limits.md#an-actions-result).
 
 ## An action's own client
 

@@ -58,4 +58,4 @@ The replacements above are as strict as what they replace. `connectors-roll-and-
 
 - **Every sink must now name its converters,** since a task checks that as it starts. The exception for old sinks left a worker's change unseen. It also cost those sinks a leave later, as soon as any other setting changed. Such a task fails before it notes a digest, so naming them needs none.
 - **One deletion of offsets is not enough on a trimmed topic,** though the message advised it for a new connector. A partition at offset 0 goes on and commits, so even a new connector may have offsets to delete. The second deletion has none, which lifts the guard. The message now says so.
-- **The advice on Connect's own dead letters was wrong.** Stopping the connector does not help if an earlier replay has applied the record. It is now [a limit](unavoidable-limits.md#a-dead-letter-that-connect-writes).
+- **The advice on Connect's own dead letters was wrong.** Stopping the connector does not help if an earlier replay has applied the record. It is now [an assumption](unavoidable-limits.md#a-dead-letter-that-connect-writes).

@@ -33,15 +33,6 @@ protects the buyer until the service forgets it.
 
 **What would shrink it:** shipping each call's intent off the cluster before sending it. That would settle lost ids, but not new ones.
 
-## An action's result
-
-1. A charge is applied, and its action maps the answer to `"pending"`.
-2. A charge is applied just after the action's own timer has chosen `"pending"`, which the action then returns.
-
-Skald has the same request, answer and value. The first result is meant and the second is not. Both calls are rightly recorded as applied, and a repeat can end the same way.
-
-**What would shrink it:** taking a result only from the effect's own continuation, which [stalls sound actions](one-effect.md#an-actions-own-timer).
-
 ## A refund that comes back
 
 1. The provider says that a refund has succeeded, and it stays so.
@@ -51,16 +42,6 @@ Up to next week every answer is the same. `compensated` is final, so Skald could
 
 **What would shrink it:** a webhook for `refund.failed` that opens a case in the application.
 
-## A webhook's event with no id
-
-1. A payment's event completes sale A. A deploy changes the function, and the provider's repeat now goes to sale B.
-2. The same, but what arrives after the deploy is a second payment, whose body is the same.
-
-The bytes are the same, and only the second may complete B. Comparing bodies would not even find every repeat, since a provider may change a field in each copy.
-Waiting would hold every signal with no id after any deploy, for ever.
-
-**What removes it:** the id, which only the application can read from the event.
-
 ## A Kafka sink with a new name and new handlers
 
 1. A sink is renamed and given other handlers. It then replays a record that it had applied.
@@ -69,18 +50,6 @@ Waiting would hold every signal with no id after any deploy, for ever.
 Skald is sent the same calls. The first is a repeat, and the second is new work that a user asked for. Refusing both would forbid a topic to have two sinks.
 
 **What shrinks it:** `skald.former.handlers`, by which the operator says which it is.
-
-## A dead letter that Connect writes
-
-1. A converter fails at a record, and Connect writes a dead letter. The worker dies before it commits. In the replay, the converter works.
-2. The worker dies just before it reads that record.
-
-Connect writes that dead letter without calling the task, so the task and Skald see the same in both. The second must be applied. In the other order, Connect makes a dead letter of a record that has been applied, and asks nobody.
-
-Noting each gap in the offsets would only narrow the first case, since the dead letter is written first. The sink can't run the converters itself, because a plugin can't load another's classes.
-With `errors.tolerance=none` Connect also fails the task at the sink's own dead letters, so forbidding such converters would leave their users with none at all.
-
-**What removes it:** `ByteArrayConverter` and no transform, as in the manual's example. Neither can fail.
 
 ## Folders that are put back by hand
 
@@ -99,16 +68,6 @@ Every file is the same. The first needs a recovery, and the second is a restart,
 
 The folders are the same. The second is a sound copy and must restore, and the first lacks acknowledged writes.
 Where no record of starts can tell, `restore --from-copy` asks for `--one-stop`, and what remains is that this word may be false.
-
-## A leader that restarts just after a suspension
-
-1. n1 leads, and is suspended for an hour at noon, as n3 dies. It wakes, logs a saga's start dated noon, and crashes before it has heard a peer.
-2. n1 logs that start at noon, n3 acknowledges it, and the client is answered. n3 dies and its disk goes back by a moment. n1 is paused for an hour, and crashes.
-
-All three disks are the same. In the second the entry must be kept, and its deadline has passed. In the first it has not. [The rules for a suspended leader](suspended-leaders.md)
-settle every case in which n1's process lives to the next election. The proof does not cover a crash between n1's hearing a peer and that election: it knew by then, but had no record in which to say so.
-
-**What would shrink it:** a round trip before every entry, which took a checkout's median from 57 to 77 ms.
 
 ## An undo that renews a time-out whose deletion awaits it
 
@@ -133,3 +92,58 @@ one that it follows. Skald waits if they differ by over a second. It could wait 
 Nothing fires early either way, since that needs both clocks.
 
 **What would shrink it:** asking a node outside the shard, which helps only in a cluster that has one.
+
+## Four that were taken for limits
+
+An independent tester checked each proof. Four show only that *this* design can't tell two histories apart, and name a design that could, or that never meets them. So they are not limits.
+
+| case | the design that avoids it | where it is now |
+| --- | --- | --- |
+| An action's result | Take a result only from the effect's continuation. | An assumption, beside the one on undos: the application's own code returns the wrong value. |
+| A webhook's event with no id | Refuse such a delivery. | An assumption, like a client's key. 0.5.0 promised nothing for such an event either. |
+| A dead letter that Connect writes | Refuse every converter that can fail. | The assumption on converters. |
+| A leader that restarts just after a suspension | A round trip before every entry. | A known issue, since it is left for speed. |
+
+The seven promises read as they did in 0.5.0. The assumptions on accounts, an action's own client, converters and an operator's word are new in the manual, and 0.5.0 depended on each too.
+The undo that moves a deletion is a choice between four orders, and not a pair of histories, but each of the others loses more.
+
+### An action's result
+
+1. A charge is applied, and its action maps the answer to `"pending"`.
+2. A charge is applied just after the action's own timer has chosen `"pending"`, which the action then returns.
+
+Skald has the same request, answer and value. The first result is meant and the second is not. Both calls are rightly recorded as applied, and a repeat can end the same way.
+
+**What would shrink it:** taking a result only from the effect's own continuation, which [stalls sound actions](one-effect.md#an-actions-own-timer).
+
+### A webhook's event with no id
+
+1. A payment's event completes sale A. A deploy changes the function, and the provider's repeat now goes to sale B.
+2. The same, but what arrives after the deploy is a second payment, whose body is the same.
+
+The bytes are the same, and only the second may complete B. Comparing bodies would not even find every repeat, since a provider may change a field in each copy.
+Waiting would hold every signal with no id after any deploy, for ever.
+
+**What removes it:** the id, which only the application can read from the event.
+
+### A dead letter that Connect writes
+
+1. A converter fails at a record, and Connect writes a dead letter. The worker dies before it commits. In the replay, the converter works.
+2. The worker dies just before it reads that record.
+
+Connect writes that dead letter without calling the task, so the task and Skald see the same in both. The second must be applied. In the other order, Connect makes a dead letter of a record that has been applied, and asks nobody.
+
+Noting each gap in the offsets would only narrow the first case, since the dead letter is written first. The sink can't run the converters itself, because a plugin can't load another's classes.
+With `errors.tolerance=none` Connect also fails the task at the sink's own dead letters, so forbidding such converters would leave their users with none at all.
+
+**What removes it:** `ByteArrayConverter` and no transform, as in the manual's example. Neither can fail.
+
+### A leader that restarts just after a suspension
+
+1. n1 leads, and is suspended for an hour at noon, as n3 dies. It wakes, logs a saga's start dated noon, and crashes before it has heard a peer.
+2. n1 logs that start at noon, n3 acknowledges it, and the client is answered. n3 dies and its disk goes back by a moment. n1 is paused for an hour, and crashes.
+
+All three disks are the same. In the second the entry must be kept, and its deadline has passed. In the first it has not. [The rules for a suspended leader](suspended-leaders.md)
+settle every case in which n1's process lives to the next election. The proof does not cover a crash between n1's hearing a peer and that election: it knew by then, but had no record in which to say so.
+
+**What would shrink it:** a round trip before every entry, which took a checkout's median from 57 to 77 ms.
