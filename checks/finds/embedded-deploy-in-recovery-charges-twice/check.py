@@ -4,7 +4,7 @@ charged twice. CONTROL=1 runs the restored nodes on the command line that skald 
 import time
 from harness import BASE, CHECKOUT, CONTROL, Cluster, need, until, verdict
 from operating import QUICK_JVM, kill_all, restore, run, steady
-from restoring import Provider, back_up, compiled_for
+from restoring import Provider, back_up, compiled_for, refuses_same_course
 
 first, second = (compiled_for(CHECKOUT, "../bucket-backup-misses-half-deploy/Shop.java", number) for number in (1, 2))
 provider, bills = Provider(), [f"b{n}" for n in range(12)]
@@ -23,14 +23,15 @@ kill_all(c)
 code, said = restore(c, "--from", backup, "--hosts", "127.0.0.1,127.0.0.1,127.0.0.1")
 need(code == 0, said)
 c.start_all(None if CONTROL else first)
-run(c, "release-calls", "--same-course")  # The deploy must take that back.
+run(c, "release-calls", "--same-course", "--despite-changes")  # The deploy must take that back.
 run(c, "upgrade", "--classpath", second)
 for node in range(c.n):
     c.kill(node, 15)
     c.start(node, None if CONTROL else second)
     need(steady(c), "a node did not come back")
 pay()
-run(c, "release-calls")
+if refuses_same_course(c):
+    run(c, "release-calls")
 time.sleep(8)
 twice = [name for name in bills if len(provider.keys(name)) > 1]
 verdict(not twice, f"{len(twice)} of 12 bills were charged twice, and {len(c.listing('stalled'))} items are listed")
