@@ -26,7 +26,7 @@ public final class S3Provider implements ObjectStore.Provider {
     Encryption encryption = new Encryption(access.key());
     S3Client client =
         S3Client.builder()
-            .endpointOverride(access.address().endpoint())
+            .endpointOverride(access.address().store())
             .region(Region.of(access.address().region()))
             .credentialsProvider(StaticCredentialsProvider.create(credentials(access)))
             .defaultsMode(DefaultsMode.STANDARD)
@@ -46,8 +46,8 @@ public final class S3Provider implements ObjectStore.Provider {
                         .build()))
             .dualstackEnabled(false)
             .fipsEnabled(false)
+            .forcePathStyle(access.address().pathStyle())
             // Most compatible stores take these. Uploads carry a Content-MD5 instead.
-            .forcePathStyle(true)
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

@@ -16,7 +16,7 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
 /** A prefix of a bucket, for one thread. The client repeats requests that fail in passing. */
 final class S3Store implements ObjectStore {
@@ -126,11 +126,18 @@ final class S3Store implements ObjectStore {
   public void delete(String path) throws IOException {
     try {
       client.deleteObject(delete -> delete.bucket(address.bucket()).key(keyOf(path)));
-    } catch (NoSuchKeyException gone) {
-      // Some stores say so where S3 succeeds, as when a delete is retried.
     } catch (SdkException e) {
-      throw failure("delete", path, e);
+      if (!isAlreadyGone(e)) {
+        throw failure("delete", path, e);
+      }
     }
+  }
+
+  /** Some stores answer 404 where S3 succeeds, as when a delete is retried. */
+  private static boolean isAlreadyGone(SdkException failure) {
+    return failure instanceof AwsServiceException refusal
+        && refusal.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+        && !(refusal instanceof NoSuchBucketException);
   }
 
   private String keyOf(String path) {

@@ -3,6 +3,7 @@ package dev.skald.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -13,9 +14,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 /** A store of one object, behind a gateway that answers in ways that HTTP allows. */
 class GatewayTest {
@@ -47,6 +52,49 @@ class GatewayTest {
       assertThatNoException().isThrownBy(() -> store.delete("missing"));
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  @RestoreSystemProperties
+  @SuppressWarnings("AddressSelection") // The proxy's setting names this very address.
+  void aStarPutsTheBucketInTheHostsNameAndABare404CountsAsDeleted() throws IOException {
+    List<String> asked = new CopyOnWriteArrayList<>();
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            asked.add(exchange.getRequestURI().toString());
+            exchange.sendResponseHeaders(404, 0);
+            if (asked.getLast().contains("absent")) {
+              exchange
+                  .getResponseBody()
+                  .write("<Error><Code>NoSuchBucket</Code></Error>".getBytes(UTF_8));
+            }
+          }
+        });
+    proxy.start();
+    System.setProperty("http.proxyHost", "127.0.0.1");
+    System.setProperty("http.proxyPort", String.valueOf(proxy.getAddress().getPort()));
+    try {
+      delete("s3://backups/shop", "http://*.store.invalid");
+      delete("s3://backups/shop", "http://store.invalid");
+      assertThat(asked)
+          .containsExactly(
+              "http://backups.store.invalid/shop/file", "http://store.invalid/backups/shop/file");
+      assertThatThrownBy(() -> delete("s3://absent", "http://*.store.invalid"))
+          .hasMessageContaining("no such bucket");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private static void delete(String url, String endpoint) throws IOException {
+    BucketAddress address = new BucketAddress(url, URI.create(endpoint), "us-east-1");
+    try (ObjectStore store =
+        new S3Provider().open(new BucketAccess(address, "test", "test", "", "0".repeat(64)))) {
+      store.delete("file");
     }
   }
 
