@@ -34,11 +34,11 @@ final class SettingsKey {
   private static final Pattern ADDRESS =
       Pattern.compile("https?://([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+\\])(:[0-9]+)?/?");
 
-  /** The only one of a node's own settings that may hold a secret. */
-  private static final String TRACES = "traces";
+  /** Those of a node's own settings that may hold a secret. */
+  private static final List<String> OWN = List.of("traces", "tracesHeaders");
 
-  /** Its name among the sealed values. */
-  private static final String SEALED_TRACES = "skald.traces";
+  /** What their names begin with among the sealed values. */
+  private static final String OWN_PREFIX = "skald.";
 
   private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
@@ -75,8 +75,10 @@ final class SettingsKey {
             (name, value) -> (ADDRESS.matcher(value).matches() ? plain : secret).put(name, value));
     List<String> needed = List.copyOf(secret.keySet()); // A cluster can run without traces.
     Map<String, String> settings = new TreeMap<>(origin.settings());
-    if (settings.containsKey(TRACES) && !ADDRESS.matcher(settings.get(TRACES)).matches()) {
-      secret.put(SEALED_TRACES, settings.remove(TRACES));
+    for (String name : OWN) {
+      if (settings.containsKey(name) && !ADDRESS.matcher(settings.get(name)).matches()) {
+        secret.put(OWN_PREFIX + name, settings.remove(name));
+      }
     }
     if (secret.isEmpty()) {
       return origin;
@@ -119,8 +121,10 @@ final class SettingsKey {
       Json.tree(crypt(Cipher.DECRYPT_MODE, nonce, origin, text))
           .forEachEntry((name, value) -> app.put(name, value.asString()));
       Map<String, String> settings = new TreeMap<>(origin.settings());
-      if (app.containsKey(SEALED_TRACES)) {
-        settings.put(TRACES, app.remove(SEALED_TRACES));
+      for (String name : OWN) {
+        if (app.containsKey(OWN_PREFIX + name)) {
+          settings.put(name, app.remove(OWN_PREFIX + name));
+        }
       }
       return origin.with(settings, app, null);
     } catch (ConfigException e) {

@@ -74,8 +74,15 @@ class SettingsKeyTest {
   }
 
   @Test
-  void aPasswordInTheAddressForTracesIsSealedAndNoRestoreNeedsIt() {
-    Map<String, String> settings = Map.of("loops", "2", "traces", "https://a:made-up@c.example");
+  void theSecretsForTracesAreSealedAndNoRestoreNeedsThem() {
+    Map<String, String> settings =
+        Map.of(
+            "loops",
+            "2",
+            "traces",
+            "https://a:made-up@c.example",
+            "tracesHeaders",
+            "api-key=made-up");
     Origin origin = new Origin("c", 1, 1, settings, Map.of(), null, List.of(), Map.of());
 
     Origin sealed = key("home").seal(origin, said -> {}, warnings::add);

@@ -36,7 +36,8 @@ final class ConfigReader {
           "directReads",
           "rebuildAfter",
           "shardsPerNode",
-          "traces");
+          "traces",
+          "tracesHeaders");
 
   private static final int VERSION = 1;
 
@@ -126,7 +127,7 @@ final class ConfigReader {
             : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
         http(root.table("http"), nodes.get(node), identity(root.table("peer")), memory),
-        root.has("traces") ? root.parsed("traces", ConfigReader::url) : null,
+        root.has("traces") || root.has("tracesHeaders") ? traces(root) : null,
         root.has("backup") ? backup(root.table("backup")) : null,
         app(root.table("app")),
         root.only(SETTINGS.stream().filter(key -> !key.equals("data")).toList()));
@@ -135,6 +136,14 @@ final class ConfigReader {
   private static String placement(ConfigTable root, int founders, int shards) {
     return PlacementText.write(
         root.parsed("placement", text -> PlacementText.read(text, founders, shards)), founders);
+  }
+
+  private static TraceSettings traces(ConfigTable root) {
+    return new TraceSettings(
+        root.parsed("traces", ConfigReader::url),
+        root.has("tracesHeaders")
+            ? root.parsed("tracesHeaders", TraceSettings::parseHeaders)
+            : Map.of());
   }
 
   private BackupSettings backup(ConfigTable table) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param eraseWithin how soon deleted data must have left the disk
  * @param directReads whether the stores bypass the page cache
  * @param shardsPerNode shards split until the cluster has this many for each node
- * @param traces an OTLP/HTTP address for spans
+ * @param traces null unless spans are exported
  * @param backup null unless the cluster takes backups by itself
  * @param app the application's own settings
  * @param inheritable the top-level keys, as they were written, that a restored cluster gets too
@@ -54,7 +54,7 @@ public record NodeConfig(
     int shardsPerNode,
     Peer peer,
     Http http,
-    @Nullable URI traces,
+    @Nullable TraceSettings traces,
     @Nullable BackupSettings backup,
     Map<String, String> app,
     Map<String, String> inheritable) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.port.Observer;
 import dev.skald.model.catalog.TraceContext;
+import dev.skald.node.config.TraceSettings;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
@@ -42,7 +43,7 @@ public final class Tracing implements Observer, AutoCloseable {
   private final Tracer tracer;
 
   /** Everything but spans goes on to {@code next}. */
-  public Tracing(URI collector, String app, String node, Observer next) {
+  public Tracing(TraceSettings settings, String app, String node, Observer next) {
     this.next = next;
     provider =
         SdkTracerProvider.builder()
@@ -52,7 +53,7 @@ public final class Tracing implements Observer, AutoCloseable {
                     .put("service.instance.id", node)
                     .build())
             .addSpanProcessor(
-                BatchSpanProcessor.builder(exporterTo(collector))
+                BatchSpanProcessor.builder(exporterTo(settings))
                     .setMaxQueueSize(16_384)
                     .setScheduleDelay(Duration.ofSeconds(1))
                     .build())
@@ -61,9 +62,11 @@ public final class Tracing implements Observer, AutoCloseable {
   }
 
   /** A user and a password go in a header, so that nothing can log them with the address. */
-  private static SpanExporter exporterTo(URI collector) {
+  private static SpanExporter exporterTo(TraceSettings settings) {
+    URI collector = settings.collector();
     URI endpoint = collector.getPath().length() <= 1 ? collector.resolve("/v1/traces") : collector;
     var exporter = OtlpHttpSpanExporter.builder();
+    settings.headers().forEach(exporter::addHeader);
     String address = endpoint.toString();
     if (endpoint.getUserInfo() != null) {
       byte[] credentials = endpoint.getUserInfo().getBytes(UTF_8);

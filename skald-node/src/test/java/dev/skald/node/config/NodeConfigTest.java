@@ -74,6 +74,15 @@ class NodeConfigTest {
   }
 
   @Test
+  void anErrorNeverQuotesTheHeadersForTraces() {
+    for (String text : List.of("secret", "a=%secret", "a=secret%0D%0Ab: c", "a=secret,")) {
+      assertThatThrownBy(() -> load("traces = 'http://c'\ntracesHeaders = '" + text + "'\n" + TEXT))
+          .hasMessageContaining("tracesHeaders is wrong")
+          .satisfies(e -> assertThat(Throwables.getStackTrace(e)).doesNotContain("secret"));
+    }
+  }
+
+  @Test
   void readsValuesAndFillsInDefaults() throws IOException {
     NodeConfig config = load(TEXT);
     assertThat(config.node()).isEqualTo(1);

@@ -78,7 +78,8 @@ class BusinessMetersTest {
         exchange -> {
           String spans = new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1);
           if (spans.contains("review")) {
-            spanOfWait.complete(exchange.getRequestHeaders().get("Authorization") + spans);
+            var headers = exchange.getRequestHeaders();
+            spanOfWait.complete(headers.get("Authorization") + headers.getFirst("api-key") + spans);
           }
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
@@ -87,6 +88,7 @@ class BusinessMetersTest {
     var setup =
         ClusterSetup.onLoopback(1, TestLoops.freePorts())
             .set("traces", "http://ann:p%40ss@127.0.0.1:" + collector.getAddress().getPort())
+            .set("tracesHeaders", "team=a, api-key=Key%20a+b%2C==")
             .set("loops", "2")
             .set("memory", "768MiB")
             .write(dir);
@@ -114,7 +116,7 @@ class BusinessMetersTest {
               "step{refused,rest,order} 1",
               "attempt{applied,bank} 6",
               "attempt{refused,bank} 1");
-      assertThat(spanOfWait.get()).startsWith("[Basic YW5uOnBAc3M=]").contains("applied");
+      assertThat(spanOfWait.get()).startsWith("[Basic YW5uOnBAc3M=]Key a+b,==").contains("applied");
     } finally {
       collector.stop(0);
     }
