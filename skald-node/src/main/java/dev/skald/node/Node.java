@@ -16,6 +16,7 @@ import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.HttpServer;
 import dev.skald.node.loop.Reactor;
+import dev.skald.node.loop.Sockets;
 import dev.skald.node.loop.Watchdog;
 import dev.skald.node.monitor.Metrics;
 import dev.skald.node.monitor.Tracing;
@@ -126,9 +127,10 @@ final class Node {
     new RestoringMark(config).requireNotHalfDone();
     CompletableFuture<Optional<Tls.Peers>> peers =
         meanwhile(() -> alone(config) ? Optional.empty() : Optional.of(Tls.peers(config)));
-    HostNames.await(http.listen());
+    Sockets.warnIfNettyIsMixed();
+    HostNames.awaitUsable("http.listen", http.listen(), List.of());
     if (!alone(config)) {
-      HostNames.await(config.peer().listen());
+      HostNames.awaitUsable("peer.listen", config.peer().listen(), config.nodes());
     }
     founding = new Founding(this, config);
     NodeStorage storage = openStorage(config);

@@ -31,7 +31,7 @@ public final class DeclaredCharset {
    * The JSON in an encoding of Unicode, which {@link Parsers} tells apart and checks. A byte order
    * mark outranks the header, and a name that is no charset's declares nothing.
    */
-  static byte[] inUnicode(byte[] json, @Nullable String contentType) {
+  public static byte[] inUnicode(byte[] json, @Nullable String contentType) {
     Charset charset;
     try {
       charset = of(contentType);

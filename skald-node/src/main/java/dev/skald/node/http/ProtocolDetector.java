@@ -1,5 +1,6 @@
 package dev.skald.node.http;
 
+import dev.skald.node.loop.ConnectionErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -88,13 +89,13 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                context.close();
+                ConnectionErrors.close(context, cause);
               }
             });
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    context.close();
+    ConnectionErrors.close(context, cause);
   }
 }

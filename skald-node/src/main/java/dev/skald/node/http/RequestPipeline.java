@@ -2,6 +2,7 @@ package dev.skald.node.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.node.loop.ConnectionErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,12 +11,9 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The requests of an HTTP/1.1 connection, or the one of an HTTP/2 stream. A pipelined request
@@ -23,7 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RequestPipeline extends ChannelInboundHandlerAdapter
     implements Connection.Handler, RequestDecoder.Receiver {
-  private static final Logger LOG = LoggerFactory.getLogger(RequestPipeline.class);
 
   /** How many requests, or parts of one, may wait for a client that has shown no token. */
   private static final int UNAUTHENTICATED_LIMIT = 64;
@@ -163,10 +160,7 @@ final class RequestPipeline extends ChannelInboundHandlerAdapter
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
-      LOG.debug("Closing a client's connection: {}", cause.getClass().getName());
-    }
-    context.close();
+    ConnectionErrors.close(context, cause);
   }
 
   private void account(long bytes) {

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.skald.node.loop.ConnectionErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -291,7 +292,7 @@ public final class WebSocket implements Connection.Handler {
             WebSocketCloseStatus.MESSAGE_TOO_BIG,
             "A message was too large, and none of it was run");
       } else {
-        context.close();
+        ConnectionErrors.close(context, cause);
       }
     }
   }

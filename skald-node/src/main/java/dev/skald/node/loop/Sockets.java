@@ -20,9 +20,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.Version;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /** Opens sockets on loops, with epoll where there is one. */
 public final class Sockets {
@@ -32,6 +38,23 @@ public final class Sockets {
   private static final int ACCEPTS_A_ROUND = 16;
 
   private Sockets() {}
+
+  /** An application shares the class path, and its build may have chosen older jars. */
+  public static void warnIfNettyIsMixed() {
+    Map<String, Set<String>> jars = new TreeMap<>();
+    for (Version jar : Version.identify(Sockets.class.getClassLoader()).values()) {
+      if (!jar.artifactId().contains("tcnative")) { // It has version numbers of its own.
+        jars.computeIfAbsent(jar.artifactVersion(), v -> new TreeSet<>()).add(jar.artifactId());
+      }
+    }
+    if (jars.size() > 1) {
+      LoggerFactory.getLogger(Sockets.class)
+          .warn(
+              "Netty's jars are of several versions, which can break every connection. Import"
+                  + " dev.skald:skald as a BOM in your build: {}",
+              jars);
+    }
+  }
 
   static IoHandlerFactory ioHandlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

@@ -1,5 +1,6 @@
 package dev.skald.node.outbound;
 
+import dev.skald.node.loop.ConnectionErrors;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -186,7 +187,7 @@ final class Http2Connection extends ServiceConnection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      context.close();
+      ConnectionErrors.close(context, cause);
     }
   }
 }

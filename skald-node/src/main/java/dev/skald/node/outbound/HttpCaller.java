@@ -127,7 +127,7 @@ public final class HttpCaller {
         () ->
             new Pool.Route(
                 List.of(resolver.resolve(host)),
-                origin.tls() ? TlsContexts.of(service.tls()) : null));
+                origin.tls() ? TlsContexts.of(service.tls()) : List.of()));
   }
 
   /** The monotonic clock. */

@@ -10,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class Pool {
   private static final long SILENT_MILLIS = 2000;
 
   /** Where an origin is, and how to speak to it. Finding out may block. */
-  record Route(List<InetAddress> addresses, @Nullable SslContext tls) {}
+  record Route(List<InetAddress> addresses, List<SslContext> tls) {}
 
   private enum Protocol {
     UNKNOWN,
@@ -55,6 +56,10 @@ final class Pool {
   private Protocol protocol;
   private int dialing;
   private int preferredAddress;
+
+  /** Which of the route's TLS settings last made a connection. */
+  private int preferredTls;
+
   private boolean lookingUp;
   private long lookedUpAt;
   private long usedAt;
@@ -157,7 +162,7 @@ final class Pool {
       return false;
     }
     dialing++;
-    dial(route, preferredAddress, route.addresses.size());
+    dial(route, preferredAddress, route.addresses.size(), preferredTls);
     return true;
   }
 
@@ -165,26 +170,34 @@ final class Pool {
     return protocol == Protocol.UNKNOWN || protocol == Protocol.HTTP_2;
   }
 
-  /** Tries each address in turn. That is no retry, since nothing has been sent. */
-  private void dial(Route to, int choice, int tries) {
+  /**
+   * Tries each address in turn, and the later TLS settings if a handshake is refused. That is no
+   * retry, since nothing has been sent.
+   */
+  private void dial(Route to, int choice, int tries, int tls) {
     InetAddress address = to.addresses.get(choice % to.addresses.size());
-    Dialer.dial(caller.loop, this, address, to.tls, tries == 1)
+    Dialer.dial(caller.loop, this, address, origin.tls() ? to.tls.get(tls) : null, tries == 1)
         .whenComplete(
             (connection, failure) -> {
               if (failure instanceof Dialer.NoHttp2Exception && triesPlainHttp2()) {
                 protocol = Protocol.ONLY_HTTP_1;
-                dial(to, choice, tries);
+                dial(to, choice, tries, tls);
+                return;
+              }
+              if (failure instanceof SSLException && tls + 1 < to.tls.size()) {
+                dial(to, choice, tries, tls + 1);
                 return;
               }
               if (failure != null) {
                 preferredAddress = (choice + 1) % to.addresses.size();
               }
               if (failure != null && tries > 1) {
-                dial(to, choice + 1, tries - 1);
+                dial(to, choice + 1, tries - 1, preferredTls);
                 return;
               }
               dialing--;
               if (failure == null) {
+                preferredTls = tls;
                 opened(connection);
               } else {
                 failWaiting(multiplexes() && open.isEmpty() ? waiting.size() : 1, failure);

@@ -10,7 +10,11 @@ import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +42,19 @@ final class TlsContexts {
     }
   }
 
-  private static @Nullable SslContext system;
+  private static final Map<SslProvider, SslContext> SYSTEM = new EnumMap<>(SslProvider.class);
 
   private TlsContexts() {}
 
-  /** With null, it trusts the JVM's trust store. It may read files, so call it off the loops. */
-  static SslContext of(@Nullable SSLContext own) throws IOException {
-    return own == null ? system() : new Own(own);
+  /**
+   * The settings to try in turn. With null, they trust the JVM's trust store. BoringSSL comes first
+   * for its quick handshakes, but only the JDK takes P-521 and EdDSA keys. It may read files, so
+   * call it off the loops.
+   */
+  static List<SslContext> of(@Nullable SSLContext own) throws IOException {
+    return own == null
+        ? List.of(system(SslContext.defaultClientProvider()), system(SslProvider.JDK))
+        : List.of(new Own(own));
   }
 
   /** Whether it is an application's, whose trust manager may not check the host's name. */
@@ -52,14 +62,17 @@ final class TlsContexts {
     return tls instanceof Own;
   }
 
-  private static synchronized SslContext system() throws IOException {
-    if (system == null) {
-      system =
+  private static synchronized SslContext system(SslProvider provider) throws IOException {
+    SslContext context = SYSTEM.get(provider);
+    if (context == null) {
+      context =
           SslContextBuilder.forClient()
+              .sslProvider(provider)
               .endpointIdentificationAlgorithm("HTTPS")
               .applicationProtocolConfig(PROTOCOLS)
               .build();
+      SYSTEM.put(provider, context);
     }
-    return system;
+    return context;
   }
 }

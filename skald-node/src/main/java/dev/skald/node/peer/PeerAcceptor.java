@@ -1,6 +1,7 @@
 package dev.skald.node.peer;
 
 import dev.skald.model.wire.Format;
+import dev.skald.node.loop.ConnectionErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -151,7 +152,7 @@ final class PeerAcceptor {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      context.close();
+      ConnectionErrors.close(context, cause);
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Codec;
+import dev.skald.model.json.DeclaredCharset;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.OutsideJson;
 import dev.skald.node.http.Answer;
@@ -62,13 +63,16 @@ final class Translator<E> {
     }
     Class<E> type = webhook.bodyType();
     E event;
+    byte[] json = body;
     try {
-      event =
-          type == byte[].class
-              ? type.cast(body)
-              : OutsideJson.read(body, header.apply("Content-Type"), type);
+      if (type == byte[].class) {
+        event = type.cast(body);
+      } else {
+        json = DeclaredCharset.inUnicode(body, header.apply("Content-Type"));
+        event = OutsideJson.read(json, type);
+      }
     } catch (BadJsonException e) {
-      return isIgnored(body)
+      return isIgnored(json)
           ? new Deliver(eventOf(Delivery.ignore()))
           : new Reply(Answer.problem(400, String.valueOf(e.getMessage())));
     }
