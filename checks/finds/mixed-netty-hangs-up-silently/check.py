@@ -1,5 +1,6 @@
 """Puts the Netty jars that Maven chooses for an application with grpc-netty 1.85.1 before Skald's own. It fails if the node
 runs, answers no HTTP request, and does not log both the versions and the error. With CONTROL=1 they are left out."""
+
 import os
 import re
 import subprocess
@@ -7,14 +8,12 @@ import subprocess
 from harness import CONTROL, JDK, TMP, Cluster, javac, until, verdict
 
 with open(TMP + "/Shop.java", "w") as source:
-    source.write(
-        """public class Shop {
+    source.write("""public class Shop {
           public record Count(long n) {}
           public static void main(String[] args) {
             dev.skald.node.Skald.run(args, config -> dev.skald.api.App.named("shop").object("count", new Count(0)));
           }
-        }"""
-    )
+        }""")
 path = [javac(source.name)]
 for name in [] if CONTROL else ["netty-common", "netty-buffer", "netty-codec-base"]:
     subprocess.run(

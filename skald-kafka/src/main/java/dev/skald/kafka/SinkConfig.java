@@ -1,6 +1,7 @@
 package dev.skald.kafka;
 
 import dev.skald.model.json.Json;
+import dev.skald.model.json.Notations;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -116,7 +117,7 @@ final class SinkConfig extends ClusterConfig {
       }
     }
     try {
-      replayUntil = Instant.parse(getString(REPLAY_UNTIL));
+      replayUntil = Instant.parse(Notations.isoTime(getString(REPLAY_UNTIL)));
     } catch (DateTimeException e) {
       throw new ConfigException(REPLAY_UNTIL + " must be a time such as 2030-01-31T09:00:00Z");
     }

@@ -49,6 +49,7 @@ final class JsonMappers {
           .addModule(new SimpleModule("items").setDeserializerModifier(new NullItems()))
           .addModule(new SimpleModule("records").setDeserializerModifier(new StrictRecords()))
           .addModule(CompositeKeys.module())
+          .addModule(OtherSpellings.module())
           .addModule(QuotedNumbers.module())
           .addModule(StrictScalars.module())
           .build();

@@ -30,6 +30,7 @@ public final class OutsideJson {
           .withCoercionConfig(
               LocalDate.class,
               date -> date.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+          .addModule(OtherSpellings.module())
           .addModule(new SimpleModule("checks").setDeserializerModifier(new Checks()))
           .build();
 

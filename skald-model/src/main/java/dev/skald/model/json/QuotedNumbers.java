@@ -42,7 +42,9 @@ final class QuotedNumbers extends ValueDeserializerModifier {
     // Jackson reads these two without asking for a reader of longs.
     return new SimpleModule("quoted")
         .addDeserializer(
-            OptionalLong.class, new Reader<>(new OptionalLongDeserializer(), true).typed())
+            OptionalLong.class,
+            OtherSpellings.ofWholeNumbers(
+                new Reader<>(new OptionalLongDeserializer(), true).typed()))
         .addDeserializer(long[].class, new StdConvertingDeserializer<>(new Unboxing()))
         .setDeserializerModifier(new QuotedNumbers());
   }

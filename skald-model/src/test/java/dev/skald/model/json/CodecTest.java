@@ -106,7 +106,7 @@ class CodecTest {
           {'lines':[null]}                            | "lines[0]" must not be null
           {'lines':[{'sku':'a'}]}                     | "lines[0].quantity" is required
           {'lines':[{'sku':'a','quantity':null}]}     | "lines[0].quantity" must not be null
-          {'lines':[{'sku':'a','quantity':1.0}]}      | "lines[0].quantity" must be a whole number
+          {'lines':[{'sku':'a','quantity':1.5}]}      | "lines[0].quantity" must be a whole number
           {'lines':[{'sku':'a','quantity':'1.0'}]}    | "lines[0].quantity" must be a whole number
           {'lines':[{'sku':'a','quantity':''}]}       | "lines[0].quantity" must be a whole number
           {'lines':[{'sku':'a','quantity':true}]}     | "lines[0].quantity" must be a whole number

@@ -10,6 +10,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.Notations;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -141,7 +142,8 @@ final class Finding {
   }
 
   private static long time(Incoming in, String name, long ifAbsent) throws Rejection {
-    String text = in.parameter(name).replace(' ', '+'); // An offset's sign, if it was not escaped.
+    // Any other space is an offset's sign that was not escaped.
+    String text = Notations.isoTime(in.parameter(name)).replace(' ', '+');
     try {
       if (text.isEmpty()) {
         return ifAbsent;

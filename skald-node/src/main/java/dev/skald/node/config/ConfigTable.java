@@ -1,27 +1,20 @@
 package dev.skald.node.config;
 
+import dev.skald.model.json.Notations;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** One table of a configuration file, whose values are read by type with errors that name them. */
 final class ConfigTable {
-  private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([a-z]+)");
-  private static final Map<String, Long> SIZES =
-      Map.of("mib", 1L << 20, "gib", 1L << 30, "mb", 1_000_000L, "gb", 1_000_000_000L);
-  private static final Map<String, Long> TIMES =
-      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
-
   private final JsonNode values;
   private final String prefix;
 
@@ -99,15 +92,25 @@ final class ConfigTable {
   }
 
   long size(String key, long fallback, String least) {
-    return has(key) ? quantity(key, SIZES, "MiB, GiB, MB or GB", least, "65536GiB") : fallback;
+    return has(key)
+        ? quantity(
+            key,
+            Notations::bytes,
+            "a whole number of bytes, as MiB, GiB, MB or GB",
+            least,
+            "65536GiB")
+        : fallback;
   }
 
   Duration duration(String key, Duration fallback, String least) {
-    if (has(key) && values.get(key).asString("").strip().endsWith("M")) {
+    if (has(key) && values.get(key).asString("").matches(".*[0-9] ?M(?![sS]).*")) {
       throw wrong(key, "could be minutes or months; write minutes as m, or give days as d");
     }
     return has(key)
-        ? Duration.of(quantity(key, TIMES, "ms, s, m, h or d", least, "3650d"), ChronoUnit.MILLIS)
+        ? Duration.of(
+            quantity(
+                key, Notations::millis, "whole milliseconds, as ms, s, m, h or d", least, "3650d"),
+            ChronoUnit.MILLIS)
         : fallback;
   }
 
@@ -135,23 +138,16 @@ final class ConfigTable {
   }
 
   private long quantity(
-      String key, Map<String, Long> units, String names, String least, String most) {
+      String key, Function<String, OptionalLong> reader, String names, String least, String most) {
     JsonNode value = required(key);
-    long amount = value.isString() ? amount(value.asString(), units) : -1;
-    if (amount < amount(least, units) || amount > amount(most, units)) {
+    long amount = value.isString() ? reader.apply(value.asString()).orElse(-1) : -1;
+    if (amount < reader.apply(least).orElseThrow() || amount > reader.apply(most).orElseThrow()) {
       throw wrong(
           key,
-          "must be from \"%s\" to \"%s\": a whole number of %s, in quotes; not %s"
+          "must be from \"%s\" to \"%s\": %s, in quotes; not %s"
               .formatted(least, most, names, value));
     }
     return amount;
-  }
-
-  private static long amount(String text, Map<String, Long> units) {
-    Matcher parts = QUANTITY.matcher(text.strip().toLowerCase(Locale.ROOT));
-    return parts.matches()
-        ? Long.parseLong(parts.group(1)) * units.getOrDefault(parts.group(2), -1L)
-        : -1;
   }
 
   private JsonNode required(String key) {

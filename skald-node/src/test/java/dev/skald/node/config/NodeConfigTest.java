@@ -83,6 +83,13 @@ class NodeConfigTest {
   }
 
   @Test
+  void sizesAndTimesMayBeSpeltAsElsewhere() throws IOException {
+    NodeConfig config = load(TEXT.replace("2GiB", "1.5Gi").replace("90m", "1h30m"));
+    assertThat(config.memory().total()).isEqualTo(1536L << 20);
+    assertThat(config.retention()).isEqualTo(Duration.ofMinutes(90));
+  }
+
+  @Test
   void readsValuesAndFillsInDefaults() throws IOException {
     NodeConfig config = load(TEXT);
     assertThat(config.node()).isEqualTo(1);
