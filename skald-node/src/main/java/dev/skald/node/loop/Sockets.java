@@ -2,6 +2,7 @@ package dev.skald.node.loop;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -20,9 +21,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.Version;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.proxy.ProxyHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,10 +49,19 @@ public final class Sockets {
   /** An application shares the class path, and its build may have chosen older jars. */
   public static void warnIfNettyIsMixed() {
     Map<String, Set<String>> jars = new TreeMap<>();
-    for (Version jar : Version.identify(Sockets.class.getClassLoader()).values()) {
-      if (!jar.artifactId().contains("tcnative")) { // It has version numbers of its own.
-        jars.computeIfAbsent(jar.artifactVersion(), v -> new TreeSet<>()).add(jar.artifactId());
-      }
+    for (Class<?> oneOfAJar :
+        List.of(
+            AsciiString.class,
+            ByteBuf.class,
+            Channel.class,
+            DecoderException.class,
+            SslHandler.class,
+            HttpMethod.class,
+            Http2Error.class,
+            ProxyHandler.class,
+            Epoll.class)) {
+      String version = String.valueOf(oneOfAJar.getPackage().getImplementationVersion());
+      jars.computeIfAbsent(version, unseen -> new TreeSet<>()).add(oneOfAJar.getPackageName());
     }
     if (jars.size() > 1) {
       LoggerFactory.getLogger(Sockets.class)
