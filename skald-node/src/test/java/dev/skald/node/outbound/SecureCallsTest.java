@@ -54,6 +54,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -428,7 +429,8 @@ class SecureCallsTest {
       assertThat(answer.header("Content-Encoding")).isEmpty();
     }
     for (String charset : List.of("windows-1252", "IBM500", "GB18030", "UTF-16LE", "UTF-16")) {
-      assertThat(echo(uri, json.getBytes(charset), null, charset).json(String.class))
+      assertThat(
+              echo(uri, json.getBytes(Charset.forName(charset)), null, charset).json(String.class))
           .isEqualTo("Zoë");
     }
     for (String charset : List.of("utf8", "us-ascii", "binary")) {
