@@ -68,10 +68,8 @@ public record ApplicationCode(List<String> classpath, Map<String, String> files)
     files.forEach(
         (path, name) -> {
           String entry = entryOf(path);
-          int position = entries.indexOf(entry);
           contents.put(
-              position < 0 ? path : position + path.substring(entry.length()),
-              BackupStore.hashIn(name));
+              entries.indexOf(entry) + path.substring(entry.length()), BackupStore.hashIn(name));
         });
     return contents;
   }
