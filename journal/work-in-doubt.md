@@ -49,6 +49,10 @@ Skald does not see a setting that is edited by hand, as before, nor an earlier r
 **A wrong guess.** `end-recovery --all` first released whatever was listed, since nothing was in doubt any more. Making it release nothing then stranded the calls that a word had been about to free,
 which `RestoreTest.theNextLeaderGoesOnWithARelease` caught. A shard now remembers whether the word stood.
 
+**`end-recovery --all` let a refunded saga complete.** An independent tester followed the checklist with a saga that had been charged, and was waiting two days for a signal. It was in no list, so the operator ran `--all`, and the signal then completed it unpaid.
+`--all` exists for chains that never end, so it need free only the sagas that begin later. A shard now keeps the time of that command, and every saga in doubt from before it still waits to decide.
+Refusing `--all` while such a saga runs would have had polling listed for as long as the longest saga.
+
 ## Tests and checks that the rule inverts
 
 | was | is |

@@ -135,6 +135,16 @@ class LostPaymentsTest {
                 .map(any -> true);
           });
 
+  private static final Saga<Integer, Boolean> ORDER =
+      Saga.of(
+          "order",
+          Integer.class,
+          plan -> {
+            plan.step("card", (amount, done) -> new Cards.Charge(amount));
+            return plan.awaitSignalOrContinue("packed", Boolean.class, Duration.ofDays(2))
+                .map(any -> true);
+          });
+
   private static final Saga<Integer, Void> TOUR =
       Saga.of(
           "tour",
@@ -277,8 +287,30 @@ class LostPaymentsTest {
     dismiss("booking", "a", DECISION);
     assertThat(status("booking", "a")).isEqualTo("completed");
     resolve(Map.of("applied", true, "result", "ok"));
+    dismiss("bill", "b", DECISION);
     assertThat(status("bill", "b")).isEqualTo("completed");
     assertThat(cards.ledger.values()).containsExactly(30);
+  }
+
+  @Test
+  void refundedSagaThatIsNotYetListedWaitsEvenOnceTheLossIsForgotten() throws IOException {
+    pay("order", "a", 30);
+    Snapshot backup = backUp();
+    ask(Request.cancel("order", "a"));
+    restore(backup);
+    endRecovery(false);
+    assertThat(listed()).isEmpty();
+    endRecovery(true);
+    restart();
+
+    ask(Request.signal("order", "a", "packed", Json.write(true)));
+
+    assertThat(cards.ledger.values()).containsExactly(30, -30);
+    assertThat(status("order", "a")).isEqualTo("running");
+    assertThat(listed()).containsExactly(DECISION);
+    assertThat(pay("bill", "b", 40)).isEqualTo("completed");
+    ask(new Request.ReleaseCalls(0, true));
+    assertThat(status("order", "a")).isEqualTo("completed");
   }
 
   @Test
@@ -410,6 +442,7 @@ class LostPaymentsTest {
             .saga(BILL)
             .saga(BOOKING)
             .saga(FREE)
+            .saga(ORDER)
             .saga(TOUR)
             .service(
                 Service.of("cards", Cards.class, cards)

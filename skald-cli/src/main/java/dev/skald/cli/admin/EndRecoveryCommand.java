@@ -48,7 +48,7 @@ public final class EndRecoveryCommand extends ClusterCommand {
   protected void show(JsonNode answer, Screen screen) {
     if (all) {
       screen.line(
-          "No work is in doubt. Calls and sagas that were listed still wait in: skald stalled");
+          "No more calls will be held. Listed work, and each saga in doubt that comes to complete, still waits in: skald stalled");
     } else if (answer.path("ended").asInt() == 0) {
       screen.line("The cluster is not recovering.");
     } else {

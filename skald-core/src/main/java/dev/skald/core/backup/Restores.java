@@ -50,6 +50,7 @@ public final class Restores {
 
   private static final Key KEY = Key.of(Table.RESTORES.key());
   private static final Key CHANGE = Key.of(Table.RESTORES.key().u8(1));
+  private static final Key FORGOTTEN = Key.of(Table.RESTORES.key().u8(2));
   private static final long NOT_YET = Long.MAX_VALUE;
 
   /**
@@ -103,6 +104,18 @@ public final class Restores {
                   .bool(loss.held)
                   .varint(loss.endedAt));
       out.varint(epoch).varint(releasedAt).i64(history);
+    }
+  }
+
+  /** The latest loss that was still held when it was forgotten, and when that was. */
+  private record Forgotten(int number, long at) implements Row {
+    static Forgotten read(Input in) {
+      return new Forgotten(in.varint(), in.varlong());
+    }
+
+    @Override
+    public void writeTo(Output out) {
+      out.varint(number).varint(at);
     }
   }
 
@@ -184,6 +197,9 @@ public final class Restores {
    */
   public void assumeSameCourse(long now) {
     clearChange();
+    if (forgotten() != null) {
+      rows.delete(FORGOTTEN);
+    }
     if (ever() && !takesSameCourse()) {
       save(new State(allHeld(false), state.epoch, now, state.history));
     }
@@ -231,6 +247,16 @@ public final class Restores {
   public boolean holds(int epoch) {
     return doubts(epoch)
         && state.losses.stream().anyMatch(loss -> loss.held && epoch < loss.number);
+  }
+
+  /** The same for a saga's decision, which still waits if the saga began before {@link #forget}. */
+  public boolean holdsDecision(int epoch, long startedAt) {
+    Forgotten loss = epoch < latest() ? forgotten() : null;
+    return holds(epoch) || (loss != null && epoch < loss.number && startedAt <= loss.at);
+  }
+
+  private @Nullable Forgotten forgotten() {
+    return rows.get(FORGOTTEN, Forgotten::read);
   }
 
   public boolean holdsAny() {
@@ -303,7 +329,12 @@ public final class Restores {
    * Takes all work as new, since only an operator can say so of an endless chain. What is listed as
    * held goes on waiting, so that no longer counts as released.
    */
-  public void forget() {
+  public void forget(long now) {
+    if (holdsAny()) {
+      Forgotten earlier = forgotten();
+      int number = Math.max(state.losses.getLast().number, earlier == null ? 0 : earlier.number);
+      rows.put(FORGOTTEN, new Forgotten(number, now));
+    }
     if (any()) {
       save(new State(List.of(), latest(), holdsAny() ? 0 : state.releasedAt, state.history));
     }

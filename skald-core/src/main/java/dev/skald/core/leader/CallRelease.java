@@ -71,7 +71,7 @@ final class CallRelease {
     Sinks.beforeRecoveryEnds(context);
     restores.end(request.epoch(), context.now());
     if (request.all()) {
-      restores.forget();
+      restores.forget(context.now());
     }
     return Response.ok(
         answer.number("epoch", restores.epoch()).number("end", context.shard.end()).toBytes());

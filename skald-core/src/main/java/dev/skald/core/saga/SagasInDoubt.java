@@ -109,8 +109,8 @@ final class SagasInDoubt {
    * tree. A signal counts too, since it may have brought a payment that an undo gave back.
    */
   void holdAnyDecision(SagaRow saga, SagaModel plan) {
-    if (context.restores.holds(saga.epoch)
-        && applies(saga)
+    if (context.restores.holdsDecision(saga.epoch, saga.startedAt)
+        && !context.catalog.services().isEmpty()
         && saga.parent == null
         && saga.status == SagaRow.Status.RUNNING
         && (saga.stages == plan.saga().firstFinalStage() || saga.stages == plan.stages())

@@ -47,10 +47,24 @@ class RestoresTest {
     assertThat(restores.change()).isEmpty();
 
     restores.buildChanged();
-    restores.forget();
+    restores.forget(3500);
     assertThat(restores.change()).isNotEmpty(); // Its calls may still be listed.
     restores.begin(4000);
     assertThat(restores.change()).isEmpty();
+  }
+
+  @Test
+  void forgettingALossFreesOnlyTheDecisionsOfLaterSagas() {
+    Restores restores = ofNewShard();
+    restores.allowForOthers(1000);
+    restores.end(1, 2000);
+    int fromLoss = -3;
+
+    restores.forget(3000);
+
+    assertThat(restores.holdsDecision(fromLoss, 3000)).isTrue();
+    assertThat(restores.holdsDecision(fromLoss, 3001)).isFalse();
+    assertThat(restores.holdsDecision(0, 500)).as("a saga of a shard that lost nothing").isFalse();
   }
 
   @Test
