@@ -167,7 +167,11 @@ class Pod(threading.Thread):
         for source in container.get("envFrom", []):
             env |= self.secret(source["secretRef"]["name"])
         for variable in container.get("env", []):
-            if "valueFrom" in variable:
+            if source := variable.get("valueFrom", {}).get("configMapKeyRef"):
+                for found in self.plane.api("GET", "/api/v1/namespaces/prod/configmaps")["items"]:
+                    if found["metadata"]["name"] == source["name"]:
+                        env[variable["name"]] = found["data"][source["key"]]
+            elif "valueFrom" in variable:
                 kind, resource = variable["valueFrom"]["resourceFieldRef"]["resource"].split(".")
                 env[variable["name"]] = container["resources"][kind][resource]
             else:

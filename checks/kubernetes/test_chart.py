@@ -68,6 +68,24 @@ class ChartTest(unittest.TestCase):
             self.every_option_meets_the_policy,
         )
 
+    def test_an_install_that_waits(self):
+        self.follow(self.start_kubernetes, self.install_and_wait, self.a_rollback_to_the_founding_founds_nothing)
+
+    def install_and_wait(self):
+        self.install(wait=True)
+
+    def a_rollback_to_the_founding_founds_nothing(self):
+        self.helm("upgrade", "found=false")
+        self.sh("kubectl", "scale", "statefulsets", "--all", "--replicas=0")
+        until(
+            "the nodes are gone", lambda: not any(self.kubelet.pod(f"shop-{n}-0").process.poll() is None for n in ZONES)
+        )
+        shutil.rmtree(self.folder / "volumes")
+        self.sh("kubectl", "scale", "statefulsets", "--all", "--replicas=1")
+        self.sh("helm", "rollback", "shop", "1")
+        self.sh("kubectl", "wait", "--for=condition=complete", "job/shop-found-1", "--timeout=200s")
+        until("n2 says that it waits", lambda: "empty disk" in self.ask("GET", "/health")[1])
+
     @unittest.skipUnless(os.environ.get("SIX_NODES"), "set SIX_NODES=1")
     def test_waves(self):
         self.zones = ZONES | {"n4": "a", "n5": "b", "n6": "c"}
@@ -112,9 +130,11 @@ class ChartTest(unittest.TestCase):
         for node in self.zones:
             self.create_secret(folder, node)
 
-    def install(self):
+    def install(self, wait=False):
         self.make_files("prod", "init", f"--shards={len(self.zones)}")
-        self.helm("install", "found=true", *(f"nodes.{node}={zone}" for node, zone in self.zones.items()))
+        nodes = (f"nodes.{node}={zone}" for node, zone in self.zones.items())
+        self.helm("install", "found=true", *nodes, wait=wait)
+        self.assertIn("shop-founded-", self.sh("kubectl", "get", "configmaps"))
         self.await_budget(1)
         self.assertEqual(self.deposit("first"), 5)
 
@@ -220,7 +240,6 @@ class ChartTest(unittest.TestCase):
         self.assertEqual(self.deposit("fourth"), 20)
 
     def a_cluster_that_has_lost_every_volume_is_not_founded_again(self):
-        self.sh("kubectl", "delete", "job", "shop-found")
         self.uninstall_and_empty_the_volumes()
         self.assertEqual(self.sh("kubectl", "get", "persistentvolumeclaims").count("Bound"), 4)
 
@@ -262,8 +281,8 @@ class ChartTest(unittest.TestCase):
         self.assertEqual(spec["initContainers"][0]["volumeMounts"], node["volumeMounts"])
         self.assertNotIn("nodeAffinity", spec["affinity"])
 
-    def helm(self, verb, *settings, release="shop", fails=False):
-        options = [f"--set={setting}" for setting in settings]
+    def helm(self, verb, *settings, release="shop", fails=False, wait=False):
+        options = [f"--set={setting}" for setting in settings] + ["--wait"] * wait
         return self.sh("helm", verb, release, CHART, "--values=values.json", *options, fails=fails)
 
     def create_secret(self, folder, node):
