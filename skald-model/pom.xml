@@ -18,6 +18,13 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <!-- An application in Kotlin adds this itself, in its own compiler's version. -->
+    <dependency>
+      <groupId>org.jetbrains.kotlin</groupId>
+      <artifactId>kotlin-metadata-jvm</artifactId>
+      <version>2.4.21</version>
+      <optional>true</optional>
+    </dependency>
     <dependency>
       <groupId>dev.skald</groupId>
       <artifactId>test-support</artifactId>

@@ -2,6 +2,7 @@ package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.skald.model.value.Nullability;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Parameter;
 import java.util.Collections;
@@ -59,7 +60,7 @@ final class NullableUnwrapped extends ValueDeserializerModifier {
                 .anyMatch(
                     component ->
                         component.getName().equals(declared.getName())
-                            && component.getAnnotatedType().isAnnotationPresent(Nullable.class)));
+                            && Nullability.isNullable(component)));
   }
 
   private static final class Reader extends DelegatingDeserializer {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.Added;
 import dev.skald.api.Unknown;
+import dev.skald.model.value.Nullability;
 import java.lang.reflect.RecordComponent;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
                     JsonMappers.PLAIN
                         .getTypeFactory()
                         .resolveMemberType(component.getGenericType(), record.getBindings()),
-                    component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+                    Nullability.isNullable(component),
                     component.isAnnotationPresent(Added.class)
                         ? component.getAnnotation(Added.class).value()
                         : null))

@@ -29,7 +29,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -199,7 +198,7 @@ public final class TypeResolver {
         name,
         index,
         type,
-        component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+        Nullability.isNullable(component),
         added == null ? null : added.value(),
         getter(component, place));
   }
