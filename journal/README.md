@@ -160,6 +160,7 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A scope for stored values](journal-scope.md) | Six routes showed what annotations hide, and one scope covers them all. |
 | [One gesture does one thing](console-gestures.md) | A proof that the operator has looked is worthless if the page supplies it. |
 | [Scoped tokens](scoped-tokens.md) | Tokens in files still work when the cluster is broken. |
+| [Faults of a team's first day](first-day-faults.md) | The JDK's TLS takes more keys than BoringSSL, but its handshakes took three to five times as long. |
 
 ## Checking
 

@@ -1,0 +1,58 @@
+# Faults that a team meets on its first day
+
+An independent tester built a service on 0.5.0 as a new user would, and others read what Skald assumes of its libraries. Each fault below stopped that work, most with no word of why.
+
+## Compressed answers, and other charsets
+
+A gzipped or Latin-1 answer could not be read, so a saga stalled after its payment.
+
+| option | verdict |
+| --- | --- |
+| Netty's `HttpContentDecompressor` in the pipeline | Not built. Most HTTP/1.1 answers bypass the pipeline, and a body that it can't decode would fail an action that reads only the status. |
+| The JDK's decoders, when the action reads the body | Chosen. One place serves both protocols, waiting answers stay small, and the limit of 4 MiB holds for what comes out. |
+
+Brotli and Zstandard would each add a library to every application's class path. Skald asks for no encoding, so they throw with the mend.
+The Unicode charsets stay with the parser, which already tells them apart. A sender that declares Latin-1 and sends UTF-8 is now misread, which the changelog says.
+
+## P-521 and Ed25519 certificates
+
+Netty's binding of BoringSSL has no call that sets the signature algorithms. I expected to use the JDK's TLS for all calls, until I timed the client's side over in-memory channels.
+These are four alternating rounds in one JVM 25, on three cores of a busy machine, with 200 handshakes and 100,000 calls of 300 and 200 bytes in each:
+
+| | handshake, µs | call, µs |
+| --- | --- | --- |
+| BoringSSL | 2,039, 670, 746, 687 | 7.2, 4.1, 3.2, 4.4 |
+| JDK | 8,992, 3,583, 2,245, 3,113 | 20.6, 9.7, 3.3, 5.1 |
+
+Handshakes run on the event loops, in bursts after a fault. So BoringSSL stays first, and a pool whose handshake fails dials once more with the JDK, and remembers that if it works.
+Both check the same trust store and host name, and nothing has been sent. A service with a bad certificate now costs two handshakes for each attempt.
+
+## Mixed Netty jars
+
+Several handlers' `exceptionCaught` closed the connection and logged nothing. All now share `ConnectionErrors`, which logs what the other end can't have caused, at most every 10 s.
+The template imports Skald's own POM, since a version of `netty-bom` written there would go stale. With `grpc-netty` 1.85.1 listed first, all of Netty then stayed at 4.2.22.
+My first warning used Netty's `Version.identify`, which keeps one entry for a jar that is on the class path twice, and so missed the mix. It now asks the packages that were loaded.
+
+## A name that means 127.0.1.1
+
+Binding every address in its place would open ports that nobody asked to open. So a node refuses to start if a peer is elsewhere, and otherwise warns.
+
+## `helm install --wait`
+
+The founding Job was a hook, and the mark that forbids a second founding was the next hook. Making both ordinary resources would write the mark even when founding failed.
+So the Job is ordinary, and a hook only waits for it. That opened a new hole, since `helm rollback` makes an old revision's Job again without rendering the chart. The Job therefore
+looks for the mark too, and the check rolls back after emptying every volume.
+
+## Spellings
+
+Jackson's `ACCEPT_FLOAT_AS_INT` truncates, so a reader rewrites only exact values, and hands them to the usual checks. From 2^53 on, `N.0` is refused, since its sender may have rounded it.
+A repeat is known by its value's hash, so either spelling repeats the other (`repeats-in-other-spellings`). `2G` is still refused: the JVM and Kubernetes disagree on it.
+
+| inverted test | replacement |
+| --- | --- |
+| `CodecTest` refused `1.0` for a `long`. | It refuses `1.5`, and `OtherSpellingsTest` refuses 17 inexact or unclear values. |
+
+## Kotlin
+
+Kotlin keeps nullability in its own metadata, which `kotlin-metadata-jvm` reads. That is an optional dependency, so Java applications don't carry Kotlin's library.
+`KotlinRecordsTest` holds metadata that the compiler wrote, to keep the compiler out of the build. The manual's example was built with Gradle 9.3.1 and run on one node, once.
