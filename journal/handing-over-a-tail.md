@@ -38,7 +38,7 @@ Larger bounds passed once each, and CI does not run them: three entries beside a
 With the hand-over planted out, 3 of 395 seeds that had the fault `LOST_STORE_AND_OLD_DISK` failed. On real nodes, `lost-store-beside-old-disk` loses a deposit on 0.5.0, and keeps it on this build, in one run each.
 
 The fault also showed a mistake in the restore drill (seed 620000668, at a7239c80). It copied the disks of nodes that ran on, though the manual says to stop them. A cut-off leader's uncommitted entry was in the copy, and the cluster then dropped it.
-The restored cluster took a saga for compensated that the lost one had gone on to charge, and listed nothing. The drill now stops the nodes, after which the best log wins. The same can still follow a true stop if that one disk then goes bad, which the README lists.
+The restored cluster took a saga for compensated that the lost one had gone on to charge, and listed nothing. The drill now stops the nodes, after which the best log wins. The same can follow a true stop if that one disk then goes bad, so [such a saga is now listed](#an-independent-testers-review).
 
 ## What remains
 
@@ -51,3 +51,30 @@ An old disk must still be the only bad one. The write is lost if the tail has a 
 | --- | --- |
 | `UnnoticedOldDisksTest.theLastWriteSurvivesALostStoreBesideAnOldDisk`, an open bug that would have accepted a wait | `LostStoreTest`, whose four cases must serve, with the write |
 | The planted bug `rebuilding-trusts-any-peer` named a test that the hand-over now rescues | It names `MissingStoresTest.noWriteIsLostOnceTheStoresAreBack` |
+
+## An independent tester's review
+
+**A saga that ends in a copy's last write.** The restore applies the best log whole, since it can't tell a write that never committed from one whose second disk has gone back. A saga that still runs in the copy is in doubt, and is listed as it ends.
+One that *ended* in that write escaped, whether it was compensated there or completed. `UnconfirmedCopyTest` shows both.
+
+| option | verdict |
+| --- | --- |
+| Drop what only one disk has | Loses an acknowledged write beside an old disk. |
+| List the sagas that end after the last known commit | Every cleanly stopped copy would list its last sagas. |
+| **The same, unless two disks have that log** | Chosen. After a stop, no single loss takes such a log away. An ended saga has dropped its keys, so the entry has none. |
+
+**The changed tests.**
+
+| test | verdict |
+| --- | --- |
+| `RestoreDrill` stops the nodes for its copy | The old test was wrong: the manual asks for a stop. A copy of running nodes used to be as good as a kill, but a leader that lives on may now withdraw an entry that two disks hold. The failure that it found was real, though, and is mended above. |
+| It takes a backup where two disks may be bad | Right. The manual allows a copy one bad replica in each shard. |
+| `RecoveryDrill` repeats its first backup | Right. `skald backup` also starts again when a node stops, and the repeats are bounded. |
+| `LostStoreTest` | Stricter than the test that it replaced. |
+
+**`StormTest` beyond CI's seeds.** Of 12,000 runs (seeds 0 to 5,999, both kinds), 12 fail. All miss the 15 s in which the group must be level, and none breaks a promise.
+
+| runs | cause |
+| --- | --- |
+| 11 | A replica with a 20 ms disk must checkpoint after every entry, and is 900 to 2,100 entries behind. Each is level after 15 to 21 s. That is the pace of the test's disk. |
+| 2745, with lost files | Two replicas are rebuilding at once, and the third has restarted without knowing that one's exclusion has committed. They wait for good, as they must with two bad disks. The test can't put back a log that its replica has already replaced. |

@@ -144,7 +144,7 @@ final class RestoreDrill {
     operator.reconcileAndAudit();
     cluster.time().awaitArrivals();
     FinalState.check(cluster);
-    checkouts.auditRestored(client, restored.provider());
+    checkouts.auditRestored(client, restored.provider(), operator::wasUnconfirmed);
     IndexLoad.auditAny(client, cluster);
   }
 }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -176,7 +177,7 @@ public final class CheckoutLoad implements Load {
   }
 
   /** Supplies that came after the backup are lost, so a purchase may end otherwise than it did. */
-  public void auditRestored(Client restored, Provider provider) {
+  public void auditRestored(Client restored, Provider provider, Predicate<String> unconfirmed) {
     Map<String, Long> bought = new HashMap<>();
     carts.forEach(
         (saga, cart) -> {
@@ -186,7 +187,9 @@ public final class CheckoutLoad implements Load {
               completed || end.path("status").asString().equals("compensated"),
               () -> saga + " is " + end);
           Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
-              !saga.completed() || !end.path("reason").asString("").contains("not decided"),
+              !saga.completed()
+                  || unconfirmed.test(saga.id())
+                  || !end.path("reason").asString("").contains("not decided"),
               () -> saga + " had completed, but timed out after the restore");
           int charges = provider.charges(saga.id()).size();
           Invariant.STEPS_APPLY_ONCE.require(

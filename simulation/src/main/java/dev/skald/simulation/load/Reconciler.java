@@ -13,9 +13,11 @@ import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.SecondLook;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -42,6 +44,9 @@ public final class Reconciler {
 
   /** A charge that was resolved as applied counts under that call's key, whichever it has. */
   private final Map<String, String> resolvedUnder = new HashMap<>();
+
+  /** The sagas that a copy showed as ended on one disk alone. They are listed without keys. */
+  private final Set<String> unconfirmed = new HashSet<>();
 
   public Reconciler(Client client, Provider provider, Post post) {
     this.client = client;
@@ -165,7 +170,15 @@ public final class Reconciler {
             Json.write(new TreeMap<>(finding))));
   }
 
+  /** Whether that saga was listed as one that the old cluster may have ended otherwise. */
+  public boolean wasUnconfirmed(String id) {
+    return unconfirmed.contains(id);
+  }
+
   private void correct(JsonNode row) {
+    if (row.path("reason").asString().contains("only one disk of the copy")) {
+      unconfirmed.add(row.path("key").asString());
+    }
     for (JsonNode call : row.at("/body/calls")) {
       String child = call.path("child").asString("/");
       if (call.has("key") || call.path("step").asString().equals("charge")) {
@@ -193,6 +206,9 @@ public final class Reconciler {
   private void audit(String reference) {
     List<Provider.Charge> charges = provider.charges(reference);
     Invariant.STEPS_APPLY_ONCE.requireEqual("The charges of " + reference, charges.size(), 1);
+    if (wasUnconfirmed(reference)) {
+      return; // The operator finds its charge by the reference, and puts that right.
+    }
     Invariant.SAGAS_ARE_ATOMIC.require(
         sameCourse || charges.getFirst().stands() || !isDue(reference),
         () -> "A saga has completed, though " + charges + " was refunded");

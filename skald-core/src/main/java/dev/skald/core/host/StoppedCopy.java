@@ -13,6 +13,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.Reconfiguration;
 import dev.skald.core.reconfiguration.SplitEntry;
 import dev.skald.core.replication.Exclusion;
+import dev.skald.core.saga.UnconfirmedEndings;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a backup from the disks of a stopped cluster, and changes them in doing so. Each shard is
  * taken from the replica that would win an election, with all of its log applied. That holds every
- * commit, and nothing leaves a shard before its commit, so the shards agree with each other.
+ * commit, and nothing leaves a shard before its commit, so the shards agree with each other. It may
+ * also hold a batch that never committed, whose sagas are {@link UnconfirmedEndings listed}.
  */
 public final class StoppedCopy {
   private static final int READ_BYTES = 2 << 20;
@@ -161,14 +163,14 @@ public final class StoppedCopy {
     Saved inherited = splitOff.remove(id);
     Position best = inherited == null ? Position.NONE : inherited.files().position();
     Disk winner = null;
-    List<Integer> sound = new ArrayList<>();
+    Map<Integer, Position> sound = new HashMap<>();
     for (Disk disk : disks) {
       Position last = lastOf(id, disk);
       boolean notBegun = splitting.contains(new Half(disk.node(), id));
       if ((last.index() > 0 || notBegun)
           && !disk.log(id).rebuilding()
           && !outdated.contains(disk.node())) {
-        sound.add(disk.node());
+        sound.put(disk.node(), last);
       }
       if (last.compareTo(best) > 0) {
         best = last;
@@ -180,9 +182,11 @@ public final class StoppedCopy {
     } else if (inherited != null) {
       inherited.files().close();
     }
-    Saved saved = winner == null ? null : saveFrom(winner, id);
+    boolean shared = sound.values().stream().filter(best::equals).count() > 1;
+    Saved saved = winner == null ? null : saveFrom(winner, id, shared);
     if (saved == null
-        || 2 * saved.members().stream().filter(sound::contains).count() <= saved.members().size()) {
+        || 2 * saved.members().stream().filter(sound::containsKey).count()
+            <= saved.members().size()) {
       throw new IOException(
           "The copy may lack acknowledged writes, since shard %d has too few sound replicas in it.%s"
               .formatted(id, describeFaults()));
@@ -190,9 +194,10 @@ public final class StoppedCopy {
     return saved;
   }
 
-  private Saved saveFrom(Disk disk, int id) throws IOException {
+  /** A {@code shared} log is on two disks, so the cluster has kept all of it. */
+  private Saved saveFrom(Disk disk, int id, boolean shared) throws IOException {
     try {
-      return replay(id, disk);
+      return replay(id, disk, shared ? Long.MAX_VALUE : disk.log(id).committedIndex());
     } catch (DamagedException damage) {
       throw new IOException(
           "Shard %d is damaged on n%d (%s). Take that data folder out of the copy"
@@ -246,8 +251,9 @@ public final class StoppedCopy {
     return last;
   }
 
-  private Saved replay(int id, Disk disk) throws IOException {
+  private Saved replay(int id, Disk disk, long confirmed) throws IOException {
     Store store = disk.store(id);
+    List<byte[]> unconfirmed = new ArrayList<>();
     CommittedState state = new CommittedState(store);
     follow(
         disk.log(id),
@@ -260,15 +266,32 @@ public final class StoppedCopy {
             batch = split.batch();
           }
           Position position = new Position(entry.term(), entry.index());
-          state.apply(position, Exclusion.isIn(batch) ? Bytes.EMPTY : batch);
+          batch = Exclusion.isIn(batch) ? Bytes.EMPTY : batch;
+          state.apply(position, batch);
+          if (entry.index() > confirmed) {
+            unconfirmed.add(batch);
+          }
           if (state.unsavedBytes() > CHECKPOINT_BYTES) {
             checkpoint(state);
           }
         });
+    ShardSpec shard = Placement.get(new Rows(state), asItBegan(id));
     if (!Migration.isDue(state)) {
       audit.add(id, new Rows(state));
+      if (shard.nodes().size() > 1) {
+        listEndings(unconfirmed, state);
+      }
     }
-    return export(disk, Placement.get(new Rows(state), asItBegan(id)), store, state);
+    return export(disk, shard, store, state);
+  }
+
+  private static void listEndings(List<byte[]> unconfirmed, CommittedState state) {
+    Rows rows = new Rows(state);
+    unconfirmed.forEach(batch -> UnconfirmedEndings.list(batch, rows, state.time()));
+    if (rows.weight() > 0) {
+      Position last = state.position();
+      state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));
+    }
   }
 
   /** A shard is founded, or else begins as the upper half of a split. */

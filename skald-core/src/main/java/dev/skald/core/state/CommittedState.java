@@ -104,6 +104,15 @@ public final class CommittedState {
     }
   }
 
+  /** The keys of one table that a batch changes. */
+  public static List<Key> keysIn(byte[] batch, Table table) {
+    List<Key> keys = new ArrayList<>();
+    if (batch.length > 0) {
+      new BatchFormat().read(batch).forEachIn(table, change -> keys.add(change.key()));
+    }
+    return keys;
+  }
+
   public long applied() {
     return applied.index();
   }
