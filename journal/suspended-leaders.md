@@ -62,3 +62,30 @@ Our first version used libfaketime, under whose monotonic clock a JVM's timed wa
 | --- | --- |
 | `SuspendedStartTest.evenIfAPeerDiesJustAsTheLeaderIsSuspended`, an open bug | Nine cases that must pass, and one open case for the limit that remains |
 | `ShardClockTest.oneWrongClockChangesNothing`, which also outvoted a peer that was fast when first heard, by a round trip from before that | The same test once all have been heard, and `aPeerThatIsFastWhenFirstHeardIsOutvotedByTheNextRoundTrip` |
+
+## An independent tester's review
+
+**A fast clock hid a suspension.** A peer's reading was compared with the latest of all three clocks. A leader whose own was fast by more than the suspension therefore sent its refused entry again, and a saga with a minute to wait was compensated within 23 s.
+That takes only one wrong clock. Its own now counts only while it lacks a ceiling for a peer. That peer is then usually silent, so the leader asks before every entry anyway. `SuspendedStartTest` has two such cases.
+Our first version took a ceiling from before a sleep for good. A returning node then deposed a leader whose other peer was slow, and `UnknownChargeTest` caught that.
+
+**What remains is a bug, and not a limit,** since a round trip before every entry avoids it. `SuspendedStartTest` now also expects its wider form to fail: the leader has heard a peer, and restarts while no election can be held.
+We found no simple rule for it. Each option above that survives a restart needs a new record.
+
+**`ShardClockTest.oneWrongClockChangesNothing`** was changed for a true change of behaviour, and its replacement pins that. We looked for its cost in the test kit: a node returned a day fast, 108 times, under a start every 7 ms. None of 43,200 sagas timed out late.
+
+**Withdrawal.** By reading, an entry is withdrawn only if it is past the commit index of the process that proposed it, and no answer, message or call leaves a shard before its commit. Its clients get 503, as at any change of leader.
+
+**Bad days on real nodes.** Three nodes with six shards took 60 starts a second on a crowded machine, twice on each build, alternately. These are the slowest starts in ms, before the mend above. No acknowledged start was lost.
+
+| fault | 0.5.0 | this build |
+| --- | --- | --- |
+| One node is paused for 0.4 s | 327, 306 | 389, 361 |
+| For 1.3 s | 842, 799 | 841, 788 |
+| For 6 s | 763, 939 | 725, 1,040 |
+| All are paused for 3 s | 3,130, 3,199 | 3,226, 3,309 |
+| One runs for 0.1 s between pauses of 0.3 to 1.6 s | 836, 874 | 786, 868 |
+| One restarts an hour fast | 460, 739 | 336, 873 |
+| One is dead, and another is paused for 1.3 s, three times | 1,428, 1,798 | 1,417, 1,579 |
+
+Only the fast clock changed the number of elections, from 4 to 14 and 15. Its warning blamed the sound nodes, and now names the peer too.

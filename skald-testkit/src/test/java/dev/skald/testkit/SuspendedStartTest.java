@@ -96,14 +96,45 @@ class SuspendedStartTest {
     assertThatASagaHasItsWholeTime(loss, 20);
   }
 
-  /** Its disk is then that of a leader whose entry had committed beside a disk that went back. */
+  @ParameterizedTest
+  @ValueSource(longs = {2 * HOUR, -2 * HOUR})
+  void orItsClockWasWrongAlready(long error) {
+    leader.setClockError(error);
+    cluster.time().runFor(5000);
+    third.crash();
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+
+    assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
   @Test
-  void butNotIfItsProcessAlsoRestartsBeforeTheNextElection() {
+  void orItWasFastAndIsSetBeforeItHearsAPeer() {
+    leader.setClockError(2 * HOUR);
+    cluster.time().runFor(5000);
+    third.crash();
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+    cluster.time().afterMillis(10, () -> leader.setClockError(2 * HOUR));
+
+    assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
+  /** Only its process knows that it may withdraw the entry, even once it has stepped down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfItsProcessAlsoRestartsBeforeTheNextElection(boolean hearsAPeerFirst) {
     third.crash();
     Network.Trap loss = deafenLeader();
     leader.suspend(HOUR);
     leader.submit(List.of(START), answers -> {});
     cluster.time().runFor(20);
+    if (hearsAPeerFirst) {
+      follower.crash(); // It will wait for the third node, so there is no election.
+      follower.start();
+      loss.open();
+      cluster.time().runFor(5000);
+    }
     leader.crash();
     leader.setClockError(0);
     loss.open();

@@ -223,8 +223,9 @@ final class Shard implements Replica.Owner {
         } else if (replica.hears(node)) {
           if (clock.read(node, frame) && leads()) {
             LOG.warn(
-                "Shard {} gets a new leader, since this machine may have been suspended.",
-                spec.id());
+                "Shard {} gets a new leader, since this machine may have been suspended, or else n{}'s clock is fast.",
+                spec.id(),
+                node + 1);
             replica.stepDown(); // What it has not committed may be dated in the past.
           }
           if (frame.remaining() > 0) {

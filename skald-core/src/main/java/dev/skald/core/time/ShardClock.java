@@ -70,6 +70,9 @@ public final class ShardClock {
   /** {@link #ownAhead} at the last round trip. A clock that is set later hides no suspension. */
   private long ownAheadWhenAsked;
 
+  /** Whether both peers had ceilings then. One of those is right, and our own clock may be fast. */
+  private boolean knewBothPeers;
+
   /** When the monotonic clock was last found to have stood still, or may have. */
   private long wokeAt = UNKNOWN;
 
@@ -149,6 +152,7 @@ public final class ShardClock {
     if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
       peer.bound(at - roundTrip);
       ownAheadWhenAsked = ownAhead;
+      knewBothPeers = peers[0].bounded() && peers[1].bounded();
       if (roundTrip <= FRESH_MILLIS && agreedAt < at - KEEP_MILLIS) {
         noteAgreement(at);
       }
@@ -156,9 +160,9 @@ public final class ShardClock {
     return stoodStill;
   }
 
-  /** The latest of all the clocks, as round trips have shown them. */
+  /** The latest that the time can be, as round trips have shown it. */
   private long latestKnown(long at) {
-    long latest = at + ownAheadWhenAsked;
+    long latest = knewBothPeers ? UNKNOWN : at + ownAheadWhenAsked;
     for (PeerClock peer : peers) {
       latest = Math.max(latest, peer.ceiling(at));
     }
