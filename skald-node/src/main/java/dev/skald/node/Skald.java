@@ -3,7 +3,6 @@ package dev.skald.node;
 import dev.skald.api.App;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.model.catalog.Catalog;
-import dev.skald.model.deploy.Omissions;
 import dev.skald.model.json.Json;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;

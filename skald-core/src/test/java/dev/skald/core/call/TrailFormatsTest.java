@@ -78,8 +78,11 @@ class TrailFormatsTest {
     Http.Request renewed =
         Http.post(URI.create("http://bank.test/pay?token=b"), 1).header("Authorization", "b");
 
-    assertThat(repeats.admit(repeats.describe(renewed.header("Merchant", "m"), false), false, true))
-        .isSameAs(repeats.trail().request());
+    SavedRequest fresh = repeats.describe(renewed.header("Merchant", "m"), false);
+    SavedRequest admitted = repeats.admit(fresh, false, true);
+
+    assertThat(admitted).usingRecursiveComparison().ignoringFields("scope").isEqualTo(saved);
+    assertThat(admitted.scope()).as("what later repeats must match").isEqualTo(fresh.scope());
     assertThatThrownBy(() -> repeats.admit(repeats.describe(renewed, false), false, true))
         .hasMessageContaining("header merchant");
   }

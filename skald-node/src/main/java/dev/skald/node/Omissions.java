@@ -1,4 +1,4 @@
-package dev.skald.model.deploy;
+package dev.skald.node;
 
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.ServiceModel;
