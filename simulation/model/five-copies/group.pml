@@ -47,6 +47,7 @@ hidden byte FLAW;
  *   LOSS           Disks are also emptied or lose their stores, which a replica can tell.
  *   ONLY_LOSS      With LOSS, there are no other restarts.
  *   FROM=set TO=set  The leader has just proposed the last batch of a move between these groups.
+ *   LATE_FAULTS    In a move, nothing restarts until every node has saved the next map.
  *   HEALING, CLEAN_STOP  See healing.pml and clean-stop.pml.
  */
 #ifndef FIRST_OUT
@@ -474,7 +475,10 @@ inline goBack(n, to) {
 #define budget \
   (count(FROM) == 3 && TO != 0 && !(FLAW == EARLY_BUDGET && announced) && \
    sumOf(generation) < NODES -> 1 : BAD)
-#define mayRestart(n) (restarts < RESTARTS && has(victims, n))
+#ifndef LATE_FAULTS
+#define LATE_FAULTS false
+#endif
+#define mayRestart(n) (restarts < RESTARTS && has(victims, n) && (!LATE_FAULTS || sumOf(generation) == NODES))
 #define mayGoBad(n) (mayRestart(n) && (r[n].bad || sumOf(bad) < budget))
 
 #define budgetBinds (restarts < RESTARTS && (RESTARTS > BAD || count(FROM) == 3))
