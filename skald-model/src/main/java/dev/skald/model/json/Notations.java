@@ -12,6 +12,7 @@ public final class Notations {
   private static final Pattern QUANTITY =
       Pattern.compile("\\G(\\d{1,9}(?:\\.\\d{1,9})?) ?([a-z]+) ?");
   private static final Pattern SPACED_TIME = Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) (?=\\d\\d:)");
+  private static final Pattern HOURS_OFFSET = Pattern.compile("[-\\d]+T[\\d:.]+[+-]\\d\\d");
   private static final Pattern MONTHS = Pattern.compile("M(?![sS])");
 
   /** A bare G or M is left out: the JVM takes it as binary, and Kubernetes as decimal. */
@@ -39,9 +40,13 @@ public final class Notations {
     return MONTHS.matcher(text).find() ? OptionalLong.empty() : sum(text, MILLIS);
   }
 
-  /** RFC 3339 allows a space between a date and its time, where ISO 8601 has a {@code T}. */
+  /**
+   * RFC 3339 allows a space between a date and its time, where ISO 8601 has a {@code T}. An offset
+   * of whole hours, as PostgreSQL prints it, gets its minutes.
+   */
   public static String isoTime(String text) {
-    return text.indexOf(' ') < 0 ? text : SPACED_TIME.matcher(text).replaceFirst("$1T");
+    String iso = text.indexOf(' ') < 0 ? text : SPACED_TIME.matcher(text).replaceFirst("$1T");
+    return !iso.endsWith("Z") && HOURS_OFFSET.matcher(iso).matches() ? iso + ":00" : iso;
   }
 
   /** Each part must have a smaller unit than the one before it. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +28,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OtherSpellingsTest {
   record Line(long cents) {}
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
+  @JsonSubTypes(@JsonSubTypes.Type(value = Paid.class, name = "paid"))
+  sealed interface Tagged {}
+
+  /** Fields that come before the tag are read from a buffer. */
+  record Paid(long cents) implements Tagged {}
+
   record All(
+      @Nullable Tagged tagged,
       @Nullable Line line,
       Optional<Integer> count,
       @Nullable Byte small,
@@ -68,6 +78,12 @@ class OtherSpellingsTest {
           ints       | [1,2.0]                        | [1,2]
           at         | '2030-01-30 09:00:00Z'         | '2030-01-30T09:00:00Z'
           at         | '2030-01-30 10:00:00.5+01:00'  | '2030-01-30T09:00:00.5Z'
+          at         | '2030-01-30 10:00:00.5+01'     | '2030-01-30T09:00:00.5Z'
+          at         | '2030-01-30T04:00:00-05'       | '2030-01-30T09:00:00Z'
+          date       | '2030-01-30 09:00:00+00'       | '2030-01-30T09:00:00Z'
+          zoned      | '2030-01-30 09:00:00+09'       | '2030-01-30T09:00:00+09:00'
+          offset     | '2030-01-30 09:00:00+09'       | '2030-01-30T09:00:00+09:00'
+          tagged     | {'cents':1250.0,'is':'paid'}   | {'is':'paid','cents':1250}
           offset     | '2030-01-30 09:00:00+09:00'    | '2030-01-30T09:00:00+09:00'
           zoned      | '2030-01-30 09:00:00Z'         | '2030-01-30T09:00:00Z'
           local      | '2030-01-30 09:00'             | '2030-01-30T09:00:00'
@@ -97,6 +113,14 @@ class OtherSpellingsTest {
           line      | {'cents':1e999999999}
           line      | {'cents':1e-999999999}
           line      | {'cents':1e99999999999}
+          line      | {'cents':1e400}
+          line      | {'cents':9007199254740993.0}
+          big       | 1e999999999
+          longs     | [1e999999999]
+          tagged    | {'cents':1250.000000000000000001,'is':'paid'}
+          tagged    | {'cents':1e999999999,'is':'paid'}
+          at        | '2030-01-30 09:00:00+19'
+          local     | '2030-01-30 09:00:00+01'
           count     | 2147483648.0
           small     | 300.0
           maybeInts | [0.5]
