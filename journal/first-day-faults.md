@@ -12,7 +12,7 @@ A gzipped or Latin-1 answer could not be read, so a saga stalled after its payme
 | The JDK's decoders, when the action reads the body | Chosen. One place serves both protocols, waiting answers stay small, and the limit of 4 MiB holds for what comes out. |
 
 Brotli and Zstandard would each add a library to every application's class path. Skald asks for no encoding, so they throw with the mend.
-The Unicode charsets stay with the parser, which already tells them apart. A sender that declares Latin-1 and sends UTF-8 is now misread, which the changelog says.
+The Unicode charsets stay with the parser, which already tells them apart.
 
 ## P-521 and Ed25519 certificates
 
@@ -56,3 +56,15 @@ A repeat is known by its value's hash, so either spelling repeats the other (`re
 
 Kotlin keeps nullability in its own metadata, which `kotlin-metadata-jvm` reads. That is an optional dependency, so Java applications don't carry Kotlin's library.
 `KotlinRecordsTest` holds metadata that the compiler wrote, to keep the compiler out of the build. The manual's example was built with Gradle 9.3.1 and run on one node, once.
+
+## An independent test
+
+The one inverted test is as strict as before. The tester found two regressions by reading, and one gap:
+
+- **UTF-8 under another charset's name** was silently read as `ZoÃ«`, in answers and webhooks, where 0.5.0 read `Zoë`. Servers add their default charset to anything, so bytes that spell UTF-8 now outrank the header.
+  The price is that a body whose only other characters happen to spell UTF-8, such as one short word in GBK, is misread as it was in 0.5.0. No reader can tell those two senders apart.
+- **Plain text under `Content-Encoding: gzip`,** as a proxy may leave it, threw for ever, where 0.5.0 read it. What does not begin as gzip does is now taken as it came.
+  `SecureCallsTest` refused `{}` as gzip. It now refuses a bad second byte, a bad checksum and a cut `deflate` stream.
+- **An offset of whole hours,** as PostgreSQL prints it, is now accepted.
+
+With the JVM's trust store, a P-521 and a P-256 certificate were each tried twice as trusted, as untrusted and with another address. Only the trusted ones got requests, and each request came once.

@@ -89,8 +89,8 @@ public final class Http {
     byte[] body();
 
     /**
-     * Reads the body as JSON in its declared charset, ignoring fields that {@code type} lacks. It
-     * throws rather than make up a value, as for a primitive that is missing.
+     * Reads the body as JSON in UTF-8, or else in its declared charset, ignoring fields that {@code
+     * type} lacks. It throws rather than make up a value, as for a primitive that is missing.
      */
     <T> T json(Class<T> type);
 

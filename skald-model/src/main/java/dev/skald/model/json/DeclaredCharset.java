@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** The character set that a {@code Content-Type} declares. */
 public final class DeclaredCharset {
   private static final Pattern PARAMETER = Pattern.compile("(?i);\\s*charset=\"?([^\\s;\"]+)");
-  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   private DeclaredCharset() {}
 
@@ -28,8 +26,9 @@ public final class DeclaredCharset {
   }
 
   /**
-   * The JSON in an encoding of Unicode, which {@link Parsers} tells apart and checks. A byte order
-   * mark outranks the header, and a name that is no charset's declares nothing.
+   * The JSON in an encoding of Unicode, which {@link Parsers} tells apart and checks. JSON is UTF-8
+   * by its standard, and servers add their default charset to any answer, so bytes that spell UTF-8
+   * outrank the header. A name that is no charset's declares nothing.
    */
   public static byte[] inUnicode(byte[] json, @Nullable String contentType) {
     Charset charset;
@@ -38,7 +37,7 @@ public final class DeclaredCharset {
     } catch (IllegalArgumentException unknown) {
       return json;
     }
-    if (charset.name().startsWith("UTF-") || charset.equals(US_ASCII) || isMarked(json)) {
+    if (charset.name().startsWith("UTF-") || charset.equals(US_ASCII) || spellsUtf8(json)) {
       return json;
     }
     try {
@@ -48,7 +47,12 @@ public final class DeclaredCharset {
     }
   }
 
-  private static boolean isMarked(byte[] json) {
-    return Arrays.equals(Arrays.copyOf(json, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK);
+  /** Bytes that are all ASCII don't count, since ISO-2022-JP has no others. */
+  private static boolean spellsUtf8(byte[] json) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).length() < json.length;
+    } catch (CharacterCodingException other) {
+      return false;
+    }
   }
 }

@@ -79,12 +79,19 @@ final class CompressedResponse implements Http.Response {
   /** Some servers name a charset here. As for browsers, what is no coding changes nothing. */
   private static byte[] decode(byte[] encoded, String coding) throws IOException {
     return switch (coding) {
-      case "gzip", "x-gzip" -> readAll(new GZIPInputStream(new ByteArrayInputStream(encoded)));
+      case "gzip", "x-gzip" -> gunzip(encoded);
       case "deflate" -> inflate(encoded);
       case "br", "zstd", "compress", "x-compress" ->
           throw new IOException("send the header Accept-Encoding: gzip");
       default -> encoded;
     };
+  }
+
+  /** A proxy may decompress an answer and leave its header. No text begins as gzip does. */
+  private static byte[] gunzip(byte[] encoded) throws IOException {
+    return encoded.length > 0 && encoded[0] != (byte) GZIPInputStream.GZIP_MAGIC
+        ? encoded
+        : readAll(new GZIPInputStream(new ByteArrayInputStream(encoded)));
   }
 
   /** Servers send this coding with or without zlib's header (RFC 9110, section 8.4.1.2). */

@@ -90,6 +90,7 @@ class WebhookRoutesTest extends ApiFixture {
       case "no-id" -> Delivery.call(new Till.Add(5), "t1", "", now);
       case "wrong-signal" -> Delivery.signal(SALE, "s1", "payed", 5L);
       case "wrong-type" -> Delivery.signal(SALE, "s1", "paid", "5");
+      case "reçu" -> map("call");
       case "block" -> block();
       default -> throw new AssertionError("a secret");
     };
@@ -128,6 +129,17 @@ class WebhookRoutesTest extends ApiFixture {
 
   private Wire.Reply post(String webhook, String body) throws IOException {
     return ask("POST /v1/webhooks/" + webhook, "", body, "signature: 7");
+  }
+
+  @Test
+  void anEventInUtf8IsReadSoThoughItsSenderDeclaresLatin1() throws IOException {
+    serve(Duration.ofMinutes(1));
+    String type = "Content-Type: application/json; charset=ISO-8859-1";
+
+    Wire.Reply reply =
+        ask("POST /v1/webhooks/psp", "", "{\"kind\":\"reçu\"}", "signature: 7", type);
+
+    assertThat(reply.status()).isEqualTo(200);
   }
 
   @Test

@@ -419,6 +419,9 @@ class SecureCallsTest {
             "identity", latin,
             "ISO-8859-1", latin,
             "GZip", gzip(latin),
+            "gzip", Arrays.copyOf(gzip(latin), 99),
+            "x-gzip", latin,
+            "DEFLATE", Arrays.copyOf(deflate(latin, false), 99),
             "deflate", deflate(latin, false),
             "Deflate", deflate(latin, true),
             "deflate, x-gzip", gzip(deflate(latin, false)));
@@ -433,9 +436,14 @@ class SecureCallsTest {
               echo(uri, json.getBytes(Charset.forName(charset)), null, charset).json(String.class))
           .isEqualTo("Zoë");
     }
-    for (String charset : List.of("utf8", "us-ascii", "binary")) {
+    for (String charset :
+        List.of("utf8", "us-ascii", "binary", "ISO-8859-1", "windows-1251", "GBK", "\"\"")) {
       assertThat(echo(uri, json.getBytes(UTF_8), null, charset).json(String.class))
           .isEqualTo("Zoë");
+    }
+    for (String charset : List.of("ISO-2022-JP", "Shift_JIS", "EUC-JP")) {
+      byte[] tokyo = "\"東京\"".getBytes(Charset.forName(charset));
+      assertThat(echo(uri, tokyo, null, charset).json(String.class)).isEqualTo("東京");
     }
     Http.Response marked = echo(uri, ("\uFEFF" + json).getBytes(UTF_8), null, "iso-8859-1");
     assertThat(marked.json(String.class)).isEqualTo("Zoë");
@@ -451,17 +459,25 @@ class SecureCallsTest {
     byte[] largest = gzip(new byte[ResponseReader.MAX_RESPONSE]);
     assertThat(echo(uri, largest, "gzip", "utf-8").body()).hasSize(ResponseReader.MAX_RESPONSE);
 
+    byte[] withBadSum = largest.clone();
+    withBadSum[largest.length - 8]++;
+    byte[] deflated = deflate(new byte[9], false);
     Map<String, Http.Response> unreadable =
         Map.of(
             "holds over", echo(uri, gzip(new byte[ResponseReader.MAX_RESPONSE + 1]), "gzip", "x"),
             "Unexpected end", echo(uri, Arrays.copyOf(largest, 99), "gzip", "x"),
-            "Not in GZIP", echo(uri, "{}".getBytes(UTF_8), "gzip", "x"),
+            "Not in GZIP", echo(uri, new byte[] {0x1f, 0}, "gzip", "x"),
+            "Corrupt", echo(uri, withBadSum, "gzip", "x"),
+            "end of ZLIB", echo(uri, Arrays.copyOf(deflated, deflated.length - 1), "deflate", "x"),
             "Accept-Encoding: gzip", echo(uri, largest, "br", "x"));
     unreadable.forEach(
         (reason, answer) -> {
           assertThat(answer.status()).isEqualTo(200);
           assertThatThrownBy(answer::body).hasMessageContaining(reason);
         });
+    Http.Request head = new Http.Request("HEAD", uri.resolve("/declared"), Map.of(), null);
+    assertThat(send(head.header("Content-Encoding", "gzip")).get().body()).isEmpty();
+    assertThat(connections).hasSize(1);
   }
 
   private Http.Response echo(URI uri, byte[] body, @Nullable String coding, String charset)
