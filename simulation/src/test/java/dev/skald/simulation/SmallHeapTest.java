@@ -27,9 +27,20 @@ class SmallHeapTest {
   private static final int ITEM_BYTES = 10 * EVENT_BYTES;
 
   private static final Layout LAYOUT =
-      new Layout(3, 2, SHARDS, new Settings(Stage.RETENTION, 256 << 10, 8).withHeap(4 << 20));
+      new Layout(3, 2, SHARDS, withHeap(new Settings(Stage.RETENTION, 256 << 10, 8), 4 << 20));
 
   private int accepted;
+
+  private static Settings withHeap(Settings usual, long bytes) {
+    return new Settings(
+        usual.retention(),
+        usual.checkpointBytes(),
+        usual.queueWindow(),
+        usual.eraseWithin(),
+        usual.cacheBytes(),
+        usual.replicas(),
+        bytes);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})

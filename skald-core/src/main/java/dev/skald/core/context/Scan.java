@@ -35,18 +35,6 @@ public final class Scan {
    */
   public static Response ofShard(
       BatchContext context,
-      Table table,
-      String cursor,
-      int limit,
-      String field,
-      Function<Key, @Nullable JsonObject> describe)
-      throws Failure {
-    return ofShard(context, context.rows::page, table, cursor, limit, field, describe);
-  }
-
-  /** The same, for a table that has more keys than its rows. */
-  public static Response ofShard(
-      BatchContext context,
       KeyPage.Source source,
       Table table,
       String cursor,

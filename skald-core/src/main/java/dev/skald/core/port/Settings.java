@@ -55,9 +55,4 @@ public record Settings(
         count,
         heapBytes);
   }
-
-  public Settings withHeap(long bytes) {
-    return new Settings(
-        retention, checkpointBytes, queueWindow, eraseWithin, cacheBytes, replicas, bytes);
-  }
 }

@@ -148,11 +148,6 @@ public final class UserCode {
     return out.toBytes();
   }
 
-  /** Runs code on behalf of an object or a saga. */
-  public <T extends @Nullable Object> T run(Address owner, Code<T> code) throws Refusal, Failure {
-    return run(owner, new CodeName(owner.type(), ""), Bytes.EMPTY, false, code);
-  }
-
   /**
    * Runs a handler or an action, and notes whether it is slow. {@code input} tells this run from
    * the same code's other runs for that owner.

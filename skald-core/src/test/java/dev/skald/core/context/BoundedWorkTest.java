@@ -101,7 +101,14 @@ class BoundedWorkTest {
       store.bytesScanned = 0;
       JsonNode page =
           Json.tree(
-              Scan.ofShard(context, Table.OBJECT, cursor, 1000, "rows", BoundedWorkTest::describe)
+              Scan.ofShard(
+                      context,
+                      context.rows::page,
+                      Table.OBJECT,
+                      cursor,
+                      1000,
+                      "rows",
+                      BoundedWorkTest::describe)
                   .body());
       assertThat(store.bytesScanned).isLessThan(8 << 20);
       listed.addAll(page.findValuesAsString("key"));
@@ -136,7 +143,9 @@ class BoundedWorkTest {
       assertThat(new String(Cursors.decode(cursor), ISO_8859_1)).doesNotContain("secret");
       long began = shard.millis();
       JsonNode page =
-          Json.tree(Scan.ofShard(context, Table.OBJECT, cursor, 1000, "rows", slowly).body());
+          Json.tree(
+              Scan.ofShard(context, context.rows::page, Table.OBJECT, cursor, 1000, "rows", slowly)
+                  .body());
       assertThat(shard.millis() - began).isLessThan(100);
       listed.addAll(page.findValuesAsString("key"));
       cursor = page.hasNonNull("next") ? page.get("next").asString() : null;

@@ -15,6 +15,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.state.MapStore;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
 import dev.skald.testsupport.Cases;
@@ -62,6 +63,8 @@ class BufferedTurnTest {
   private void handle(Consumer<BufferedTurn> handler) throws Refusal, Failure {
     context.user.run(
         object.address,
+        new CodeName(object.address.type(), ""),
+        new byte[0],
         () ->
             new BufferedTurn(context, object, context.now())
                 .run(

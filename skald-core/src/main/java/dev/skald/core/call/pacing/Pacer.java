@@ -137,11 +137,6 @@ public final class Pacer {
     advance(now);
   }
 
-  /** For a shard whose turns fall in the middle. */
-  Pacer(State saved, long gapMillis, double share, boolean limited, long now) {
-    this(saved, gapMillis, share, 0.5, limited, now);
-  }
-
   private double rateToSave() {
     if (normal.quiet()) {
       return hasRate() ? normal.perSecond() : 0;

@@ -7,6 +7,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
+  /** The phase of a shard whose turns fall in the middle. */
+  private static final double MIDDLE = 0.5;
+
   private static final int RATE = 5000;
   private static final int TICK_MILLIS = 20;
 
@@ -102,7 +105,7 @@ class PacerTest {
   void aNextLeaderOnlyFinishesTheRecovery() {
     pacer = afterAGapOf(6000);
     run(10_000, RATE);
-    pacer = new Pacer(pacer.state(now), 30, 1, false, now);
+    pacer = new Pacer(pacer.state(now), 30, 1, MIDDLE, false, now);
 
     assertThat(pacer.pace()).isGreaterThan(1.8 * RATE);
     assertThat(recoverAt(RATE, () -> {})).isEqualTo(4000);
@@ -133,13 +136,13 @@ class PacerTest {
   @Test
   void aQuietShardsPaceIsAboveItsNormalRate() {
     for (int rate = 3; rate < 30; rate++) {
-      pacer = new Pacer(new Pacer.State(rate, 0, false), 1000, 0.1, false, now);
+      pacer = new Pacer(new Pacer.State(rate, 0, false), 1000, 0.1, MIDDLE, false, now);
       assertThat(pacer.pace()).isGreaterThan(1.3 * rate);
     }
   }
 
   private Pacer afterAGapOf(long millis) {
-    return new Pacer(new Pacer.State(RATE, 0, false), millis, 1, false, now);
+    return new Pacer(new Pacer.State(RATE, 0, false), millis, 1, MIDDLE, false, now);
   }
 
   /** Gives the time for which the recovery goes on while calls come at that rate. */
