@@ -81,6 +81,25 @@ seldom down for long beside one. A wrong clock now usually comes with a death an
 With [the rule for undos](deleting.md#an-undo-may-not-delete), the runtime lost about 230 lines: some 950 went, and 720 came. A review had expected 600 from schedules alone, by queueing due occurrences as events,
 but those would fire after their replacement. The order of an object's schedules, which is most of that code, is still needed.
 
+## Held turns beside changes of the cluster
+
+An independent tester held every other turn of four objects through splits, moves, power losses, a restore, format 5 and an upgrade from it (`HeldTurnsTest`). Six seeds, with round trips of 0.2 to 80 ms,
+each parked over 1,300 undos. None was lost or repeated, no event or batch lost its order, and every saga ended. So did the sagas of `ExpiringObjectTest`. It was all in virtual time, and it found two costs.
+
+- Held turns counted against the 1,024 that may wait for a slow handler. Two batches of 1,000 calls, ten to each object that flushes at `now()`, got 762 answers of 429 from a healthy cluster with a round trip of 20 ms.
+  A held line empties far sooner, so its limit is now 16,384.
+- Until the cluster writes format 6, an undo can't join a line, and so waits for as long as its object is held without a break. With such a flush every 2 ms and a round trip of 20 ms, none of 20 sagas ended in 10 s, against
+  104 ms at worst in format 6. At 0.2 ms the worst was 79 ms. We left it, since it ends with the upgrade.
+
+We also suspected the rule of lengthening the longest write while 800,000 reminders fire, from about 55 to 180 ms. Counts in virtual time, with 60,000 reminders due at once, don't show it. They leave out RocksDB and the collector.
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| Instants at which reminders fired | 1,645 | 1,641 |
+| The most that fired at one | 84 | 84 |
+| Bytes allocated for a firing, the median | 2,541 | 2,541 |
+| The longest wait of another object's call | 43 ms | 46 ms |
+
 ## Inverted tests and checks
 
 | before | now |

@@ -181,6 +181,24 @@ class RenewalsTest {
     assertThat(session.firings).isGreaterThanOrEqualTo(1000);
   }
 
+  @Test
+  void thousandsOfRenewalsMayBeHeldAtOnce() {
+    cluster.network().setRoundTripMicros(20_000);
+    cluster.time().runFor(3000);
+    byte[] flush = Json.write(new Session.Renew(0, false));
+    for (int batch = 0; batch < 4; batch++) {
+      List<Request> calls = new ArrayList<>();
+      for (int i = 0; i < 1000; i++) {
+        calls.add(Request.call("session", batch + "-" + i / 10, "renew", flush, ""));
+      }
+      submit(calls);
+    }
+    submit(List.of(renewal(0, false)));
+
+    settled();
+    assertThat(answers).hasSize(4001);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,1,200", "1,0,200", "2,0,200", "0,1,-200", "1,0,-200", "2,0,-200"})
   void aRenewalIsNeverDatedBeforeAnEarlierTurn(int wrong, int dead, int error) {

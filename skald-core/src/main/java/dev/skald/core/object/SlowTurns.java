@@ -38,6 +38,9 @@ final class SlowTurns implements SideTurn.Listener {
   /** The most turns of one handler that wait in memory. */
   private static final int MAX_WAITING = 1024;
 
+  /** The same for a quick handler in held lines, which all empty within about a round trip. */
+  private static final int MAX_HELD = 16_384;
+
   /** A turn that has been overtaken this often runs on the loop, or it might never end. */
   private static final int MAX_RUNS_ASIDE = 3;
 
@@ -84,6 +87,9 @@ final class SlowTurns implements SideTurn.Listener {
      * slow handler.
      */
     long time;
+
+    /** Whether it last had to wait for a time, and not for a slow handler. */
+    boolean held;
 
     Line(Address object) {
       this.object = object;
@@ -144,7 +150,8 @@ final class SlowTurns implements SideTurn.Listener {
       Address object, CodeName code, int bytes, Runnable attempt, @Nullable Runnable refuse) {
     Usage usage = usage(code);
     Line existing = lines.get(object);
-    if (usage.waiting >= MAX_WAITING
+    boolean brief = existing != null && existing.held && !context.slowCode.isSlow(code, object);
+    if (usage.waiting >= (brief ? MAX_HELD : MAX_WAITING)
         || (bytes > 0 && !callMemory.hasRoom())
         || (refuse != null && existing != null && isLate(existing.waiters.element()))) {
       return false;
@@ -195,12 +202,14 @@ final class SlowTurns implements SideTurn.Listener {
    */
   void hold(Address object, CodeName awaited, long delayMillis) {
     Line line = isAttempting(object) ? attempting : null;
-    if (line == null) {
-      enqueue(object, awaited, 0, () -> {}, null);
-    } else {
+    if (line != null) {
+      line.held = true;
       line.time = line.time == 0 ? context.now() : line.time;
       context.loop.schedule(delayMillis, () -> ready.add(line));
       throw new Suspended();
+    }
+    if (!lines.containsKey(object) && usage(awaited).waiting < MAX_HELD) {
+      join(object, waiter(awaited, () -> {}, null, 0)).held = true;
     }
   }
 
@@ -239,7 +248,7 @@ final class SlowTurns implements SideTurn.Listener {
     }
   }
 
-  private void join(Address object, Waiter waiter) {
+  private Line join(Address object, Waiter waiter) {
     usage(waiter.code()).waiting++;
     chargeCalls(waiter.bytes());
     Line line = lines.computeIfAbsent(object, Line::new);
@@ -247,6 +256,7 @@ final class SlowTurns implements SideTurn.Listener {
       ready.add(line);
     }
     line.waiters.add(waiter);
+    return line;
   }
 
   private void chargeCalls(long change) {
@@ -290,6 +300,7 @@ final class SlowTurns implements SideTurn.Listener {
 
   private void startOrWait(Line line, SideTurn side) {
     line.time = 0;
+    line.held = false;
     Usage usage = usage(side.name);
     if (!hasThread(side.name, usage)) {
       usage.needThreads.add(line);
