@@ -26,7 +26,7 @@ The hard part was the time at which the ledger began. 0.5.0 stored it with a ten
 | Keep a stored time as it is, and add no margin to a new one. | Chosen. An upgrade from 0.4.0 now happens at a stop, so nothing is delivered after it. |
 
 So a cluster that had left 0.4.0 under 2.4 hours before refused new events for the rest of that time, until the mend in the last section. And 0.4.0 accepted events that were dated up to a twentieth of the retention ahead.
-If a provider's clock was ahead by more than the stop, the operator must name that later time. A cluster that was founded on 0.5.0 has no such time, and refuses nothing.
+If a provider's clock was ahead by more than the stop, the operator must name that later time. Refusing that twentieth too would refuse every new payment for 72 minutes by default, so it is a known issue, with a test in `WebhookRepeatsTest`. A cluster that was founded on 0.5.0 has no such time, and refuses nothing.
 
 ## `refundedBy`
 

@@ -42,6 +42,7 @@ and otherwise gets 410 with no quotation. We take a result for one if its stored
 ## What is left
 
 - If the deploy that leaves 0.4.0 also removes the callback, or the code that made a small result's clients' form large, nothing remains to tell that result from any other.
+  Giving 410 unless a declared class shows it would close that. But it would refuse nearly every ended saga of 0.4.0, and for good if its plan is gone or its result is a list of records. So it is a known issue, with a test in `OldResultsTest`.
 - An `Optional` is stored with the version 0, so an optional result that has had some migrations and missed another gets 410.
 
 ## Size

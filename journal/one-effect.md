@@ -80,7 +80,10 @@ A stage that is ended by hand is cut before it ends. When the attempt ends, the 
 - Only the methods that `ActionStage` lists keep a lineage, so one that the JDK adds is refused. The `Async` ones could be listed, and are not.
 - An action that has waited for the answer, and then hands over because something else failed, has made its own choice. That is accepted.
 - **The price:** `cached.thenCompose(token -> attempt.http(…)).thenCompose(id -> attempt.then(next))` worked, and now stalls with the mend if `cached` is the JDK's stage. Skald can't see whether that was timed out.
-  A token that is only sometimes cached shows this only then. No chain in 0.5.0's manual has that shape.
+  A token that is only sometimes cached shows this only then. So does `charge.thenCompose(id -> cached.thenCompose(t -> attempt.then(next)))`, by a reading of the code.
+  0.5.0's recipe for PayPal has the first shape once its token is kept, as that page advised. It still works, because its effect is `harmless` and the rule leaves those alone.
+  An independent tester read the other recipes of both releases and the history checker's application, and none has it. The examples don't hand over.
+  The stalled call goes on under its key after either mend (`CallOutcomesTest.aChainThatACachedTokenHasStalled…`).
 - We hoped for 100 lines. It took about 250, most of them overrides. An `HttpAction` runs none of it.
 
 The cut could also bar a *result* from a derived stage that timed out. But `charge.thenCompose(confirm).completeOnTimeout("pending", …)` is sound, and would be repeated for as long as the confirmation is slow. `allOf` would still pass. Not built.

@@ -13,3 +13,6 @@ In later deploys, a decided saga with such a step holds up any change to the res
 **Cost.** The change must wait for a later deploy, even if no saga uses that handler. A forced or stopped upgrade is not checked, and the plan then gets null.
 
 **Test.** `UpgradeCheckTest.twoManifestsShowAStepThatGainsAResult`, `SagaEngineTest.aStepOfWhichFormat4StoredNothingIsShownToTheCheckAndNeverReadAsANullResult`, and the checks `old-step-gains-result` and `old-step-gains-result-later`.
+
+**Actions.** An action with no result stored a null, which a build that gave it a result read as that result. From format 6 its saga stores nothing, as for a step, so the plan waits and the undo stalls.
+That needs no new field. What format 5 stored can't be told from a real null, and stalling on those would stop sound sagas, so that stays a known issue. `AddedResultTest` has all three cases.

@@ -13,12 +13,19 @@ import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.api.Work;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,15 +156,96 @@ class AddedResultTest {
   }
 
   @Test
-  void anActionsUndoShouldStallToo() {
+  void soDoesAnActionsUndoUntilTheDeployIsRolledBack() {
     sim.forceDeploy(build(false, true)).finish();
     waiting.cancel();
     sim.advance(Duration.ofSeconds(30));
 
+    assertThat(sim.stalled().toString()).contains("none was stored");
+    assertThat(waiting.status()).isEqualTo(SagaRun.Status.COMPENSATING);
+
+    sim.forceDeploy(build(false, false)).finish();
+    sim.advance(Duration.ofMinutes(5));
+
+    assertThat(waiting.status()).isEqualTo(SagaRun.Status.COMPENSATED);
+  }
+
+  @Test
+  void aPlanWaitsRatherThanReadNullForAnActionsResult() {
+    Sim shop = Sim.of(quoting(false));
+    SagaRun<?> sale = shop.start(quote(false), "q", "ann");
+    shop.advance(Duration.ofSeconds(2));
+    shop.forceDeploy(quoting(true)).finish();
+    shop.advance(Duration.ofMinutes(30));
+
+    assertThat(shop.stalled().toString()).contains("gave no result when it ran");
+
+    shop.forceDeploy(quoting(false)).finish();
+    shop.advance(Duration.ofMinutes(5));
+
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPLETED);
+  }
+
+  @Test
+  void anUndoShouldStallIfFormat5StoredItsActionsOutcome() {
+    Cluster cluster =
+        new Cluster(build(false, false), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    Node node = cluster.node(0);
+    node.crash();
+    node.knowFormat(5);
+    node.start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    Address sale = new Address("buy", "b");
+    cluster.ask(node, new Request.Start(sale, Json.write("ann"), 0, "", ""));
+    cluster.time().runFor(5000);
+    node.crash();
+    node.install(build(false, true));
+    node.start();
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.ask(node, new Request.Cancel(sale, "", true));
+    cluster.time().runFor(30_000);
+    String status =
+        Json.tree(cluster.ask(node, Request.inspect("buy", "b")).body()).path("status").asString();
+
     OpenBug.expect(
-        "An action with no result stores the same as one whose result is null",
-        () -> assertThat(sim.stalled()).isNotEmpty(),
-        () -> assertThat(waiting.status()).isEqualTo(SagaRun.Status.COMPENSATED));
+        "In format 5, an action with no result stores the same as one whose result is null",
+        () -> assertThat(status).isEqualTo("compensating"),
+        () -> assertThat(status).isEqualTo("compensated"));
+  }
+
+  @Test
+  void manyFinalActionsWithNoResultEachGiveThePlanNull() {
+    Saga<String, Integer> notify =
+        Saga.of(
+            "notify",
+            String.class,
+            plan ->
+                plan.pointOfNoReturn()
+                    .<Void>finishAll(
+                        "all", (name, done) -> Collections.nCopies(100, new Bank.Charge()))
+                    .map(results -> Collections.frequency(results, null)));
+    SagaRun<Integer> run = Sim.of(build(false, false).saga(notify)).start(notify, "n", "ann");
+    run.await();
+
+    assertThat(run.result(Integer.class)).isEqualTo(100);
+  }
+
+  private static Saga<String, String> quote(boolean next) {
+    Work<?> charge = next ? new NextBank.Charge() : new Bank.Charge();
+    return Saga.of(
+        "quote",
+        String.class,
+        plan -> {
+          plan.deadline(Duration.ofDays(1));
+          var paid = plan.step("charge", (name, done) -> charge);
+          plan.awaitSignalOrContinue("review", Boolean.class, Duration.ofMinutes(20));
+          plan.require("paid", (name, done) -> !next || done.get(paid) != null, "it got null");
+          return paid.map(String::valueOf);
+        });
+  }
+
+  private static App quoting(boolean next) {
+    return build(false, next).saga(quote(next));
   }
 
   @Test

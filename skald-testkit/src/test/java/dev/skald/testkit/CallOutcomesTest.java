@@ -852,6 +852,50 @@ class CallOutcomesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"nested", "request as a stage"})
+  void aChainThatACachedTokenHasStalledGoesOnUnderItsKeyOnceMended(String mend) {
+    CompletionStage<String> token = completedStage("t");
+    bank.run =
+        attempt ->
+            token
+                .thenCompose(t -> post(attempt, "/charge"))
+                .thenCompose(id -> attempt.then(new Bank.Last()));
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("Chain to the stage of attempt.http");
+
+    bank.run =
+        attempt -> {
+          Function<String, CompletionStage<String>> next = id -> attempt.then(new Bank.Last());
+          return mend.equals("nested")
+              ? token.thenCompose(t -> post(attempt, "/charge").thenCompose(next))
+              : attempt
+                  .http(
+                      token.thenApply(t -> request(attempt, "/charge")), CallOutcomesTest::outcome)
+                  .thenCompose(next);
+        };
+    restart();
+
+    assertThat(status()).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge", "/last");
+  }
+
+  /** The recipe for PayPal in the manual of 0.5.0 has this shape once its token is kept. */
+  @Test
+  void aHarmlessEffectHandsOverAfterACachedToken() {
+    bank.run =
+        attempt ->
+            completedStage("t")
+                .thenCompose(
+                    t ->
+                        attempt.harmless(
+                            attempt.http(request(attempt, "/charge"), CallOutcomesTest::outcome)))
+                .thenCompose(id -> attempt.then(new Bank.Last()));
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied.values()).containsExactly("/charge", "/last");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"before", "beside", "as a fallback"})
   void aCallStaysInDoubtIfAClientOfItsOwnMayHaveActedBesideAnUnsentRequest(String when) {
     Http.Request unsent = Http.post(URI.create("http://unreachable.test/"), 1);

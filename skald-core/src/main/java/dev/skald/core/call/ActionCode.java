@@ -19,6 +19,7 @@ import dev.skald.model.catalog.UnavailableCodeException;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.json.Codec;
+import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,13 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
     if (!undoes()) {
       return requireNonNull(action.run(service().instance(), attempt));
     }
-    Object result = model().resultCodec().fromStore(call.result());
+    ActionModel model = model();
+    if (model.hasResult() && call.result().length == 0) {
+      throw Failure.wrongBuild(
+          "in this build, " + model.name() + " takes a result, but none was stored");
+    }
+    byte[] stored = call.result().length == 0 ? Stored.ofNull() : call.result();
+    Object result = model.resultCodec().fromStore(stored);
     return requireNonNull(
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
   }

@@ -30,15 +30,18 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.catalog.UnavailableCodeException;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -526,8 +529,20 @@ public final class SagaEngine {
       machine.applied(
           saga,
           call.key().branch(),
-          new SagaStore.Detail(call.action(), call.body(), result, call.id().seenAt(0)));
+          new SagaStore.Detail(
+              call.action(),
+              call.body(),
+              keepsResult(saga, call) ? result : Bytes.EMPTY,
+              call.id().seenAt(0)));
     }
+  }
+
+  /** An action with no result stores none, so that a build which expects one can tell. */
+  private boolean keepsResult(SagaRow saga, Call call) {
+    ServiceModel service =
+        context.catalog.service(saga.branches.get(call.key().branch()).target.type());
+    ActionModel action = service == null ? null : service.action(call.action());
+    return action == null || action.hasResult() || !context.rows.writes(Format.V6);
   }
 
   public void callRefused(Call call, String reason) {

@@ -27,6 +27,7 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -217,6 +218,16 @@ class OldResultsTest {
     assertThat(ofFormat4(app, new Ticket("4111"), 0)).startsWith("410").doesNotContain("4111");
     assertThat(ofFormat4(app, new Price(5), 0)).isEqualTo("{\"euros\":5}");
     assertThat(ofFormat4(app, List.of(1), 0)).isEqualTo("[1]");
+  }
+
+  @Test
+  void norShouldItBeOnceItsCallbackIsGone() {
+    String answer = ofFormat4(App.named("gate"), new Ticket("4111"), 0);
+
+    OpenBug.expect(
+        "Only a callback's class shows that format 4 dropped a small result's clients' form",
+        () -> assertThat(answer).doesNotContain("4111"),
+        () -> assertThat(answer).isEqualTo("{\"code\":\"4111\"}"));
   }
 
   @Test

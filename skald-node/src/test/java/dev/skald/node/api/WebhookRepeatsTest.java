@@ -26,6 +26,7 @@ import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -269,6 +270,22 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(post("psp", Delivery.call(new Till.Add(1), "t1", "e0", created.minusMillis(1))))
         .isEqualTo(409);
     assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  /** The first call stands for 0.4.0's delivery, which left no round. */
+  @Test
+  void anEventThatWasDatedPastTheUpgradeShouldNotBeAppliedAgain() throws IOException {
+    begin("psp");
+    assertThat(post("psp", Delivery.call(new Till.Add(5), "t1", "unrecorded", created)))
+        .isEqualTo(200);
+    beginLedgerAt(created.minusSeconds(60));
+    post("psp", add("t1", 5));
+    long cents = cents("t1");
+
+    OpenBug.expect(
+        "Only its date tells an event that 0.4.0 has delivered from a new one",
+        () -> assertThat(cents).isEqualTo(5),
+        () -> assertThat(cents).isEqualTo(10));
   }
 
   @Test
