@@ -80,7 +80,7 @@ A stage that is ended by hand is cut before it ends. When the attempt ends, the 
 - Only the methods that `ActionStage` lists keep a lineage, so one that the JDK adds is refused. The `Async` ones could be listed, and are not.
 - An action that has waited for the answer, and then hands over because something else failed, has made its own choice. That is accepted.
 - **The price:** `cached.thenCompose(token -> attempt.http(…)).thenCompose(id -> attempt.then(next))` worked, and now stalls with the mend if `cached` is the JDK's stage. Skald can't see whether that was timed out.
-  A token that is only sometimes cached shows this only then. So does `charge.thenCompose(id -> cached.thenCompose(t -> attempt.then(next)))`, by a reading of the code.
+  A token that is only sometimes cached shows this only then. So does `charge.thenCompose(id -> cached.thenCompose(t -> attempt.then(next)))`.
   0.5.0's recipe for PayPal has the first shape once its token is kept, as that page advised. It still works, because its effect is `harmless` and the rule leaves those alone.
   An independent tester read the other recipes of both releases and the history checker's application, and none has it. The examples don't hand over.
   The stalled call goes on under its key after either mend (`CallOutcomesTest.aChainThatACachedTokenHasStalled…`).

@@ -830,13 +830,22 @@ class CallOutcomesTest {
 
   /** No timer fires, so a test sees what a node would. The last is the mend for the one before. */
   @ParameterizedTest
-  @CsvSource({"allOf,false", "either,false", "bridge,false", "cached token,false", "nested,true"})
+  @CsvSource({
+    "allOf,false",
+    "either,false",
+    "bridge,false",
+    "token afterwards,false",
+    "cached token,false",
+    "nested,true"
+  })
   void aStageThatSkaldCannotFollowNeverHandsOver(String style, boolean handsOver) {
     bank.run =
         attempt -> {
           Function<String, CompletionStage<String>> charge = token -> post(attempt, "/charge");
           Function<String, CompletionStage<String>> next = id -> attempt.then(new Bank.Last());
           return switch (style) {
+            case "token afterwards" ->
+                charge.apply("").thenCompose(id -> completedStage("t").thenCompose(next));
             case "cached token" -> completedStage("t").thenCompose(charge).thenCompose(next);
             case "nested" ->
                 completedStage("t").thenCompose(t -> charge.apply(t).thenCompose(next));
