@@ -44,12 +44,14 @@ time.sleep(3)
 victim = 5
 print("down after the interruption:", down(), flush=True)
 os.kill(pid(victim), signal.SIGKILL)
-print(skald(COMMAND, "--resume", "--wave", 3, "--timeout", 25, "--dir", c.dir)[1][:600], flush=True)
+rc, said = skald(COMMAND, "--resume", "--wave", 3, "--timeout", 25, "--dir", c.dir)
+print(said[:600], flush=True)
 if not until(lambda: down() == [victim], 20):
     verdict(False, f"--resume left {down()} down")
 run(c, "up")
-rc, said = skald(COMMAND, "--resume", "--wave", 3, "--dir", c.dir)
-print(said, flush=True)
+if rc:  # It has already finished if no shard had to wait for the dead node.
+    rc, said = skald(COMMAND, "--resume", "--wave", 3, "--dir", c.dir)
+    print(said, flush=True)
 if rc or any(pid(i) == before[i] for i in range(6)):
     verdict(False, "with every node back, --resume did not restart the rest")
 works.stop()
