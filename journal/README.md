@@ -4,18 +4,43 @@ Each entry records one decision: the problem, the options that were tried, their
 code as it was when they were written, so some of their class names are gone. For the present design, read
 [Architecture](../docs/architecture.md). Single bugs have [a folder of their own](bugs/README.md).
 
-## The programming model
+## Twenty decisions that matter
+
+Read these first. Every other entry follows, by subject.
 
 | entry | what it taught |
 | --- | --- |
 | [The public API](api.md) | A declared plan lets the compiler ask for every undo, and needs no rules about determinism. |
+| [An action has one effect](one-effect.md) | Watching what an action waits for never ends. With one effect there is nothing to weigh. |
+| [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn that lands in the gap is held for that long. |
+| [Kept answers are never converted](kept-answers.md) | JSON does not say which version it is. Compare one number, and quote what can't be given. |
+| [De-duplication](deduplication.md) | Records that prevent repeats must be freed by a message, because freeing them by age lets a late step run again. |
+| [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
+| [Work in doubt](work-in-doubt.md) | Looking for signs of another course failed five times, so after a loss everything waits. |
+| [Limits that no design avoids](unavoidable-limits.md) | A limit is proved by two histories that look the same. |
+| [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
+| [Running beside one release](one-release-back.md) | A varint that no writer makes can mark new fields anywhere, at no cost while they are absent. |
+| [A Raft of our own](own-raft.md) | Once we had replaced most of the library, its tests said nothing about our use of it. |
+| [The restart guard](restart-guard.md) | A node can't tell an old disk from its own, so every start must ask its peers. |
+| [Splitting a shard](splitting.md) | Both halves can start from hard links to the same files, so nothing is copied. |
+| [Placement](placement.md) | Shards keep to trios of nodes, in which spares may stand in, and move by weights that seldom change. |
+| [One scheduler](scheduler.md) | Charging work its real time, and refusing by queueing delay, replaces a pile of quotas. |
+| [The transition log](transition-log.md) | If the leader logs images of its running work, no other replica need understand a record. |
+| [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
+| [Bounding writes at any size](writes-at-any-size.md) | A budget that always holds, and two hops under lease, keep a host near its rate among twelve. |
+| [The simulation](simulation.md) | An append-only list makes linearizability cheap to check. |
+| [Fixing the bugs of 0.4.0](fixing-0.4.0.md) | Fresh testers broke fixes in every area, most often by a program that had worked before. |
+
+## The programming model
+
+| entry | what it taught |
+| --- | --- |
 | [A second application](second-example.md) | Writing an application from the manual alone shows what the API had assumed. |
 | [A third application](third-example.md) | Following the manual through a restore and a rollback found recipes that nobody had run. |
 | [Reading JSON](json.md) | Clients' input, stored state and services' answers each need a different strictness. |
 | [Stored values](stored-values.md) | A closed set of types needs no guesses, and JSON costs too little more than binary to give up its names. |
 | [One digest for a request](request-digest.md) | A hash can't be migrated, so the honest answer is sometimes "used, but not comparable". |
 | [What the Java client may believe](type-hashes.md) | Hash only what JSON does not show, and check the rest by name. |
-| [Kept answers are never converted](kept-answers.md) | JSON does not say which version it is. Compare one number, and quote what can't be given. |
 | [Refusing types by their declarations](unreadable-types.md) | A probe of values misses cases, and fails first in an undo. |
 | [Work waits at a field that its build lacks](unknown-fields.md) | A rollback and a removal look alike to a reader, so only the check before a deploy can tell them apart. |
 | [Parsing with no table of names](name-tables.md) | Turning the table off also turns off the check of UTF-8. |
@@ -38,10 +63,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 
 | entry | what it taught |
 | --- | --- |
-| [De-duplication](deduplication.md) | Records that prevent repeats must be freed by a message, because freeing them by age lets a late step run again. |
 | [Repeating an outside call](repeating-calls.md) | One key is not enough: the repeat needs the same body, and its refusal may say nothing of the first attempt. |
 | [Exact repeats, and handing over](exact-repeats.md) | Rules were relaxed whenever a sound action stalled, because an action had no way to save a decision. |
-| [An action has one effect](one-effect.md) | Watching what an action waits for never ends. With one effect there is nothing to weigh. |
 | [Real payment providers](real-providers.md) | A key that the service has forgotten is a new key, whatever it is called. |
 | [Requests that never reached the application](unprocessed-requests.md) | Doubt is costly, so take every promise that the protocol makes. |
 | [An error after a repeat](errors-after-repeats.md) | An error proves nothing while an earlier copy of the request may still arrive. |
@@ -49,35 +72,26 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [A client's send order](client-ordering.md) | Naming the previous call's key gives order with no new state on the server. |
 | [Connectors for Kafka](kafka.md) | A record may be passed over only if every repeat of it would be turned away too. |
 | [When a sink may take a partition](sink-admission.md) | Connect tells a connector of new offsets before it sets them, so only a task can know that they were set. |
-| [Clocks](clocks.md) | Ending a wait safely is easy, and choosing its start is the hard part. |
-| [Owed occurrences](owed-occurrences.md) | What is due by a ceiling on the time can fire only by a floor. A turn that lands in the gap is held for that long. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
-| [Running beside one release](one-release-back.md) | A varint that no writer makes can mark new fields anywhere, at no cost while they are absent. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
-| [Keys from names that are used once](names-used-once.md) | What tells a repeat from a new purchase is lost with the cluster, so identity must be declared. |
 | [Webhooks stop inferring](declared-webhooks.md) | A margin that cost nothing for a search would have refused hours of payments. |
 | [Lifetimes and accounts](declared-services.md) | Silence can select the stall without stopping the node, and only a request in doubt need keep its credentials. |
 | [Webhooks' events](event-ledger.md) | Numbered offers with kept verdicts survive any deploy. Guessing that a route was renamed did not. |
-| [Work in doubt](work-in-doubt.md) | Looking for signs of another course failed five times, so after a loss everything waits. |
-| [Limits that no design avoids](unavoidable-limits.md) | A limit is proved by two histories that look the same. |
 
 ## Replication and membership
 
 | entry | what it taught |
 | --- | --- |
 | [The replication library](replication-library.md) | Being able to simulate a library decided the choice. It was later replaced. |
-| [A Raft of our own](own-raft.md) | Once we had replaced most of the library, its tests said nothing about our use of it. |
-| [The restart guard](restart-guard.md) | A node can't tell an old disk from its own, so every start must ask its peers. |
 | [A replica that has lost files](lost-files.md) | A loss can be trusted as evidence only once no crash can look like one. |
 | [Handing over a tail](handing-over-a-tail.md) | An entry that may have committed can be kept without knowing whether it has. |
 | [A suspended leader's entries](suspended-leaders.md) | A follower need not judge a date, but only whether its leader has heard from it. |
 | [Named states and invariants](replica-states.md) | The replica that notices a contradiction may hold the only true copy, so it must stop and keep it. |
 | [Leaving a member out](leaving-a-member-out.md) | Logging that a member is out lets the other two restart without it. |
 | [Moving a replica](moving-replicas.md) | Ending one group and starting another keeps the restart guard sure of whom to ask. |
-| [Splitting a shard](splitting.md) | Both halves can start from hard links to the same files, so nothing is copied. |
+| [Five copies](five-copies.md) | A restarted replica must hear every peer that is not proven out, and ask again if one has restarted too. |
 | [Placing keys by prefix](prefixes.md) | An address that carries its own placement needs no application to find its shard. |
-| [Placement](placement.md) | Shards keep to trios of nodes, in which spares may stand in, and move by weights that seldom change. |
 | [The directory](directory.md) | As a table in the first shard, it needs no replication of its own. |
 | [Founding in containers](founding-by-command.md) | A new cluster needs a one-off command, because empty volumes may also mean lost data. |
 | [Histories](histories.md) | Terms and epochs mean nothing across two pasts, so each disk and frame must name its own. |
@@ -89,7 +103,6 @@ code as it was when they were written, so some of their class names are gone. Fo
 
 | entry | what it taught |
 | --- | --- |
-| [One scheduler](scheduler.md) | Charging work its real time, and refusing by queueing delay, replaces a pile of quotas. |
 | [Bad neighbours](bad-neighbours.md) | Fair shares can't protect others from a slow handler, which has to leave the loop. |
 | [Pacing by faults](pacing-by-faults.md) | A shard can see its faults, so it need not infer them from missing calls. Delaying only late calls lets waiting clients swamp a service. |
 | [One budget for calls](one-budget-for-calls.md) | Each kind of call needs its own queue, and pacing must not feed on its own backlog. |
@@ -122,8 +135,8 @@ code as it was when they were written, so some of their class names are gone. Fo
 | --- | --- |
 | [What a checkout costs](cost-of-a-checkout.md) | Cache misses set the cost, not allocation, and no single part can halve it. |
 | [What the fixes cost](cost-of-the-fixes.md) | A little more CPU came with a much longer tail, and our first guess at its cause was wrong. |
+| [What the rules cost](cost-of-the-rules.md) | They cost no CPU, but the longest wait beside a burst of reminders may have tripled. |
 | [Cheap guards](cheap-guards.md) | At a fixed rate, smaller batches spend much of what a quicker loop saves. |
-| [The transition log](transition-log.md) | If the leader logs images of its running work, no other replica need understand a record. |
 | [Taking over from a transition log](takeover-from-a-transition-log.md) | Cold code hardly slows a replay, but reading the store for small records takes it to 27 s. |
 | [Resident keys, and the cost of a turn](resident-keys.md) | A filter keeps spilled keys from slowing new steps, and on real nodes loading the object costs more than the turn. |
 | [Every other path](every-other-path.md) | Reading a collection had come to cost three times as much, and single requests over HTTP are still slower than in 0.1.0. |
@@ -134,14 +147,12 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Overlapping cache misses](overlapping-cache-misses.md) | Reading ahead for the next few messages helps a little, and misses were not most of what a shard loop costs. |
 | [Common HTTP and plain JSON](common-http.md) | A short path should decline, never refuse, and a fuzzer may never reach it without a seed. |
 | [The speed of a checkout](speed.md) | What each optimisation gained by itself, and where the floor lies. |
-| [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
 | [Resident channels](resident-channels.md) | One record a batch for each channel, and why old messages are padded. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |
 | [Four trade-offs](trade-offs.md) | Sending a step before its commit gains too little for the recovery that it would need. |
 | [Time between machines](waits-between-machines.md) | A second batch in flight gave nothing, against our expectation. |
 | [The peer transport](transport.md) | Connecting each loop to its counterpart avoids both hand-offs and extra writes. |
 | [Relaying through a grid](relaying.md) | Writes carry less as a cluster grows, unless frames are gathered. The grid was replaced. |
-| [Bounding writes at any size](writes-at-any-size.md) | A budget that always holds, and two hops under lease, keep a host near its rate among twelve. |
 | [Peers and liveness](peers-and-liveness.md) | One way to send and one failure detector can serve every size of cluster. |
 | [Routing in the client](client-routing.md) | Going straight to the leader helps batched events, but not checkouts. |
 | [Streaming and silence](streaming-and-silence.md) | Waiting sagas should share a connection, and a client must notice a host that has gone silent. |
@@ -166,7 +177,6 @@ code as it was when they were written, so some of their class names are gone. Fo
 
 | entry | what it taught |
 | --- | --- |
-| [The simulation](simulation.md) | An append-only list makes linearizability cheap to check. |
 | [Checking from outside](checking-from-outside.md) | A benchmark that does not audit its answers can't tell a fast system from a wrong one. |
 | [Separate machines](separate-machines.md) | One machine can't show a missing sync, a wrong clock or the cost of a real network. |
 | [The new engine on separate machines](scale-on-separate-machines.md) | Three questions that only 12, 100 and 600 real hosts can answer. |
@@ -174,12 +184,13 @@ code as it was when they were written, so some of their class names are gone. Fo
 | [Growing, measured](growing-measured.md) | An idle node's traffic stays level from 10 to 1,000 simulated nodes. |
 | [The measurements of 0.1.0](measurements-0.1.0.md) | The same machine can differ by a third within the hour, so one run proves little. |
 | [The final checks](final-check.md) | Safety held in both releases, but service was slow to return after some faults. |
+| [The loop of an edit, and CI's share](edit-loop.md) | Class files already say who uses whom, and a commit's hash makes fresh checks repeatable. |
 | [Tests that passed by luck](lucky-tests.md) | A test with one seed shows little until it has been run on others. |
 | [Tests that can fail](tests-that-can-fail.md) | Compile only what a planted bug changes, and name a test wherever seeds catch it rarely. |
 | [Sweeping seeds](seed-sweep.md) | One seed in 270,000 showed that a shard must resend even to itself. |
 | [A stranger's reading](a-strangers-reading.md) | The manual stated every rule, but never followed one request through them. |
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
 | [Packages, and the search for code to delete](packages.md) | Large packages could be cut along layers, but almost no code was dead or copied. |
-| [Fixing the bugs of 0.4.0](fixing-0.4.0.md) | Fresh testers broke fixes in every area, most often by a program that had worked before. |
+| [How much code the rules removed](size-of-the-rules.md) | An estimate that counts only what a rule deletes is wrong by what replaces it. |
 | [Failures that nobody had traced](untraced-failures.md) | What reruns showed of each, and which are still untraced. |
 | [Lending pace between shards](lending-pace.md) | Two ways failed: one missed more deadlines, and the other could pass the ceiling. |

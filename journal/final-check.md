@@ -80,7 +80,7 @@ Faults were run again on c6484568, and on b780fba6, which builds from the same s
 
 ### Misses
 
-**Gaps in service** are in the table. They include refusals, and [starved nodes are a known issue](../README.md#known-issues). Gaps with no target were 13.5 s after `kill-all`, and 20.7 s around `short-history`.
+**Gaps in service** are in the table. They include refusals, and [starved nodes are a known issue](../docs/known-issues.md). Gaps with no target were 13.5 s after `kill-all`, and 20.7 s around `short-history`.
 
 **`order-holds-across-bulk` failed three times of three while the cores were most crowded.** A handler became slow, over 10,000 events waited for one object, and that object refused sagas' steps.
 The manual allows this, but the check takes it for a fault. Later it passed twice of twice, as did 27a5d732 beside it. It keeps only each object's first fault, so the failed runs say little about order. It is unchanged.

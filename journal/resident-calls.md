@@ -45,4 +45,4 @@ And `whenComplete` wraps each failure in a new exception with a stack trace, so 
 
 `SoundLoadTest.aBurstIsServedOnceARecoveryHasRunItsTime` fails on 5 of 20 seeds, and on 2 before the transition log. We suspected that very late calls are never counted as having come back.
 Counting them changed nothing, and the run that we traced had none. There the recovery began again 2 s after the pause, with two seconds' calls missing, which is what a leader tells the next of any outage.
-It then ended within a second of the test's burst. Mending that changes the policy, so it stays among [the known issues](../README.md#known-issues).
+It then ended within a second of the test's burst. Mending that changes the policy, so it stays among [the known issues](../docs/known-issues.md).
