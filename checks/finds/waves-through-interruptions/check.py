@@ -14,7 +14,7 @@ from operating import run
 from works import Works, classes, cluster
 
 COMMAND = os.environ.get("COMMAND", "upgrade")
-c = cluster("--zones", "a,b,c", "--shards", 6, "--set", "rebuildAfter=20s", nodes=6, start=False)
+c = cluster("--zones", "a,b,c", "--shards", 6, "--set", "rebuildAfter=10m", nodes=6, start=False)
 c.alive = lambda: list(range(6))
 atexit.register(skald, "down", "--dir", c.dir)
 run(c, "up")
@@ -46,12 +46,12 @@ print("down after the interruption:", down(), flush=True)
 os.kill(pid(victim), signal.SIGKILL)
 rc, said = skald(COMMAND, "--resume", "--wave", 3, "--timeout", 25, "--dir", c.dir)
 print(said[:600], flush=True)
+need(rc, "the roll did not have to wait for the dead node")
 if not until(lambda: down() == [victim], 20):
     verdict(False, f"--resume left {down()} down")
 run(c, "up")
-if rc:  # It has already finished if no shard had to wait for the dead node.
-    rc, said = skald(COMMAND, "--resume", "--wave", 3, "--dir", c.dir)
-    print(said, flush=True)
+rc, said = skald(COMMAND, "--resume", "--wave", 3, "--dir", c.dir)
+print(said, flush=True)
 if rc or any(pid(i) == before[i] for i in range(6)):
     verdict(False, "with every node back, --resume did not restart the rest")
 works.stop()
