@@ -135,7 +135,7 @@ Read these first. Every other entry follows, by subject.
 | --- | --- |
 | [What a checkout costs](cost-of-a-checkout.md) | Cache misses set the cost, not allocation, and no single part can halve it. |
 | [What the fixes cost](cost-of-the-fixes.md) | A little more CPU came with a much longer tail, and our first guess at its cause was wrong. |
-| [What the rules cost](cost-of-the-rules.md) | They cost no CPU, but the longest wait beside a burst of reminders may have tripled. |
+| [What the rules cost](cost-of-the-rules.md) | They cost no CPU that six pairs of runs could show, and three runs are too few for a maximum. |
 | [Cheap guards](cheap-guards.md) | At a fixed rate, smaller batches spend much of what a quicker loop saves. |
 | [Taking over from a transition log](takeover-from-a-transition-log.md) | Cold code hardly slows a replay, but reading the store for small records takes it to 27 s. |
 | [Resident keys, and the cost of a turn](resident-keys.md) | A filter keeps spilled keys from slowing new steps, and on real nodes loading the object costs more than the turn. |

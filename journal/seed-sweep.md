@@ -103,3 +103,12 @@ At ffcf624c, 100,000 seeds from 460,000,000 took 262 ms of CPU each, and two fai
 Both guesses were wrong: see [the first](bugs/relocated-entries-lost-unnoticed.md) and [the second](bugs/page-holds-its-loop.md).
 
 Earlier, at d099e6d5, 15,000 seeds from 450,000,000 had passed.
+
+## The sweep after the rules
+
+At cc8b7c2e, 2 of the 20,000 seeds from 700000000 failed. A seed took 331 ms of CPU. Neither failure is mended.
+
+| seed | verdict | what its trace shows |
+| --- | --- | --- |
+| 700011192 | `SAGAS_ARE_ATOMIC`: a checkout never started, yet was charged | A paused node held its start, whose client got 503. The node resumed 1.3 s before the audit, which read 404, and the start took effect 0.5 s after that read. A 503 allows that, and the card was declined. So we think that the audit began too soon. It should wait until no node holds a request. |
+| 700002310 | `EVERYTHING_ENDS`: no backup succeeds | The restore drill copied the disks once a second, crashing every node each time, and the copy was refused for too few sound replicas of one shard. A refusal is safe. We have not traced whether the drill left that shard no time to recover. |
