@@ -118,8 +118,8 @@ final class Founding {
     // run.
     boolean untouched =
         shards.stream().allMatch(shard -> shard.term() == 0 && shard.applied() == 0)
-            && node.host.clusterMap().nodes().size() == config.founders()
-            && config.knownNodes() == config.founders()
+            && node.host.clusterMap().nodes().size() == config.firstNodes()
+            && config.knownNodes() == config.firstNodes()
             && config.knownHistory() == 0;
     return untouched ? file.state() : new State("", file.state().ticket());
   }
@@ -133,7 +133,7 @@ final class Founding {
     if (config.restored()) {
       return completedFuture(Answer.problem(409, RESTORED));
     }
-    if (config.node() >= config.founders()) {
+    if (config.node() >= config.firstNodes()) {
       return completedFuture(alreadyFounded(config.name()));
     }
     return CompletableFuture.supplyAsync(() -> askAll(""), OffLoop.THREADS)

@@ -2,6 +2,7 @@ package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.directory.Overview;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.setup.ClusterSetup;
@@ -48,6 +49,9 @@ public final class AddNodeCommand extends FolderCommand {
   @Option(names = "--rack", paramLabel = "NAME", description = "Likewise, within its zone.")
   private @Nullable String rack;
 
+  @Option(names = "--router", description = "Add routers, which take clients and hold no replicas.")
+  private boolean router;
+
   @Option(names = "--no-start", description = "Only write their folders, for you to start.")
   private boolean noStart;
 
@@ -67,7 +71,13 @@ public final class AddNodeCommand extends FolderCommand {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
       }
       directory.requireSupportedFormat();
-      NodeSetup setup = new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.model().config()));
+      // A directory of 0.5.0 would ignore the role, and give the node replicas.
+      if (router && directory.builds().format() < Format.V6) {
+        throw new ConfigException(
+            "A router needs every node to run 0.6.0 or later; finish skald upgrade first");
+      }
+      NodeSetup setup =
+          new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.modelFor(router).config()));
       List<ClusterFile.Node> added = new ArrayList<>();
       for (int i = 0; i < count; i++) {
         ClusterFile before = cluster;
@@ -116,17 +126,21 @@ public final class AddNodeCommand extends FolderCommand {
         setup.url(http).toString(),
         machine == null ? http.host() : machine,
         label("zone", zone, listed.stream().map(Overview.Node::zone).toList()),
-        label("rack", rack, listed.stream().map(Overview.Node::rack).toList()));
+        label("rack", rack, listed.stream().map(Overview.Node::rack).toList()),
+        router);
   }
 
-  private static Map<String, String> detailsOf(Overview.Node node) {
-    Map<String, String> details = new LinkedHashMap<>();
+  private static Map<String, Object> detailsOf(Overview.Node node) {
+    Map<String, Object> details = new LinkedHashMap<>();
     details.put("zone", node.zone());
     details.put("rack", node.rack());
-    details.values().removeIf(String::isEmpty);
+    details.values().removeIf(""::equals);
     details.put("peer", node.peer());
     details.put("http", node.http());
     details.put("machine", node.machine());
+    if (node.router()) {
+      details.put("router", true);
+    }
     return details;
   }
 
@@ -158,13 +172,14 @@ public final class AddNodeCommand extends FolderCommand {
     int id = all.stream().map(Overview.Node::name).toList().indexOf(name);
     ClusterSetup.Node made = setup.write(all.subList(0, id + 1));
     setup.leftToDo(added).forEach(this::warn);
-    ClusterFile.Node model = cluster.model();
+    ClusterFile.Node model = cluster.modelFor(router);
     String config = made.config().toString();
     return new ClusterFile.Node(
         name,
         made.http(),
         config,
         made.dataDir().toString(),
-        model.command().stream().map(word -> word.equals(model.config()) ? config : word).toList());
+        model.command().stream().map(word -> word.equals(model.config()) ? config : word).toList(),
+        router);
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.cli.jvm.Libraries;
 import dev.skald.model.json.BadJsonException;
@@ -56,8 +57,23 @@ public record ClusterFile(
     Path log(Path dir);
   }
 
-  public record Node(String name, URI http, String config, String dataDir, List<String> command)
+  /** {@code router} is written only if it is true, so that 0.5.0 can still read the file. */
+  public record Node(
+      String name,
+      URI http,
+      String config,
+      String dataDir,
+      List<String> command,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean router)
       implements Program {
+    public Node {
+      router = Boolean.TRUE.equals(router) ? router : null;
+    }
+
+    public boolean isRouter() {
+      return router != null;
+    }
+
     @Override
     public Path log(Path dir) {
       return dir.resolve(name).resolve("node.log");
@@ -77,7 +93,7 @@ public record ClusterFile(
           .map(
               served ->
                   (served.tls() == null ? "http:" : "https:") + http.getRawSchemeSpecificPart())
-          .map(address -> new Node(name, URI.create(address), config, dataDir, command))
+          .map(address -> new Node(name, URI.create(address), config, dataDir, command, router))
           .orElse(this);
     }
 
@@ -151,6 +167,20 @@ public record ClusterFile(
         .filter(node -> node.loadConfig().isPresent())
         .findFirst()
         .orElse(nodes.getFirst());
+  }
+
+  /** Likewise, but one in that role if there is any. */
+  Node modelFor(boolean router) {
+    return nodes.stream()
+        .filter(node -> node.isRouter() == router && node.loadConfig().isPresent())
+        .findFirst()
+        .orElseGet(this::model);
+  }
+
+  /** The nodes that clients should use: the routers, or all if there are none. */
+  public List<Node> entrances() {
+    List<Node> routers = nodes.stream().filter(Node::isRouter).toList();
+    return routers.isEmpty() ? nodes : routers;
   }
 
   /** The nodes whose configuration is gone, as with their folder, unless that is all of them. */
@@ -244,7 +274,8 @@ public record ClusterFile(
                         node.http,
                         path.apply(node.config),
                         path.apply(node.dataDir),
-                        command.apply(node.command)))
+                        command.apply(node.command),
+                        node.router))
             .toList(),
         provider == null ? null : new Provider(provider.http, command.apply(provider.command)));
   }

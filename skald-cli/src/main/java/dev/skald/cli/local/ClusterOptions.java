@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,13 @@ public final class ClusterOptions {
       split = ",",
       description = "One machine for each node, instead of loopback. Clients then use HTTPS.")
   private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--routers",
+      paramLabel = "N|HOST",
+      split = ",",
+      description = "How many routers to add, or with --hosts their machines. Default: none.")
+  private List<String> routers = new ArrayList<>();
 
   @Option(
       names = "--zones",
@@ -103,7 +111,7 @@ public final class ClusterOptions {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Each node's event loops. Default: three for every four cores.")
+      description = "Each node's event loops, but not a router's. Default: 3 for every 4 cores.")
   private @Nullable String loops;
 
   @Option(
@@ -111,6 +119,12 @@ public final class ClusterOptions {
       paramLabel = "KEY=VALUE",
       description = "A top-level key of node.toml, or backup.KEY.")
   private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--set-routers",
+      paramLabel = "KEY=VALUE",
+      description = "A top-level key of the routers' node.toml alone, such as loops or memory.")
+  private Map<String, String> routersSettings = new LinkedHashMap<>();
 
   /** Writes the cluster's folder. {@code cluster.json} comes last, and marks it as complete. */
   ClusterFile create(Path folder, Example example, AotCache caches)
@@ -206,14 +220,15 @@ public final class ClusterOptions {
     String installed = libraries.installIn(dir);
     List<ClusterFile.Node> members = new ArrayList<>();
     for (ClusterSetup.Node node : cluster.nodes()) {
+      NodeConfig config = NodeConfig.load(node.config());
       members.add(
           new ClusterFile.Node(
               node.name(),
               node.http(),
               node.config().toString(),
               node.dataDir().toString(),
-              JavaCommand.node(
-                  NodeConfig.load(node.config()).memory(), jvm, installed, main, node.config())));
+              JavaCommand.node(config.memory(), jvm, installed, main, node.config()),
+              config.router()));
     }
     return new ClusterFile(
         ClusterFile.VERSION,
@@ -236,6 +251,10 @@ public final class ClusterOptions {
     NodeConfig config = NodeConfig.load(Path.of(first.config()));
     match("--nodes", nodes, config.founders());
     match("--port", port, config.nodes().getFirst().http().getPort() - 10);
+    if (!routers.isEmpty()) {
+      long actual = cluster.nodes().stream().filter(ClusterFile.Node::isRouter).count();
+      match("--routers", routerHosts().size(), actual);
+    }
     match("--shards", shards, config.shards());
     if (config.node() < config.founders()) { // Later nodes' files leave these to the directory.
       matchInTurn("--zones", zones, config.nodes().stream().map(NodeConfig.Member::zone).toList());
@@ -249,7 +268,10 @@ public final class ClusterOptions {
 
   /** Whether any option was given that only a new cluster heeds. */
   boolean hasSettings() {
-    return application.classpath != null || !app.isEmpty() || !allSettings().isEmpty();
+    return application.classpath != null
+        || !app.isEmpty()
+        || !allSettings().isEmpty()
+        || !routersSettings.isEmpty();
   }
 
   boolean containers() {
@@ -284,6 +306,7 @@ public final class ClusterOptions {
         "Java can't load code from a folder with " + File.pathSeparator + " in its path");
     require(basePort() > 0, "--port must be a port number, from 1");
     require(!containers || separateHosts(), "--containers needs --hosts");
+    require(routersSettings.isEmpty() || !routerHosts().isEmpty(), "--set-routers needs --routers");
     require(!tlsByProxy || separateHosts(), "--tls-by-proxy needs --hosts");
     require(
         !separateHosts() || nodes == null || nodes == hosts.size(),
@@ -308,6 +331,10 @@ public final class ClusterOptions {
         separateHosts()
             ? ClusterSetup.onHosts(hosts, basePort())
             : ClusterSetup.onLoopback(nodeCount(), basePort());
+    if (!routerHosts().isEmpty()) {
+      setup = setup.routers(routerHosts());
+    }
+    routersSettings.forEach(setup::setOnRouters);
     if (shards != null) {
       setup = setup.shards(shards);
     }
@@ -349,7 +376,18 @@ public final class ClusterOptions {
     }
     long machine =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp(machine / 2 / nodeCount(), Memory.LEAST, Memory.LARGEST_DEFAULT);
+    return Math.clamp(
+        machine / 2 / (nodeCount() + routerHosts().size()), Memory.LEAST, Memory.LARGEST_DEFAULT);
+  }
+
+  private List<String> routerHosts() {
+    boolean counted = routers.size() == 1 && routers.getFirst().matches("\\d{1,4}");
+    require(
+        routers.isEmpty() || counted != separateHosts(),
+        "--routers takes the routers' machines with --hosts, and otherwise how many there are");
+    return counted
+        ? Collections.nCopies(Integer.parseInt(routers.getFirst()), "127.0.0.1")
+        : routers;
   }
 
   private int nodeCount() {

@@ -62,7 +62,7 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
     return ask(HttpCall.of("GET", "v1", "admin", "nodes"));
   }
 
-  Overview add(String name, Map<String, String> details) throws IOException {
+  Overview add(String name, Map<String, Object> details) throws IOException {
     return ask(HttpCall.of("PUT", "v1", "admin", "nodes", name).withBody(Json.write(details)));
   }
 

@@ -72,7 +72,12 @@ class RunningCodeTest {
     List<String> command = List.of("sh", "-c", script, "-cp", classpath, "Main");
     ClusterFile.Node node =
         new ClusterFile.Node(
-            "n1", URI.create("http://localhost"), dir.resolve("n1.toml").toString(), "", command);
+            "n1",
+            URI.create("http://localhost"),
+            dir.resolve("n1.toml").toString(),
+            "",
+            command,
+            false);
     ClusterFile cluster =
         new ClusterFile(1, dir.toString(), "", "", "", false, List.of(node), null);
     String manifest = HexFormat.of().toHexDigits(Bytes.hash(new byte[] {'o'}, 0, 1));
@@ -91,7 +96,8 @@ class RunningCodeTest {
         URI.create("http://localhost"),
         dir.resolve(name + ".toml").toString(),
         dir.resolve(name).toString(),
-        List.of("java", "-cp", classpath, "Main"));
+        List.of("java", "-cp", classpath, "Main"),
+        false);
   }
 
   private static RunningCode.Reported runs(int node, String classpath) throws IOException {

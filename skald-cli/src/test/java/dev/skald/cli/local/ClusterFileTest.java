@@ -19,11 +19,17 @@ class ClusterFileTest {
     List<String> command = List.of("-XX:AOTCache=" + from + "/a", from + "/b:" + from + "/c");
     ClusterFile.Node node =
         new ClusterFile.Node(
-            "n1", URI.create("http://127.0.0.1:1"), from + "/n1/node.toml", outside, command);
+            "n1",
+            URI.create("http://127.0.0.1:1"),
+            from + "/n1/node.toml",
+            outside,
+            command,
+            false);
     new ClusterFile(1, from.toString(), "t", "a", from + "/ca", false, List.of(node), null).write();
 
     ClusterFile.Node moved = ClusterFile.read(Files.move(from, to)).nodes().getFirst();
 
+    assertThat(ClusterFile.in(to)).as("for 0.5.0 to read").content().doesNotContain("\"router\"");
     assertThat(moved.dataDir()).isEqualTo(outside);
     assertThat(moved.config()).isEqualTo(to + "/n1/node.toml");
     assertThat(moved.command())
@@ -41,6 +47,6 @@ class ClusterFileTest {
 
   private static ClusterFile.Node on(String name, int build) {
     List<String> command = List.of("java", "-cp", "/c/lib/" + build + "/skald/*", "Main");
-    return new ClusterFile.Node(name, URI.create("http://127.0.0.1:1"), "", "", command);
+    return new ClusterFile.Node(name, URI.create("http://127.0.0.1:1"), "", "", command, false);
   }
 }

@@ -40,7 +40,7 @@ class PreflightTest {
             System.getProperty("java.class.path"),
             Described.class.getName());
     ClusterFile.Node node =
-        new ClusterFile.Node("n1", URI.create("http://127.0.0.1:1"), "", "", command);
+        new ClusterFile.Node("n1", URI.create("http://127.0.0.1:1"), "", "", command, false);
 
     assertThat(Preflight.manifestOf(node, dir, Duration.ofMillis(1)).digest())
         .isEqualTo(Described.catalog().digest());

@@ -21,6 +21,7 @@ public final class ClusterMap {
   private final Topology founding;
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
+  private volatile List<Integer> routers = List.of();
   private volatile History history = History.FIRST;
   private volatile Placements placements = Agreement.INITIAL.placements();
   private volatile Agreement agreement = Agreement.INITIAL;
@@ -57,6 +58,20 @@ public final class ClusterMap {
   public boolean isRemoved(int node) {
     NodeSpec spec = node(node);
     return spec != null && spec.state() == NodeSpec.State.REMOVED;
+  }
+
+  /** Whether the node has that role, in whatever state. */
+  public boolean isRouter(int node) {
+    NodeSpec spec = node(node);
+    return spec != null && spec.router();
+  }
+
+  /**
+   * The ids of the active routers, in order. It is the same object until it changes. A router is
+   * listed only where every node reads format 6, even if the agreement has yet to say so.
+   */
+  public List<Integer> routers() {
+    return routers;
   }
 
   /** In order of id, removed ones included. */
@@ -188,6 +203,12 @@ public final class ClusterMap {
       NavigableMap<Integer, NodeSpec> next = new TreeMap<>(nodes);
       later.forEach(node -> next.put(node.id(), node));
       nodes = next;
+      List<Integer> active =
+          next.values().stream()
+              .filter(node -> node.router() && node.state() == NodeSpec.State.ACTIVE)
+              .map(NodeSpec::id)
+              .toList();
+      routers = active.equals(routers) ? routers : active;
     }
     Topology before = topology;
     Topology after = before.with(update.shards());

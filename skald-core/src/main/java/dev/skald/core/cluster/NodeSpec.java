@@ -1,5 +1,7 @@
 package dev.skald.core.cluster;
 
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -15,6 +17,7 @@ import dev.skald.model.wire.Output;
  * @param rack likewise within its zone, or empty
  * @param revision grows with every change, from 0
  * @param leadsNothing whether an operator has told it to hand over all that it leads
+ * @param router whether it holds no replicas, and carries other nodes' frames. It never changes.
  */
 public record NodeSpec(
     int id,
@@ -26,7 +29,8 @@ public record NodeSpec(
     String rack,
     State state,
     int revision,
-    boolean leadsNothing) {
+    boolean leadsNothing,
+    boolean router) {
 
   /** Stored by position: add only at the end. */
   public enum State {
@@ -51,7 +55,7 @@ public record NodeSpec(
   /** The next bit says that the rack follows that byte. */
   private static final int HAS_RACK = 0x40;
 
-  /** A node that may lead. */
+  /** A node that may hold replicas, and lead. */
   public NodeSpec(
       int id,
       String name,
@@ -62,10 +66,11 @@ public record NodeSpec(
       String rack,
       State state,
       int revision) {
-    this(id, name, peer, http, machine, zone, rack, state, revision, false);
+    this(id, name, peer, http, machine, zone, rack, state, revision, false, false);
   }
 
   public static NodeSpec read(Input in) {
+    boolean router = in.fields().has(Field.ROUTER);
     int id = in.varint();
     String name = in.string();
     String peer = in.string();
@@ -88,23 +93,31 @@ public record NodeSpec(
         rack,
         STATES[state],
         in.varint(),
-        (flags & LEADS_NOTHING) != 0);
+        (flags & LEADS_NOTHING) != 0,
+        router);
   }
 
   public void writeTo(Output out) {
-    out.varint(id).string(name).string(peer).string(http).string(machine).string(zone);
+    out.fields(Fields.NONE.with(Field.ROUTER, router)).varint(id);
+    out.string(name).string(peer).string(http).string(machine).string(zone);
     out.u8(state.ordinal() | (leadsNothing ? LEADS_NOTHING : 0) | (rack.isEmpty() ? 0 : HAS_RACK));
     (rack.isEmpty() ? out : out.string(rack)).varint(revision);
+  }
+
+  /** Whether placement counts on it: it is active, and no router. */
+  public boolean takesReplicas() {
+    return state == State.ACTIVE && !router;
   }
 
   /** The next revision, in another state. */
   public NodeSpec in(State next) {
     return new NodeSpec(
-        id, name, peer, http, machine, zone, rack, next, revision + 1, leadsNothing);
+        id, name, peer, http, machine, zone, rack, next, revision + 1, leadsNothing, router);
   }
 
   /** The next revision, told to lead nothing or allowed to lead again. */
   public NodeSpec leadingNothing(boolean nothing) {
-    return new NodeSpec(id, name, peer, http, machine, zone, rack, state, revision + 1, nothing);
+    return new NodeSpec(
+        id, name, peer, http, machine, zone, rack, state, revision + 1, nothing, router);
   }
 }

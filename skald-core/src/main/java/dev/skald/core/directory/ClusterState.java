@@ -1,7 +1,6 @@
 package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
-import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import java.util.ArrayList;
@@ -49,7 +48,7 @@ record ClusterState(
 
   /** Whether {@code node} may be given replicas. */
   boolean takes(int node) {
-    return live.contains(node) && nodes.get(node).state() == State.ACTIVE;
+    return live.contains(node) && nodes.get(node).takesReplicas();
   }
 
   /** Whether it may, and has not lately failed to take one. */
@@ -90,7 +89,7 @@ record ClusterState(
   double[] leading(Weights by) {
     long leaders =
         nodes.stream()
-            .filter(n -> n.state() == State.ACTIVE && !n.leadsNothing() && !dead.contains(n.id()))
+            .filter(n -> n.takesReplicas() && !n.leadsNothing() && !dead.contains(n.id()))
             .count();
     double[] leading = new double[nodes.size()];
     topology.shards().forEach(shard -> leading[shard.nodes().getFirst()] += by.of(shard) * leaders);
@@ -102,7 +101,7 @@ record ClusterState(
    * waiting.
    */
   boolean massLoss() {
-    List<NodeSpec> active = nodes.stream().filter(node -> node.state() == State.ACTIVE).toList();
+    List<NodeSpec> active = nodes.stream().filter(NodeSpec::takesReplicas).toList();
     BitSet holders = holders();
     long silent =
         active.stream().filter(node -> !live.contains(node.id()) && holders.get(node.id())).count();

@@ -191,7 +191,7 @@ public final class Directory {
     if (request.verb().equals("split") && !metadata.nodes().isEmpty()) {
       split(request.subject());
     } else {
-      new Membership(metadata, census, context.env.topology())
+      new Membership(metadata, census, context.env.topology(), context.env.clusterMap().agreement())
           .change(request.verb(), request.subject(), request.body());
     }
     ClusterState state = state();

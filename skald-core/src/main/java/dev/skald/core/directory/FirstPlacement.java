@@ -18,8 +18,9 @@ public final class FirstPlacement {
 
   private FirstPlacement() {}
 
-  /** So many equal shards on these active nodes, whose ids run from 0. */
-  public static Topology of(List<NodeSpec> nodes, int shards) {
+  /** So many equal shards on these active nodes, whose ids run from 0. Routers come last. */
+  public static Topology of(List<NodeSpec> all, int shards) {
+    List<NodeSpec> nodes = all.stream().filter(NodeSpec::takesReplicas).toList();
     Topology topology = Topology.even(nodes.size(), shards);
     if (nodes.size() <= Trios.SIZE) {
       return topology;

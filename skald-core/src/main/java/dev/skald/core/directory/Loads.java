@@ -100,7 +100,8 @@ final class Loads {
   }
 
   private void weigh(ClusterState state) {
-    double least = LEAST_TURNS_A_NODE * Math.max(1, state.live().size());
+    long live = state.live().stream().filter(node -> !state.nodes().get(node).router()).count();
+    double least = LEAST_TURNS_A_NODE * Math.max(1, live);
     double total = state.topology().shards().stream().mapToDouble(this::turns).sum();
     windows.add(
         Weights.measure(state.topology(), s -> Math.max(demand(s, total), least * s.share())));

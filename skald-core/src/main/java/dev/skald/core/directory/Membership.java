@@ -7,8 +7,10 @@ import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.model.deploy.Agreement;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +34,10 @@ final class Membership {
   private final MetadataStore metadata;
   private final Census census;
   private final Topology topology;
+  private final Agreement agreement;
 
-  Membership(MetadataStore metadata, Census census, Topology topology) {
+  Membership(MetadataStore metadata, Census census, Topology topology, Agreement agreement) {
+    this.agreement = agreement;
     this.census = census;
     this.topology = topology;
     this.metadata = metadata;
@@ -76,9 +80,11 @@ final class Membership {
     String machine = field(json, "machine", LABEL, "a name such as a host's");
     String zone = json.has("zone") ? field(json, "zone", LABEL, "a name such as a host's") : "";
     String rack = json.has("rack") ? field(json, "rack", LABEL, "a name such as a host's") : "";
+    boolean router = asksForRouter(json);
     NodeSpec same = named(name).orElse(null);
     int id = same == null ? metadata.nodes().size() : same.id();
-    NodeSpec added = new NodeSpec(id, name, peer, http, machine, zone, rack, State.JOINING, 1);
+    NodeSpec added =
+        new NodeSpec(id, name, peer, http, machine, zone, rack, State.JOINING, 1, false, router);
     // The node may have joined before a lost answer's repeat arrives.
     if (same != null
         && same.state() != State.REMOVED
@@ -93,7 +99,8 @@ final class Membership {
                 rack,
                 same.state(),
                 same.revision(),
-                same.leadsNothing()))) {
+                same.leadsNothing(),
+                router))) {
       return;
     }
     if (same != null) {
@@ -112,6 +119,20 @@ final class Membership {
     metadata.put(added);
   }
 
+  private boolean asksForRouter(JsonNode json) throws Failure {
+    JsonNode value = json.path("router");
+    if (!value.isMissingNode() && !value.isBoolean()) {
+      throw new Failure(ResultCode.INVALID, "\"router\" must be true or false");
+    }
+    boolean router = value.asBoolean(false);
+    if (router && !agreement.writes(Format.V6)) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "a router needs every node to run 0.6.0 or later; finish skald upgrade first");
+    }
+    return router;
+  }
+
   private static String field(JsonNode json, String name, Pattern form, String description)
       throws Failure {
     JsonNode value = json.path(name);
@@ -128,7 +149,7 @@ final class Membership {
     }
     Map<Boolean, List<NodeSpec>> bySilence =
         metadata.nodes().stream()
-            .filter(node -> node.state() == State.ACTIVE)
+            .filter(NodeSpec::takesReplicas)
             .collect(partitioningBy(node -> census.silence(node.id()) >= Census.SILENCE_MILLIS));
     if (bySilence.getOrDefault(false, List.of()).size() < COPIES) {
       throw new Failure(
@@ -171,10 +192,10 @@ final class Membership {
     // A dead node is no home for a live one's copies.
     long active =
         metadata.nodes().stream()
-            .filter(each -> each.state() == State.ACTIVE)
+            .filter(NodeSpec::takesReplicas)
             .filter(each -> census.dead(node.id()) || !census.dead(each.id()))
             .count();
-    if (node.state() == State.ACTIVE && active <= COPIES) {
+    if (node.takesReplicas() && active <= COPIES) {
       throw new Failure(
           ResultCode.CONFLICT,
           "three copies need three active nodes that are not dead; add and start another first");

@@ -1,5 +1,7 @@
 package dev.skald.core.directory;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
@@ -37,6 +39,7 @@ public record Overview(
   /**
    * One node, in order of id.
    *
+   * @param router false if the answer of a node of 0.5.0 leaves it out
    * @param leads how many shards it has just reported that it leads
    * @param passedOver whether a copy to it has lately got nowhere
    * @param share the fraction of all hashes of which it holds a copy
@@ -51,6 +54,7 @@ public record Overview(
       String machine,
       String zone,
       String rack,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean router,
       String state,
       boolean alive,
       int replicas,
@@ -62,10 +66,17 @@ public record Overview(
       String waitsFor) {
     /** One that is about to be added. */
     public static Node joining(
-        int id, String name, String peer, String http, String machine, String zone, String rack) {
+        int id,
+        String name,
+        String peer,
+        String http,
+        String machine,
+        String zone,
+        String rack,
+        boolean router) {
       return new Node(
-          id, name, peer, http, machine, zone, rack, "joining", false, 0, 0, false, false, 0, 0,
-          "");
+          id, name, peer, http, machine, zone, rack, router, "joining", false, 0, 0, false, false,
+          0, 0, "");
     }
   }
 
@@ -134,6 +145,7 @@ public record Overview(
         node.machine(),
         node.zone(),
         node.rack(),
+        node.router(),
         node.state().name().toLowerCase(Locale.ROOT),
         alive.contains(node.id()),
         held.size(),

@@ -82,7 +82,7 @@ final class Plan {
     rebuildsHeld = state.massLoss();
     members =
         state.nodes().stream()
-            .filter(node -> node.state() == NodeSpec.State.ACTIVE)
+            .filter(NodeSpec::takesReplicas)
             .map(NodeSpec::id)
             .filter(node -> rebuildsHeld || !state.dead().contains(node))
             .toList();

@@ -26,6 +26,9 @@ public enum Field {
 
   // 80 to 99: replication, channels and the directory.
 
+  /** On a node, with no value: it is a router. */
+  ROUTER(80),
+
   // 100 to 119: backups and recovery.
 
   /** On no encoding. Tests of {@link Fields} use it. */

@@ -97,6 +97,9 @@ final class ConfigReader {
     }
     Runtime runtime = Runtime.getRuntime();
     int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
+    if (nodes.subList(0, founders).stream().anyMatch(Member::router)) {
+      throw root.wrong("founders", "must count only the nodes before the first router");
+    }
     int shards = root.number("shards", 1, 65_536);
     Duration retention = root.duration("retention", Settings.DEFAULT.retention(), "1s");
     Memory memory =
@@ -168,7 +171,7 @@ final class ConfigReader {
     List<Member> members = new ArrayList<>();
     Set<Object> seen = new HashSet<>();
     for (ConfigTable table : root.tables("nodes")) {
-      table.allowing("name", "peer", "http", "machine", "zone", "rack");
+      table.allowing("name", "peer", "http", "machine", "zone", "rack", "router");
       Endpoint peer = table.parsed("peer", Endpoint::parse);
       Member member =
           new Member(
@@ -177,7 +180,8 @@ final class ConfigReader {
               table.parsed("http", ConfigReader::url),
               table.has("machine") ? table.parsed("machine", ConfigReader::name) : peer.host(),
               table.has("zone") ? table.parsed("zone", ConfigReader::name) : "",
-              table.has("rack") ? table.parsed("rack", ConfigReader::name) : "");
+              table.has("rack") ? table.parsed("rack", ConfigReader::name) : "",
+              table.flag("router"));
       if (!seen.add(member.name())) {
         throw table.wrong("name", "is the same as an earlier node's");
       }

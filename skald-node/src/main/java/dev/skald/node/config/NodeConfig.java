@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * docs/configuration.md describes each key.
  *
  * @param node this node's place in {@code nodes}
- * @param founders how many of {@code nodes} the cluster began with, in {@code shards} shards
+ * @param founders how many of {@code nodes} held the cluster's first {@code shards} shards
  * @param placement where those shards were, as a {@link PlacementText}
  * @param knownNodes how many nodes the cluster has had, at the least
  * @param knownHistory the depth that the cluster's history has reached, at the least
@@ -60,7 +60,13 @@ public record NodeConfig(
     Map<String, String> inheritable) {
   /** A node of the cluster, as this one reaches it. */
   public record Member(
-      String name, Endpoint peer, URI http, String machine, String zone, String rack) {}
+      String name,
+      Endpoint peer,
+      URI http,
+      String machine,
+      String zone,
+      String rack,
+      boolean router) {}
 
   /** A certificate chain and its private key, in PEM files. */
   public record Identity(Path certificate, Path key) {}
@@ -107,6 +113,16 @@ public record NodeConfig(
     return nodes.get(node).name();
   }
 
+  /** How many nodes the cluster may have begun with: the founders, and the routers that follow. */
+  public int firstNodes() {
+    return founders + (int) nodes.stream().skip(founders).takeWhile(Member::router).count();
+  }
+
+  /** Whether this node is a router. */
+  public boolean router() {
+    return nodes.get(node).router();
+  }
+
   /** A setting of the application that must be there. */
   public String app(String key) {
     String value = app.get(key);
@@ -135,7 +151,9 @@ public record NodeConfig(
               m.zone,
               m.rack,
               NodeSpec.State.ACTIVE,
-              0));
+              0,
+              false,
+              m.router));
     }
     return new ClusterMap(topology(), known);
   }
@@ -154,7 +172,8 @@ public record NodeConfig(
             URI.create(spec.http()),
             spec.machine(),
             spec.zone(),
-            spec.rack());
+            spec.rack(),
+            spec.router());
   }
 
   public StorageLimits storageLimits() {
@@ -221,7 +240,8 @@ public record NodeConfig(
         cluster,
         node,
         List.of(
-            new Member(self.name(), self.peer(), url, self.machine(), self.zone(), self.rack())),
+            new Member(
+                self.name(), self.peer(), url, self.machine(), self.zone(), self.rack(), false)),
         founders,
         knownNodes,
         knownHistory,

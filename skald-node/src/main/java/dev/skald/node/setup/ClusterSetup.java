@@ -49,6 +49,11 @@ public final class ClusterSetup {
       # Never change cluster, founders, shards, placement, or the names, order and number of [[nodes]].
       """;
 
+  static final String ROUTER = "router = true\n";
+
+  /** A router has more cores than the other nodes, so neither takes this key from the other. */
+  static final String LOOPS = "loops";
+
   private static final String BACKUP_KEY = "backup.";
   private static final String UNFINISHED = "skald-unfinished";
   private static final int SHARDS_A_NODE = 3;
@@ -58,6 +63,9 @@ public final class ClusterSetup {
   private final Map<String, Object> backup = new TreeMap<>();
   private final Map<String, String> app = new TreeMap<>();
   private final Map<String, List<String>> labels = new TreeMap<>();
+  private final Map<String, Object> routersSettings = new TreeMap<>();
+  private final int basePort;
+  private final int founders;
   private int shards;
   private boolean tlsByProxy;
   private boolean containers;
@@ -66,13 +74,19 @@ public final class ClusterSetup {
 
   private ClusterSetup(List<String> hosts, int basePort) {
     checkCount(hosts.size());
-    if (basePort < 0 || basePort + 10L * hosts.size() + 1 > 65_535) {
+    this.basePort = basePort;
+    founders = hosts.size();
+    shards = SHARDS_A_NODE * founders;
+    addNodes(hosts);
+  }
+
+  private void addNodes(List<String> hosts) {
+    if (basePort < 0 || basePort + 10L * (http.size() + hosts.size()) + 1 > 65_535) {
       throw new ConfigException("The base port " + basePort + " leaves no room for the nodes");
     }
     for (String host : hosts) {
       http.add(Endpoint.parse(host + ":" + (basePort + 10 * (http.size() + 1))));
     }
-    shards = SHARDS_A_NODE * hosts.size();
   }
 
   public static ClusterSetup onLoopback(int nodes, int basePort) {
@@ -83,6 +97,15 @@ public final class ClusterSetup {
   /** A node on each host. Off loopback, its clients use HTTPS. */
   public static ClusterSetup onHosts(List<String> hosts, int basePort) {
     return new ClusterSetup(hosts, basePort);
+  }
+
+  /** Adds a router on each host. They are numbered after the other nodes. */
+  public ClusterSetup routers(List<String> hosts) {
+    if (founders == 1) {
+      throw new ConfigException("A cluster of one node has no routers");
+    }
+    addNodes(hosts);
+    return this;
   }
 
   /** How many to begin with. The default is three for each node. */
@@ -113,8 +136,6 @@ public final class ClusterSetup {
    */
   public ClusterSetup inContainers() {
     containers = true;
-    int port = http.getFirst().port();
-    http.replaceAll(endpoint -> new Endpoint(endpoint.host(), port));
     withData = false;
     return this;
   }
@@ -130,12 +151,21 @@ public final class ClusterSetup {
   public ClusterSetup set(String key, String value) {
     Map<String, Object> table = key.startsWith(BACKUP_KEY) ? backup : settings;
     String name = key.startsWith(BACKUP_KEY) ? key.substring(BACKUP_KEY.length()) : key;
-    if (value.matches("true|false")) {
-      table.put(name, Boolean.valueOf(value));
-    } else {
-      table.put(name, value.matches("\\d{1,9}") ? Integer.valueOf(value) : value);
-    }
+    table.put(name, typed(value));
     return this;
+  }
+
+  /** Sets a top-level key of the routers' files alone. */
+  public ClusterSetup setOnRouters(String key, String value) {
+    routersSettings.put(key, typed(value));
+    return this;
+  }
+
+  private static Object typed(String value) {
+    if (value.matches("true|false")) {
+      return Boolean.valueOf(value);
+    }
+    return value.matches("\\d{1,9}") ? Integer.valueOf(value) : value;
   }
 
   /** Adds settings of the application. */
@@ -150,8 +180,9 @@ public final class ClusterSetup {
     String id = idPrefix + Secrets.randomHex(8);
     // This fails before anything is written.
     NodeConfig unplaced = NodeConfig.parse(configText(id, 0, ""), Path.of(CONFIG));
+    NodeConfig.parse(configText(id, http.size() - 1, ""), Path.of(CONFIG));
     String placement =
-        PlacementText.write(FirstPlacement.of(unplaced.clusterMap().nodes(), shards), http.size());
+        PlacementText.write(FirstPlacement.of(unplaced.clusterMap().nodes(), shards), founders);
     requireNoCluster(root);
     try {
       Authority authority = Authority.create(root.resolve(AUTHORITY), id);
@@ -269,6 +300,13 @@ public final class ClusterSetup {
 
   private String configText(String id, int node, String placement) {
     Map<String, Object> keys = new TreeMap<>(settings);
+    if (founders < http.size()) {
+      keys.put("founders", founders);
+    }
+    if (node >= founders) {
+      keys.remove(LOOPS);
+      keys.putAll(routersSettings);
+    }
     if (!placement.isEmpty()) {
       keys.put("placement", placement);
     }
@@ -287,7 +325,7 @@ public final class ClusterSetup {
         containers
             ? "[http]\n"
             : "[peer]\nlisten = \"%s\"\n\n[http]\nlisten = \"%s\"\n"
-                .formatted(peer(node), http.get(node)));
+                .formatted(peer(node), endpoint(node)));
     if (!http.get(node).loopback()) {
       text.append(tlsByProxy ? "tlsByProxy = true\n" : "tls = true\n");
     }
@@ -295,6 +333,9 @@ public final class ClusterSetup {
       text.append(
           "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
               .formatted(name(i), peer(i), url(i)));
+      if (i >= founders) {
+        text.append(ROUTER);
+      }
       for (Map.Entry<String, List<String>> label : labels.entrySet()) {
         List<String> names = label.getValue();
         text.append(toml(Map.of(label.getKey(), names.get(i % names.size()))));
@@ -314,13 +355,17 @@ public final class ClusterSetup {
     return "n" + (node + 1);
   }
 
+  private Endpoint endpoint(int node) {
+    return new Endpoint(http.get(node).host(), http.get(containers ? 0 : node).port());
+  }
+
   private Endpoint peer(int node) {
-    return new Endpoint(http.get(node).host(), http.get(node).port() + 1);
+    return new Endpoint(http.get(node).host(), endpoint(node).port() + 1);
   }
 
   private URI url(int node) {
     boolean plain = tlsByProxy || http.get(node).loopback();
-    return URI.create((plain ? "http://" : "https://") + http.get(node));
+    return URI.create((plain ? "http://" : "https://") + endpoint(node));
   }
 
   private static void checkCount(int nodes) {

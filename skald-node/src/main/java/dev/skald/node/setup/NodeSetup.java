@@ -250,6 +250,9 @@ public final class NodeSetup {
     Overview.Node added = nodes.getLast();
     ObjectNode top = settings.deepCopy().remove(OWN);
     top.put("node", added.name()).put("founders", model.founders());
+    if (added.router() != model.router()) {
+      top.remove(ClusterSetup.LOOPS);
+    }
     ObjectNode http = httpSettings(added);
     for (NamedFile file : files(added)) {
       ObjectNode table = file.table().equals("http") ? http : top.withObjectProperty(file.table());
@@ -264,6 +267,9 @@ public final class NodeSetup {
       text.append(
           "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
               .formatted(node.name(), node.peer(), node.http()));
+      if (node.router()) {
+        text.append(ClusterSetup.ROUTER);
+      }
     }
     if (!added.zone().isEmpty()) {
       text.append(ClusterSetup.toml(Map.of("zone", added.zone())));

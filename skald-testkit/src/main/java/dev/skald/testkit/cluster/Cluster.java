@@ -67,14 +67,14 @@ public final class Cluster {
     this.app = app;
     this.layout = layout;
     checksReplays = layout.nodes() <= MOST_NODES_CHECKED;
-    founders = IntStream.range(0, layout.nodes()).mapToObj(this::describe).toList();
+    founders = IntStream.range(0, layout.size()).mapToObj(this::describe).toList();
     topology = founding = FirstPlacement.of(founders, layout.shards());
-    knownNodes = layout.nodes();
+    knownNodes = layout.size();
     random = new SplittableRandom(shifted(seed));
     trace = new Trace(time, reader);
     network = new Network(this, random.split());
     outside = new Outside(this, random.split());
-    for (int i = 0; i < layout.nodes(); i++) {
+    for (int i = 0; i < layout.size(); i++) {
       nodes.add(new Node(this, i, random.split()));
     }
     if (backup != null) {
@@ -163,7 +163,9 @@ public final class Cluster {
         zone,
         "",
         NodeSpec.State.ACTIVE,
-        0);
+        0,
+        false,
+        index >= layout.nodes() && index < layout.size());
   }
 
   /** How many nodes every configuration names, as {@code skald add-node} keeps it. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowHandlers whether some turns take milliseconds, rather than no time at all
  * @param zones how many zones the nodes are dealt into, or 0
  * @param log the sizes of each node's log, or null for tiny ones that the seed picks
+ * @param routers how many routers follow the {@code nodes}, which hold the shards
  */
 public record Layout(
     int nodes,
@@ -20,7 +21,8 @@ public record Layout(
     boolean slowHandlers,
     Growth growth,
     int zones,
-    @Nullable LogLimits log) {
+    @Nullable LogLimits log,
+    int routers) {
   public Layout(int nodes, int loops, int shards, Settings settings, boolean slowHandlers) {
     this(
         nodes,
@@ -30,7 +32,8 @@ public record Layout(
         slowHandlers,
         new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
         0,
-        null);
+        null,
+        0);
   }
 
   public Layout(int nodes, int loops, int shards, Settings settings) {
@@ -38,10 +41,19 @@ public record Layout(
   }
 
   public Layout with(Growth growth, int zones) {
-    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log);
+    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers);
   }
 
   public Layout with(LogLimits log) {
-    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log);
+    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers);
+  }
+
+  public Layout withRouters(int routers) {
+    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers);
+  }
+
+  /** How many nodes there are at first, routers included. */
+  public int size() {
+    return nodes + routers;
   }
 }

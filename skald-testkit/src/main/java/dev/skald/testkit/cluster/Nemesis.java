@@ -253,7 +253,7 @@ public final class Nemesis {
   }
 
   private boolean grow() {
-    boolean room = cluster.nodes().size() < cluster.layout().nodes() + MOST_NEW_NODES;
+    boolean room = cluster.nodes().size() < cluster.layout().size() + MOST_NEW_NODES;
     if (room) {
       reshaper.add();
     }

@@ -64,7 +64,7 @@ public final class Node {
         log == null
             ? new SimStorage(cluster.time()::afterMicros, random.split())
             : new SimStorage(cluster.time()::afterMicros, random.split(), log);
-    if (index < cluster.layout().nodes()) {
+    if (index < cluster.layout().size()) {
       disk.format(cluster.topology().shardsOn(index).stream().map(ShardSpec::id).toList());
     }
   }

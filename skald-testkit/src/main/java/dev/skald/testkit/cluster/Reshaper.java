@@ -31,12 +31,18 @@ public final class Reshaper {
 
   /** Asks for one more node, and starts it if the directory's answer arrives. */
   public void add() {
+    add(false);
+  }
+
+  /** Likewise, as a router or not. */
+  public void add(boolean router) {
     int index = cluster.nodes().size();
     NodeSpec spec = cluster.describe(index);
     String zone = spec.zone().isEmpty() ? "" : ",\"zone\":\"" + spec.zone() + "\"";
     String body =
-        "{\"peer\":\"%s\",\"http\":\"%s\",\"machine\":\"%s\"%s}"
-            .formatted(spec.peer(), spec.http(), spec.machine(), zone);
+        "{\"peer\":\"%s\",\"http\":\"%s\",\"machine\":\"%s\"%s%s}"
+            .formatted(
+                spec.peer(), spec.http(), spec.machine(), zone, router ? ",\"router\":true" : "");
     send(
         Request.cluster("add", spec.name(), body.getBytes(UTF_8)),
         response -> {
