@@ -106,9 +106,19 @@ Earlier, at d099e6d5, 15,000 seeds from 450,000,000 had passed.
 
 ## The sweep after the rules
 
-At cc8b7c2e, 2 of the 20,000 seeds from 700000000 failed. A seed took 331 ms of CPU. Neither failure is mended.
+At cc8b7c2e, 2 of the 20,000 seeds from 700000000 failed. A seed took 331 ms of CPU. Both are [mended](#what-those-two-were).
 
 | seed | verdict | what its trace shows |
 | --- | --- | --- |
 | 700011192 | `SAGAS_ARE_ATOMIC`: a checkout never started, yet was charged | A paused node held its start, whose client got 503. The node resumed 1.3 s before the audit, which read 404, and the start took effect 0.5 s after that read. A 503 allows that, and the card was declined. So we think that the audit began too soon. It should wait until no node holds a request. |
 | 700002310 | `EVERYTHING_ENDS`: no backup succeeds | The restore drill copied the disks once a second, crashing every node each time, and the copy was refused for too few sound replicas of one shard. A refusal is safe. We have not traced whether the drill left that shard no time to recover. |
+
+### What those two were
+
+Both replay at cc8b7c2e, and pass there with these mends. Each trace is unchanged up to the moment at which its mend acts.
+
+- **700011192 was the audit's mistake,** as we had guessed. The resumed node held the start until the shard had a leader again, and the simulation asked only clients and leaders whether work was left.
+  It now also waits until each node has answered every request that it was given, which is stricter: a request that a node never answers fails the seed.
+- **700002310 was Skald's.** Two nodes had skipped a split, by taking the lower half's snapshot. Each then waited 3 s for its own lower half to copy the upper half's rows, which that would never do.
+  The wait began again at each start, so the drill's restarts kept the upper half without a majority for ever. One restart would have cost it 3 s.
+  A replica now tells its node when its store is past a split, and the upper half then asks its peers at once. `SplitTest` has the case. We had suspected the drill, which is unchanged.

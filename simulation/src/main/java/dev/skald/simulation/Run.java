@@ -299,10 +299,15 @@ final class Run {
     }
   }
 
+  /** A node that was paused may still hold a request whose client has given up. */
+  private boolean noRequestIsOpen() {
+    return world.client().idle() && world.cluster().nodes().stream().noneMatch(Node::holdsRequests);
+  }
+
   private void finishWork(List<Load> loads) {
     world.awaitHealth();
     Invariant.EVERYTHING_ENDS.require(
-        time.runUntil(world.client()::idle, CLIENT_PATIENCE_MILLIS),
+        time.runUntil(this::noRequestIsOpen, CLIENT_PATIENCE_MILLIS),
         () -> "Clients still get no outcome: " + world.cluster().describe());
     time.awaitArrivals();
     // With one node down and a clock a day fast, a delay rightly starts a day late.

@@ -117,7 +117,7 @@ public final class Host {
       RoutedLoop routed = routedLoops.get(i);
       ShardRunner shards =
           new ShardRunner(
-              env, routed, storage, slot -> loopOf(slot) == loop, map::saved, this::deliver);
+              env, routed, storage, slot -> loopOf(slot) == loop, map::saved, new Children());
       workers.add(
           new Worker(
               env, routed, i, routed.router(), shards, health, heartbeater, strangers, gate));
@@ -298,9 +298,18 @@ public final class Host {
     return all;
   }
 
-  private void deliver(SplitChild splitChild, Store.@Nullable Export copy) {
-    Worker worker = workerOf(splitChild.child.id());
-    worker.execute(() -> worker.shards().adopt(splitChild, copy));
+  private final class Children implements SplitChild.Receiver {
+    @Override
+    public void take(SplitChild splitChild, Store.@Nullable Export copy) {
+      Worker worker = workerOf(splitChild.child.id());
+      worker.execute(() -> worker.shards().adopt(splitChild, copy));
+    }
+
+    @Override
+    public void passed(int child) {
+      // The map may not yet say which loop is the child's.
+      onEachLoop(worker -> worker.shards().expectNoCopy(child));
+    }
   }
 
   private void onEachLoop(Consumer<Worker> task) {

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class SplitChild {
   private static final long OFFER_MILLIS = 1000;
 
-  /** Takes a child to its own loop, with a copy of the store if one could be made. */
+  /** The way from a lower half's loop to that of its upper half. */
   public interface Receiver {
+    /** Takes a child there, with a copy of the store if one could be made. */
     void take(SplitChild splitChild, Store.@Nullable Export copy);
+
+    /** The store here is past the split that began {@code child}, so it will make no copy. */
+    void passed(int child);
   }
 
   /** How far the child has got on this node. It only goes forward. */

@@ -32,6 +32,9 @@ final class ChildBootstrap {
   private final Map<Integer, Long> expectedSince = new TreeMap<>();
   private final Set<Integer> adopting = new HashSet<>();
 
+  /** The children whose split the parent's store here has passed, perhaps by a snapshot. */
+  private final Set<Integer> passed = new HashSet<>();
+
   /** Stores that are ready to open, and whether their replicas can have made no promise yet. */
   private final Map<Integer, Boolean> adopted = new HashMap<>();
 
@@ -86,9 +89,16 @@ final class ChildBootstrap {
   boolean expects(ShardSpec spec) {
     return spec.epoch() > 0
         && !adopted.containsKey(spec.id())
+        && !passed.contains(spec.id())
         && !storage.found().contains(spec.id())
         && loop.millis() - expectedSince.computeIfAbsent(spec.id(), id -> loop.millis())
             < TIMEOUT_MILLIS;
+  }
+
+  void expectNoCopy(int shard) {
+    if (passed.add(shard) && expectedSince.containsKey(shard)) {
+      replicas.follow();
+    }
   }
 
   /** The replica is being opened. Says whether it is certainly for the first time. */

@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.state.Placement;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.environment.Environment;
@@ -123,6 +124,14 @@ final class Shard implements Replica.Owner {
       env.clusterMap().learn(upper.spec());
       splitChild = new SplitChild(upper);
       childReceiver.take(splitChild, null);
+    }
+    reportPassedSplit();
+  }
+
+  private void reportPassedSplit() {
+    Placement stored = Placement.in(state);
+    if (stored != null && stored.spec().id() == spec.id()) {
+      childReceiver.passed(stored.spec().end());
     }
   }
 
@@ -507,6 +516,7 @@ final class Shard implements Replica.Owner {
           checkpoints.close();
           checkpoints = newCheckpointPolicy(state);
           reconfiguration.inspect(state);
+          reportPassedSplit();
         });
   }
 

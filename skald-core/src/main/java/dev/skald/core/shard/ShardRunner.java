@@ -78,6 +78,11 @@ public final class ShardRunner {
     replicas.childBootstrap().take(child, copy);
   }
 
+  /** The upper half of a split need not wait for a copy of its parent's store. */
+  public void expectNoCopy(int child) {
+    replicas.childBootstrap().expectNoCopy(child);
+  }
+
   /** Founds the replicas that have nothing, and says whether that is durable yet. */
   public boolean found() {
     boolean durable = true;

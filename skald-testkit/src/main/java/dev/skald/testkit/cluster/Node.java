@@ -41,6 +41,9 @@ public final class Node {
   private final SplittableRandom random;
   private final SimStorage disk;
   private final Set<Exchange> unanswered = new LinkedHashSet<>();
+
+  /** The exchanges that the process may yet act on, though their clients may have given up. */
+  private int held;
   private @Nullable Settings settings;
   private App app;
   private int format = Format.newest();
@@ -227,6 +230,7 @@ public final class Node {
     paused = false;
     suspendedAtMicros = AWAKE;
     loops.forEach(SimLoop::kill);
+    held = 0;
     List.copyOf(unanswered).forEach(Exchange::breakOff);
   }
 
@@ -306,6 +310,7 @@ public final class Node {
       return;
     }
     unanswered.add(exchange);
+    held++;
     int loop = random.nextInt(loops.size());
     SimLoop chosen = loops.get(loop);
     cluster
@@ -318,6 +323,11 @@ public final class Node {
       wait = Math.max(wait, request.waitMillis());
     }
     cluster.time().afterMillis(wait + ANSWER_MILLIS, exchange::timeOut);
+  }
+
+  /** Whether it has a request that it has not answered, which may therefore still take effect. */
+  public boolean holdsRequests() {
+    return held > 0;
   }
 
   private void serve(SimLoop loop, Worker worker, Exchange exchange) {
@@ -375,6 +385,7 @@ public final class Node {
         cluster.fail(new IllegalStateException("Not exactly one answer for each request"));
       }
       answered = true;
+      held--;
       finish(List.copyOf(responses));
     }
 
