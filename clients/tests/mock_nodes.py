@@ -63,7 +63,7 @@ class Handler(BaseHTTPRequestHandler):
     def answer(self):
         body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
         if self.path == "/health":
-            self.send(problem(503) if self.server.sick else Reply(200, {"healthy": True}))
+            self.send(problem(503) if self.server.sick else Reply(200, {"healthy": True} | self.server.role))
         elif self.path in ("/v1/routes", "/v1/stream"):
             self.send(proxy(404))
         elif self.path == "/v1/batch":
@@ -109,10 +109,11 @@ class MockNodes:
         self.attempts, self.servers, self.replies = [], [], []
         self.lock = threading.Lock()
 
-    def add(self, tls=None, sick=False):
+    def add(self, tls=None, sick=False, behind_routers=False):
         """Starts a node, and gives its URL."""
         server = ThreadingHTTPServer(("127.0.0.1", free_ports(1)), Handler)
         server.script, server.sick, server.dark = self, sick, False
+        server.role = {"behindRouters": True} if behind_routers else {}
         if tls:
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         self.servers.append(server)

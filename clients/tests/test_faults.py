@@ -89,6 +89,26 @@ def test_a_node_that_fails_its_health_check_gets_nothing_new(client, nodes):
     until(lambda: len(ports_in_use()) == 2)
 
 
+def test_routers_get_all_requests_while_one_of_them_is_healthy(client, nodes):
+    client.connect([nodes.add(behind_routers=True), nodes.add(), nodes.add()])
+    nodes.will(DONE)
+    host, first, second = nodes.servers[-3:]
+
+    def servers_in_use():
+        nodes.attempts.clear()
+        for key in range(20):
+            client.append(key=str(key))
+        return [each for each in nodes.servers if each.server_port in {attempt.port for attempt in nodes.attempts}]
+
+    until(lambda: servers_in_use() == [first, second])
+    first.sick = True
+    until(lambda: servers_in_use() == [second])
+    second.sick = True
+    until(lambda: servers_in_use() == [host])
+    first.sick = False
+    until(lambda: servers_in_use() == [first])
+
+
 def test_retry_after_is_obeyed(client, nodes):
     nodes.will(problem(429, **{"Retry-After": "1"}), DONE)
     assert client.append() == "1"

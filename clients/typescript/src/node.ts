@@ -1,8 +1,10 @@
 import { buildConnector, Pool } from "undici";
 import { type Answer, madeUp, received, worthRetrying } from "./answer.js";
-import { parse } from "./json.js";
+import { isRecord, parse } from "./json.js";
 
 const PROBE_EVERY_MS = 1000;
+/** There may be hundreds of those, and they are only a last resort. */
+const PROBE_BEHIND_ROUTERS_MS = 30_000;
 
 export interface HttpRequest {
   method: "GET" | "POST" | "PUT";
@@ -21,6 +23,8 @@ export class Node {
   #probedAt = -Infinity;
   /** When it last answered anything. */
   heardAt = -Infinity;
+  /** It has said that the cluster has routers, and that it is not one. */
+  behindRouters = false;
 
   constructor(url: URL, connectTimeoutMs: number, ca: string | undefined) {
     this.#url = url;
@@ -36,7 +40,7 @@ export class Node {
 
   /** Whether to send it requests. Checks its health in the background, at most once a second. */
   usable(): boolean {
-    this.probe(PROBE_EVERY_MS);
+    this.probe(this.behindRouters ? PROBE_BEHIND_ROUTERS_MS : PROBE_EVERY_MS);
     return !this.#avoided;
   }
 
@@ -47,6 +51,7 @@ export class Node {
       // Any other error is a proxy's that does not pass the probe on, and says nothing of health.
       void this.attempt({ method: "GET", path: "/health" }, PROBE_EVERY_MS).then((answer) => {
         this.#avoided = worthRetrying(answer);
+        if (answer.status === 200) this.behindRouters = isRecord(answer.body) && answer.body.behindRouters === true;
       });
     }
   }

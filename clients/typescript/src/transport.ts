@@ -88,7 +88,8 @@ export class Transport {
     if (this.#nodes.length === 1) return this.#nodes[0]!;
     const others = this.#nodes.filter((node) => node !== failed);
     const usable = others.filter((node) => node.usable());
-    const choices = usable.length > 0 ? usable : others;
+    const inFront = usable.filter((node) => !node.behindRouters);
+    const choices = [inFront, usable].find((nodes) => nodes.length > 0) ?? others;
     return choices[this.#turn++ % choices.length]!;
   }
 

@@ -6,14 +6,21 @@ import threading
 import time
 from contextlib import suppress
 
+import msgspec
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, NewConnectionError
 
 from ._answer import Answer, received
+from ._json import decode_or_none
 from ._request import Request
 
 PROBE_EVERY = 1.0
+PROBE_BEHIND_ROUTERS = 30.0  # There may be hundreds of those, and they are only a last resort.
 IDLE_CONNECTIONS = 128
+
+
+class Health(msgspec.Struct, rename="camel"):
+    behind_routers: bool = False
 
 
 class Node:
@@ -28,10 +35,11 @@ class Node:
         self._avoided = False
         self._probed_at = -math.inf
         self.heard_at = -math.inf
+        self.behind_routers = False  # It has said that the cluster has routers, and that it is not one.
 
     def usable(self) -> bool:
         """Whether to send it requests. Checks its health in the background, about once a second at most."""
-        self.probe(PROBE_EVERY)
+        self.probe(PROBE_BEHIND_ROUTERS if self.behind_routers else PROBE_EVERY)
         return not self._avoided
 
     def probe(self, interval: float) -> None:
@@ -77,7 +85,11 @@ class Node:
 
     def _probe(self) -> None:
         # Any other error is a proxy's that does not pass the probe on, and says nothing of health.
-        self._avoided = self.attempt(Request("GET", "/health"), {}, PROBE_EVERY).worth_retrying
+        answer = self.attempt(Request("GET", "/health"), {}, PROBE_EVERY)
+        self._avoided = answer.worth_retrying
+        if answer.status == 200:
+            health = decode_or_none(answer.body, Health)
+            self.behind_routers = health is not None and health.behind_routers
 
 
 def _never_opened(error: Exception) -> bool:

@@ -101,7 +101,8 @@ class Transport:
         if len(self._nodes) == 1:
             return self._nodes[0]
         others = [node for node in self._nodes if node is not failed]
-        choices = [node for node in others if node.usable()] or others
+        usable = [node for node in others if node.usable()]
+        choices = [node for node in usable if not node.behind_routers] or usable or others
         return choices[next(self._turns) % len(choices)]
 
     def _headers(self) -> dict[str, str]:

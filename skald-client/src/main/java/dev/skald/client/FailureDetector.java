@@ -26,7 +26,9 @@ final class FailureDetector {
   /** It also has this many times as long as another node took, which allows for a slow network. */
   private static final int TIMES_THE_WITNESS = 4;
 
-  /** A node in use, or one that is avoided, is probed this often even if it answers requests. */
+  /**
+   * A node in use, or one that is passed over, is probed this often even if it answers requests.
+   */
   private static final long ROUTINE_MILLIS = 1000;
 
   /** That interval grows with the cluster, so that a client's routine probes are bounded. */
@@ -44,6 +46,9 @@ final class FailureDetector {
     volatile boolean heard;
     volatile boolean used;
     volatile boolean avoided;
+
+    /** It has said that the cluster has routers, and that it is not one. */
+    volatile boolean behindRouters;
 
     // The rest is guarded by the detector's lock.
     boolean probing;
@@ -64,6 +69,7 @@ final class FailureDetector {
   private final List<Node> nodes;
   private final IntFunction<CompletableFuture<Answer>> askForHealth;
   private final long routineMillis;
+  private volatile boolean anyInFront = true;
 
   FailureDetector(int size, IntFunction<CompletableFuture<Answer>> askForHealth) {
     this.askForHealth = askForHealth;
@@ -76,9 +82,20 @@ final class FailureDetector {
     return nodes.get(node).avoided;
   }
 
+  /** Whether it is avoided, or would rather leave clients to a router that is not. */
+  boolean passedOver(int index) {
+    Node node = nodes.get(index);
+    return node.avoided || (node.behindRouters && anyInFront);
+  }
+
   /** Avoids the node until it passes a probe. */
   void avoid(int node) {
     nodes.get(node).avoided = true;
+    survey();
+  }
+
+  private synchronized void survey() {
+    anyInFront = nodes.stream().anyMatch(node -> !node.avoided && !node.behindRouters);
   }
 
   void watch(int node, Pending pending) {
@@ -107,7 +124,7 @@ final class FailureDetector {
     node.quietMillis = quiet ? node.quietMillis + TICK_MILLIS : 0;
     node.silentMillis = quiet && node.probing ? node.silentMillis + TICK_MILLIS : 0;
     node.witnessMillis = node.silentMillis == 0 ? -1 : node.witnessMillis;
-    boolean inUse = node.used || node.avoided || !node.pending.isEmpty();
+    boolean inUse = node.used || passedOver(node.index) || !node.pending.isEmpty();
     node.sinceProbeMillis += inUse ? TICK_MILLIS : 0;
     if (node.quietMillis >= QUIET_MILLIS
         || node.sinceProbeMillis >= (node.avoided ? ROUTINE_MILLIS : routineMillis)) {
@@ -120,7 +137,7 @@ final class FailureDetector {
       }
     } else if (node.silentMillis
         >= Math.max(SILENT_MILLIS, TIMES_THE_WITNESS * node.witnessMillis)) {
-      node.avoided = true;
+      avoid(node.index);
       List.copyOf(node.pending).forEach(Pending::abandon);
     }
   }
@@ -149,6 +166,10 @@ final class FailureDetector {
     node.probing = false;
     // Any other error is a proxy's that does not pass the probe on, and says nothing of health.
     node.avoided = answer.worthRetrying();
+    if (answer.succeeded()) {
+      node.behindRouters = answer.body().path("behindRouters").asBoolean(false);
+    }
+    survey();
     if (answer.source() != Answer.Source.CLIENT) {
       for (Node other : nodes) {
         if (other.silentMillis > 0 && other.witnessMillis < 0 && other.index != node.index) {

@@ -37,10 +37,10 @@ final class Router {
   private final AtomicInteger nextToAsk =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
 
-  private volatile Routes routes = new Routes("", new int[0], new String[0]);
+  private volatile Routes routes = new Routes("", new int[0], new String[0], new String[0]);
 
-  /** Each shard's first hash, in order, and its leader's URL. */
-  private record Routes(String version, int[] starts, String[] leaders) {}
+  /** Each shard's first hash, in order, and the URLs of its leader and of that one's router. */
+  private record Routes(String version, int[] starts, String[] leaders, String[] routers) {}
 
   Router(
       ClientOptions options,
@@ -62,17 +62,18 @@ final class Router {
   }
 
   /**
-   * The leader's node, unless it is avoided or has failed this request. Then any other in order.
+   * The leader's router, or else its node, unless that is passed over or has failed this request.
+   * Then any other in order.
    */
   int pick(int hash, int failures) {
     int first = preferred(hash);
-    if (failures == 0 && !detector.avoided(first)) {
+    if (failures == 0 && !detector.passedOver(first)) {
       return first;
     }
     int[] others =
         IntStream.range(1, size())
             .map(i -> (first + i) % size())
-            .filter(node -> !detector.avoided(node))
+            .filter(node -> !detector.passedOver(node))
             .toArray();
     if (others.length == 0) {
       return detector.avoided(first) ? (first + failures) % size() : first;
@@ -90,7 +91,7 @@ final class Router {
         && now - due >= 0
         && nextRefresh.compareAndSet(due, now + REFRESH_NANOS)) {
       int node = nextToAsk.getAndIncrement();
-      for (int i = 1; i < size() && detector.avoided(Math.floorMod(node, size())); i++) {
+      for (int i = 1; i < size() && detector.passedOver(Math.floorMod(node, size())); i++) {
         node = nextToAsk.getAndIncrement();
       }
       ask(Math.floorMod(node, size()));
@@ -101,8 +102,11 @@ final class Router {
     Routes known = routes;
     int found = Arrays.binarySearch(known.starts, hash);
     int shard = found >= 0 ? found : -found - 2;
-    Integer leader = shard < 0 ? null : nodeByUrl.get(known.leaders[shard]);
-    return leader != null ? leader : hash % size();
+    if (shard < 0) {
+      return hash % size();
+    }
+    Integer router = nodeByUrl.get(known.routers[shard]);
+    return router != null ? router : nodeByUrl.getOrDefault(known.leaders[shard], hash % size());
   }
 
   private void ask(int node) {
@@ -124,9 +128,12 @@ final class Router {
           new Routes(
               answer.body().path("version").asString(""),
               shards.stream().mapToInt(shard -> shard.path("start").asInt()).toArray(),
-              shards.stream()
-                  .map(shard -> shard.path("leader").asString(""))
-                  .toArray(String[]::new));
+              urlsOf(shards, "leader"),
+              urlsOf(shards, "router"));
     }
+  }
+
+  private static String[] urlsOf(List<JsonNode> shards, String field) {
+    return shards.stream().map(shard -> shard.path(field).asString("")).toArray(String[]::new);
   }
 }

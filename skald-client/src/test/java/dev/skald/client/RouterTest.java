@@ -36,6 +36,25 @@ class RouterTest {
     assertThat(mapsFetchedAt).containsExactly(0, 19, 38, 57);
   }
 
+  @Test
+  void aShardsRouterIsPreferredToItsLeaderIfTheClientKnowsIt() {
+    var shards =
+        List.of(
+            Map.of("start", 0, "leader", "https://a.test", "router", "https://b.test"),
+            Map.of("start", 10, "leader", "https://a.test", "router", "https://unknown.test"));
+    Router router =
+        new Router(
+            ClientOptions.of(NODES, "token"),
+            new FailureDetector(NODES.size(), node -> new CompletableFuture<>()),
+            (node, call) -> completedFuture(ok(Map.of("shards", shards))),
+            () -> 0);
+
+    router.refreshIfDue();
+
+    assertThat(router.pick(0, 0)).isEqualTo(1);
+    assertThat(router.pick(11, 0)).isEqualTo(0);
+  }
+
   private Router runForAMinute(IntFunction<String> versionAt) {
     Router router =
         new Router(
@@ -57,6 +76,10 @@ class RouterTest {
           IntStream.range(0, 1800).mapToObj(i -> Map.of("start", i, "leader", "https://b.test"));
       body = Map.of("version", version, "shards", shards.toList());
     }
+    return ok(body);
+  }
+
+  private static Answer ok(Object body) {
     return new Answer(
         200, Json.tree(Json.write(body)), false, Duration.ZERO, Answer.Source.SKALD, "");
   }
