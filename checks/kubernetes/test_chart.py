@@ -21,6 +21,10 @@ GUARD = "/apis/apps/v1/namespaces/prod/deployments/shop-guard"
 ZONES = {"n1": "a", "n2": "b", "n3": "c"}
 
 
+def host_of(node):
+    return f"shop-{node}-0.shop.prod.svc"
+
+
 class ChartTest(unittest.TestCase):
     def setUp(self):
         self.folder = Path(tempfile.mkdtemp(prefix="skald-kubernetes-"))
@@ -45,6 +49,8 @@ class ChartTest(unittest.TestCase):
             "imgae=shop:2": "imgae",
             "nodes.web=a": "web",
             "nodes.n3=a": "fewer than three zones",
+            "routers.nodes={n4}": "under nodes too",
+            "nodes.n3=a,nodes.n4=c,routers.nodes={n4}": "fewer than three zones",
             "found=true": "rather than helm template",
             "restore=true": "backup.secret",
             "backup.to=/backups": "s3://",
@@ -91,6 +97,33 @@ class ChartTest(unittest.TestCase):
         self.zones = ZONES | {"n4": "a", "n5": "b", "n6": "c"}
         self.follow(self.start_kubernetes, self.install, self.pods_go_in_waves_and_meanwhile_none_is_evicted)
 
+    @unittest.skipUnless(os.environ.get("SIX_NODES"), "set SIX_NODES=1")
+    def test_routers(self):
+        self.follow(self.start_kubernetes, self.routers_are_founded_and_rolled_with_the_nodes)
+
+    def routers_are_founded_and_rolled_with_the_nodes(self):
+        routers = ["n4", "n5"]
+        self.make_files("prod", "init", "--shards=3", "--routers=" + ",".join(map(host_of, routers)))
+        for router in routers:
+            self.create_secret("prod", router)
+        values = "nodes.n4=a,nodes.n5=b,routers.nodes={n4,n5},routers.resources.requests.cpu=2"
+        notes = self.helm("install", "found=true", values)
+        self.assertEqual([node for node in [*ZONES, *routers] if host_of(node) in notes], routers)
+        self.await_budget(1)
+        cpus = [pod["spec"]["containers"][0]["resources"]["requests"]["cpu"] for pod in self.node_pods()]
+        self.assertEqual(cpus, ["1", "1", "1", "2", "2"])
+        selector = self.plane.api("GET", "/api/v1/namespaces/prod/services/shop-routers")["spec"]["selector"]
+        chosen = [pod for pod in self.node_pods() if selector.items() <= pod["metadata"]["labels"].items()]
+        self.assertEqual([pod["metadata"]["name"] for pod in chosen], ["shop-n4-0", "shop-n5-0"])
+        self.assertEqual(self.deposit("first"), 5)
+
+        before = self.uids()
+        roll = self.plane.spawn(ROLL, "shop", "prod", "--dir=prod", "--wave=3")
+        until("the roll ends", lambda: roll.poll() is not None, seconds=600)
+        self.assertEqual((roll.returncode, len(self.uids() - before)), (0, 5))
+        read = self.ask("GET", "/v1/objects/wallet/ann", node="n4")[1]
+        self.assertEqual(json.loads(read)["state"]["balance"], 5)
+
     def follow(self, *steps):
         for step in steps:
             began = time.monotonic()
@@ -122,7 +155,7 @@ class ChartTest(unittest.TestCase):
         self.sh("kubectl", "create", "secret", "generic", "s3", *secrets)
 
     def make_files(self, folder, *command):
-        hosts = ",".join(f"shop-{node}-0.shop.prod.svc" for node in self.zones)
+        hosts = ",".join(map(host_of, self.zones))
         options = [f"--dir={folder}", "--containers", "--memory=768MiB", f"--hosts={hosts}", f"--port={self.port - 10}"]
         never_called = f"--provider=http://127.0.0.1:{self.port}"
         self.sh("skald", *command, *options, never_called, "--zones=" + ",".join(self.zones.values()), **bucket.SECRETS)

@@ -15,6 +15,14 @@ allowFewerZones: false
 # Nodes that skald remove-node has removed, and whose pods may therefore go.
 removed: []
 
+# Those of the nodes above that skald init or add-node made routers, and what their pods get in place of the others'.
+routers:
+  nodes: []
+  resources:
+    requests: {cpu: "4", memory: 5Gi}
+    limits: {memory: 5Gi}
+  storageSize: 5Gi
+
 # Give one of these on the command line of the first install. Never keep them in a file.
 found: false
 restore: false

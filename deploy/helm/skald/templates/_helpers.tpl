@@ -5,8 +5,14 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 
 {{/* Every node's address, with commas between. */}}
 {{- define "skald.urls" -}}
-{{- range $i, $node := keys .Values.nodes | sortAlpha -}}
-{{ if $i }},{{ end }}https://{{ $.Release.Name }}-{{ $node }}-0.{{ $.Release.Name }}.{{ $.Release.Namespace }}.svc:{{ $.Values.port }}
+{{ include "skald.urlsOf" (list . (keys .Values.nodes)) }}
+{{- end }}
+
+{{/* Likewise, given the root and some nodes' names. */}}
+{{- define "skald.urlsOf" -}}
+{{- $root := first . -}}
+{{- range $i, $node := last . | sortAlpha -}}
+{{ if $i }},{{ end }}https://{{ $root.Release.Name }}-{{ $node }}-0.{{ $root.Release.Name }}.{{ $root.Release.Namespace }}.svc:{{ $root.Values.port }}
 {{- end }}
 {{- end }}
 

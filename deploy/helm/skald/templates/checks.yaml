@@ -2,7 +2,14 @@
 {{- if not (regexMatch "^[a-z][-a-z0-9]{0,44}$" .Release.Name) }}
 {{- fail "The release's name goes into host names, so it must be a letter and up to 44 letters, digits or hyphens" }}
 {{- end }}
-{{- if and (lt (values .Values.nodes | compact | uniq | len) 3) (not .Values.allowFewerZones) }}
+{{- $holders := deepCopy .Values.nodes }}
+{{- range .Values.routers.nodes }}
+{{- if not (hasKey $.Values.nodes .) }}
+{{- fail (printf "routers.nodes has %s, so list it with its zone under nodes too" .) }}
+{{- end }}
+{{- $_ := unset $holders . }}
+{{- end }}
+{{- if and (lt (values $holders | compact | uniq | len) 3) (not .Values.allowFewerZones) }}
 {{- fail "The nodes are in fewer than three zones, so losing one can stop every shard. Spread them, or set allowFewerZones" }}
 {{- end }}
 {{- if and .Values.found .Values.restore }}

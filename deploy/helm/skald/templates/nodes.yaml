@@ -1,6 +1,8 @@
 {{- /* A StatefulSet has one template, so each node needs its own to have its own key and zone. */}}
 {{- range $node, $zone := .Values.nodes }}
 {{- with $ }}
+{{- $router := has $node .Values.routers.nodes }}
+{{- $resources := ternary .Values.routers.resources .Values.resources $router }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -21,6 +23,9 @@ spec:
       labels: {{- include "skald.labels" . | nindent 8 }}
         app.kubernetes.io/component: node
         skald.dev/node: {{ $node }}
+        {{- if $router }}
+        skald.dev/role: router
+        {{- end }}
       annotations: {{ toJson .Values.podAnnotations }}
     spec: {{- include "skald.pod" . | nindent 6 }}
       affinity:
@@ -44,7 +49,7 @@ spec:
           command: [skald, restore-node, /etc/skald/node.toml]
           envFrom:
             - secretRef: {name: {{ quote .Values.backup.secret }}}
-          resources: {{ toJson .Values.resources }}
+          resources: {{ toJson $resources }}
           {{- include "skald.nodeMounts" . | nindent 10 }}
       {{- end }}
       containers:
@@ -89,7 +94,7 @@ spec:
           readinessProbe:
             httpGet: {path: /health, port: {{ .Values.port }}, scheme: HTTPS}
             periodSeconds: 2
-          resources: {{ toJson .Values.resources }}
+          resources: {{ toJson $resources }}
           {{- include "skald.nodeMounts" . | nindent 10 }}
       volumes:
         - name: config
@@ -103,6 +108,6 @@ spec:
         storageClassName: {{ quote . }}
         {{- end }}
         resources:
-          requests: {storage: {{ quote .Values.storage.size }}}
+          requests: {storage: {{ ternary .Values.routers.storageSize .Values.storage.size $router | quote }}}
 {{- end }}
 {{- end }}

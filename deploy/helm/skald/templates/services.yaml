@@ -25,3 +25,17 @@ spec:
     app.kubernetes.io/component: node
   ports:
     - {name: https, port: {{ .Values.port }}, appProtocol: https}
+{{- if .Values.routers.nodes }}
+---
+# The routers that are ready. The one above keeps every node, so that an ingress can move once these run.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-routers
+  labels: {{- include "skald.labels" . | nindent 4 }}
+spec:
+  selector: {{- include "skald.labels" . | nindent 4 }}
+    skald.dev/role: router
+  ports:
+    - {name: https, port: {{ .Values.port }}, appProtocol: https}
+{{- end }}
