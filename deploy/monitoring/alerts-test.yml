@@ -35,6 +35,29 @@ tests:
           - {labels: '{alertname="SkaldNodeDown",instance="n2"}', value: 1}
           - {labels: '{alertname="SkaldServiceFailing",service="payments"}', value: 1}
 
+  - name: the loss of two routers in three fires, or of all, but not of one, nor a cluster without any
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x8}
+      - {series: 'skald_routers{job="none"}', values: 0x8}
+      - {series: 'skald_routers{job="all"}', values: 3x8}
+      - {series: 'skald_routers{job="one"}', values: 3x8}
+      - {series: 'skald_router{job="one",instance="n4"}', values: 1x8}
+      - {series: 'skald_router{job="one",instance="n5"}', values: 1x8}
+      - {series: 'skald_healthy{job="one",instance="n4"}', values: 1x8}
+      - {series: 'skald_healthy{job="one",instance="n5"}', values: 1x8}
+      - {series: 'skald_routers{job="two"}', values: 3x8}
+      - {series: 'skald_router{job="two",instance="n4"}', values: 1x8}
+      - {series: 'skald_router{job="two",instance="n5"}', values: 1x8}
+      - {series: 'skald_healthy{job="two",instance="n4"}', values: 1x8}
+      - {series: 'skald_healthy{job="two",instance="n5"}', values: 0x8}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="SkaldRoutersLost",job="all"}', value: 1}
+          - {labels: '{alertname="SkaldRoutersLost",job="two"}', value: 1}
+
   - name: backups that stop or never begin fire, but not those that another node takes over, or no schedule
     interval: 15s
     input_series:

@@ -27,6 +27,16 @@ groups:
         annotations:
           summary: "{{ $value }} shard(s) have no leader, so their keys get 503."
           runbook: requests-get-503
+      - alert: SkaldRoutersLost
+        # Every node reports how many routers should be in service, so this also fires when none answers.
+        expr: >-
+          (count by (job) (skald_router == 1 and skald_healthy == 1) or 0 * max by (job) (skald_routers))
+          < 2 / 3 * max by (job) (skald_routers)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} router(s) are healthy, which is under two thirds of them."
+          runbook: routers-are-down
       - alert: SkaldNodeNotSteady
         expr: skald_steady == 0
         for: 5m

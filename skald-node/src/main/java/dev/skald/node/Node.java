@@ -147,7 +147,7 @@ final class Node {
     }
 
     reactors =
-        IntStream.range(0, config.loops() + config.loops() / SHARD_LOOPS_A_CLIENT_LOOP)
+        IntStream.range(0, config.loops() + clientLoopsOf(config))
             .mapToObj(i -> new Reactor(i, Node::halt))
             .toList();
     List<Reactor> clientLoops = reactors.subList(config.loops(), reactors.size());
@@ -207,7 +207,7 @@ final class Node {
             HttpServer.Limits.of(
                 http.maxConnections(), config.memory().requests(), http.idleTimeout()));
 
-    warmUp = new WarmUp(host, storage.scratch().resolve("training"));
+    warmUp = new WarmUp(host, new BusyRouters(this)::any, storage.scratch().resolve("training"));
     cleanUp.push(warmUp::stop);
 
     // Each start is queued before any loop runs, so that no frame comes ahead of it.
@@ -290,6 +290,11 @@ final class Node {
     return catalog.code() ^ catalog.classPath().forNames() ^ config.app().hashCode();
   }
 
+  /** All of a router's loops serve clients alike. */
+  private static int clientLoopsOf(NodeConfig config) {
+    return config.router() ? 0 : config.loops() / SHARD_LOOPS_A_CLIENT_LOOP;
+  }
+
   private static boolean alone(NodeConfig config) {
     return config.nodes().size() == 1;
   }
@@ -366,6 +371,9 @@ final class Node {
 
   private void addMeters(Transport.Counters peers, CertificateWatch certificates) {
     metrics.gauge("skald.shards", () -> host.clusterMap().topology().shards().size());
+    metrics.gauge("skald.routers", () -> host.clusterMap().routers().size());
+    metrics.gauge(
+        "skald.router", () -> host.clusterMap().routers().contains(config.node()) ? 1 : 0);
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
     metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
     metrics.gauge("skald.steady", () -> steady() ? 1 : 0);

@@ -94,6 +94,12 @@ final class NodeViews implements Views {
   }
 
   @Override
+  public boolean behindRouters() {
+    List<Integer> routers = clusterMap.routers();
+    return !routers.isEmpty() && !routers.contains(self);
+  }
+
+  @Override
   public CompletableFuture<Answer> found(String volumes) {
     return node.founding.found(volumes);
   }
@@ -261,6 +267,7 @@ final class NodeViews implements Views {
         .put("name", name(number))
         .put("node", number)
         .put("http", number == self ? servedUrl() : url(number))
+        .put("router", clusterMap.isRouter(number))
         .put("reachable", reachable);
   }
 

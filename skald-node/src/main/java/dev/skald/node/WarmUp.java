@@ -37,13 +37,15 @@ final class WarmUp {
   private static final int MOST_COMPILER_SAMPLES = 10;
 
   private final Host host;
+  private final BooleanSupplier amongBusyRouters;
   private final Path folder;
   private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
   private volatile boolean takesClients;
   private volatile boolean stopped;
 
   /** Make it before the host's loops start. {@code folder} is for the training, and is deleted. */
-  WarmUp(Host host, Path folder) {
+  WarmUp(Host host, BooleanSupplier amongBusyRouters, Path folder) {
+    this.amongBusyRouters = amongBusyRouters;
     this.host = host;
     this.folder = folder;
     host.rejoinPacer().setCold(true);
@@ -73,7 +75,7 @@ final class WarmUp {
   private void run() {
     try {
       await(CATCHING_UP, host::healthy);
-      if (host.leading() > 0 || isBusy()) {
+      if (host.leading() > 0 || isBusy() || amongBusyRouters.getAsBoolean()) {
         warmUp();
       }
     } catch (IOException | RuntimeException e) {

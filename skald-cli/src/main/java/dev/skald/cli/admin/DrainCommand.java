@@ -9,12 +9,12 @@ import tools.jackson.databind.JsonNode;
 
 @CommandLine.Command(
     name = "drain",
-    description = "Start moving a node's replicas elsewhere. It stays in the cluster, empty.")
+    description = "Move a node's replicas, or a router's traffic, elsewhere. It stays a member.")
 public final class DrainCommand extends NodesCommand {
   @Parameters(index = "0", paramLabel = "NODE", description = "The node's name, such as n3.")
   private String node = "";
 
-  @Option(names = "--undo", description = "Let it hold replicas again.")
+  @Option(names = "--undo", description = "Let it take them again.")
   private boolean undo;
 
   @Override

@@ -28,7 +28,10 @@ public class NodesCommand extends ClusterCommand {
         Column.field("MACHINE", "machine"),
         Column.field("ZONE", "zone"),
         Column.field("RACK", "rack"),
-        Column.field("REPLICAS", "replicas"),
+        new Column(
+            "REPLICAS",
+            node ->
+                node.path("router").asBoolean(false) ? "router" : node.path("replicas").asString()),
         new Column(
             "LEADS",
             node ->

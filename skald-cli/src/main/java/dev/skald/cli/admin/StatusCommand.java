@@ -91,7 +91,7 @@ public final class StatusCommand extends ClusterCommand {
         ifReachable(
             "LEADS",
             node -> node.path("shards").valueStream().filter(shard -> leads(node, shard)).count()),
-        ifReachable("REPLICAS", node -> node.path("shards").size()),
+        new Column("REPLICAS", StatusCommand::replicas),
         ifReachable("UP", node -> Text.duration(node.at("/stats/uptimeMillis").asLong())),
         ifReachable("HEAP", node -> (node.at("/stats/heapBytes").asLong() >> 20) + " MiB"));
     showOthers(nodes, summary, screen);
@@ -230,6 +230,13 @@ public final class StatusCommand extends ClusterCommand {
 
   private static Column ifReachable(String heading, Function<JsonNode, Object> cell) {
     return new Column(heading, node -> reachable(node) ? cell.apply(node).toString() : "-");
+  }
+
+  private static String replicas(JsonNode node) {
+    if (node.path("router").asBoolean(false)) {
+      return "router";
+    }
+    return reachable(node) ? String.valueOf(node.path("shards").size()) : "-";
   }
 
   private static boolean leads(JsonNode node, JsonNode shard) {

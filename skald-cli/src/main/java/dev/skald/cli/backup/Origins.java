@@ -36,7 +36,7 @@ final class Origins {
     }
     return new BackupStore.Origin(
         config.cluster(),
-        cluster.nodes().size(),
+        cluster.holders().size(),
         config.shards(),
         config.inheritable(),
         app,

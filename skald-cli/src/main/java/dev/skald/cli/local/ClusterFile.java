@@ -161,9 +161,14 @@ public record ClusterFile(
     return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
   }
 
-  /** The first node whose configuration can be read, or else the first. */
+  /** The nodes that are no routers. */
+  public List<Node> holders() {
+    return nodes.stream().filter(node -> !node.isRouter()).toList();
+  }
+
+  /** The first node whose configuration can be read, or else the first. A router comes last. */
   public Node model() {
-    return nodes.stream()
+    return Stream.concat(holders().stream(), nodes.stream())
         .filter(node -> node.loadConfig().isPresent())
         .findFirst()
         .orElse(nodes.getFirst());
@@ -175,12 +180,6 @@ public record ClusterFile(
         .filter(node -> node.isRouter() == router && node.loadConfig().isPresent())
         .findFirst()
         .orElseGet(this::model);
-  }
-
-  /** The nodes that clients should use: the routers, or all if there are none. */
-  public List<Node> entrances() {
-    List<Node> routers = nodes.stream().filter(Node::isRouter).toList();
-    return routers.isEmpty() ? nodes : routers;
   }
 
   /** The nodes whose configuration is gone, as with their folder, unless that is all of them. */

@@ -22,7 +22,11 @@ public final class InitCommand extends FolderCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     ClusterFile cluster = options.create(dir, example, new AotCache(this::say));
-    say("Wrote a " + cluster.nodes().size() + "-node cluster to " + cluster.dir() + ".");
+    int holders = cluster.holders().size();
+    say("Wrote a " + holders + "-node cluster to " + cluster.dir() + ".");
+    if (holders < cluster.nodes().size()) {
+      say("Its routers are " + cluster.nodes().get(holders).name() + " and any after it.");
+    }
     say(
         options.containers()
             ? "Start the nodes as docs/containers.md describes, and then run: skald found"

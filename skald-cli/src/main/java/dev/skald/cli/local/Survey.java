@@ -14,8 +14,9 @@ import tools.jackson.databind.JsonNode;
  *
  * @param nodes by name, without those that have been removed
  * @param groups each set of nodes that holds a shard, or is about to
+ * @param routers those that are in service
  */
-public record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
+public record Survey(Map<String, Node> nodes, Set<Set<String>> groups, Set<String> routers) {
 
   /** From worst to best. */
   public enum Condition {
@@ -65,7 +66,15 @@ public record Survey(Map<String, Node> nodes, Set<Set<String>> groups) {
       view.path("shards").forEach(shard -> groups.add(members.apply(shard)));
     }
     directory.path("orders").forEach(order -> groups.add(members.apply(order)));
-    return new Survey(nodes, groups);
+    Set<String> routers =
+        directory
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("router").asBoolean(false))
+            .filter(node -> node.path("state").asString().equals("active"))
+            .map(node -> node.path("name").asString())
+            .collect(Collectors.toSet());
+    return new Survey(nodes, groups, routers);
   }
 
   private static Condition conditionOf(JsonNode view) {

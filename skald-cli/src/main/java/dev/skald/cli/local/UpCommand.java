@@ -48,7 +48,9 @@ public final class UpCommand extends FolderCommand {
       }
       local.start(programs, timeoutOption.timeout());
       for (ClusterFile.Program program : programs) {
-        say("%-9s%s".formatted(program.name() + " ", program.http()));
+        String role =
+            program instanceof ClusterFile.Node node && node.isRouter() ? " (router)" : "";
+        say("%-9s%s%s".formatted(program.name() + " ", program.http(), role));
       }
       if (local.file().nodes().size() == 1) {
         say("This one node keeps one copy of its data: use it for development only.");

@@ -181,8 +181,9 @@ final class Roll {
       if (obstacle.isPresent()) {
         List<String> held =
             nodes.stream().filter(other -> planner.obstacleTo(other).equals(obstacle)).toList();
-        return "A shard's majority needs %s, since %s"
-            .formatted(names(held), survey.describe(obstacle.get()));
+        String needy = survey.routers().contains(node) ? "The traffic" : "A shard's majority";
+        return "%s needs %s, since %s"
+            .formatted(needy, names(held), survey.describe(obstacle.get()));
       }
     }
     return nodes.stream().limit(MOST_NAMED).map(survey::describe).collect(Collectors.joining(", "));

@@ -66,6 +66,34 @@ class RollTest {
   }
 
   @Test
+  void routersGoATenthAtATimeBesideTheOtherNodes() throws Exception {
+    model.layOut(600, "trios");
+    model.addRouters(30);
+
+    assertThat(roll(fresh(), 63)).isEmpty();
+
+    assertThat(model.restarted()).containsExactlyInAnyOrderElementsOf(model.nodes);
+    assertThat(model.restarted().getFirst()).isNotIn(model.routers);
+    assertThat(model.waves.values())
+        .hasSizeLessThan(18)
+        .allMatch(wave -> wave.stream().filter(model.routers::contains).count() <= 3);
+  }
+
+  @Test
+  void noRouterStopsWhileMostOfTheOthersAreDown() throws Exception {
+    model.layOut(3, "trios");
+    model.addRouters(3);
+    model.dead.addAll(List.of("r0", "r1"));
+
+    assertThatThrownBy(() -> roll(fresh(), 6))
+        .hasMessageContaining("The traffic needs r2, since r0 does not answer");
+    assertThat(model.restarted()).containsExactlyInAnyOrder("n0", "n1", "n2");
+
+    model.dead.remove("r1");
+    assertThat(roll(resumed(), 6)).containsExactly("r0");
+  }
+
+  @Test
   void noNodeStopsWhileItsPeersAreCutApart() throws Exception {
     model.layOut(3, "trios");
     model.cutUntil = Long.MAX_VALUE;
@@ -162,6 +190,7 @@ class RollTest {
   private static final class Model implements Roll.Site, Roll.Restarter {
     final List<String> nodes = new ArrayList<>();
     final Set<Set<String>> groups = new LinkedHashSet<>();
+    final Set<String> routers = new LinkedHashSet<>();
     final Map<String, String> zones = new HashMap<>();
     final Set<String> dead = new HashSet<>();
     final Map<String, Long> backAt = new HashMap<>();
@@ -195,6 +224,11 @@ class RollTest {
             };
         groups.add(members.mapToObj(node -> "n" + node).collect(Collectors.toSet()));
       }
+    }
+
+    void addRouters(int count) {
+      IntStream.range(0, count).forEach(router -> routers.add("r" + router));
+      nodes.addAll(routers);
     }
 
     List<String> restarted() {
@@ -245,7 +279,7 @@ class RollTest {
                 up(node) ? uptime : Long.MAX_VALUE,
                 zones.getOrDefault(node, "")));
       }
-      return new Survey(seen, groups);
+      return new Survey(seen, groups, routers);
     }
 
     @Override

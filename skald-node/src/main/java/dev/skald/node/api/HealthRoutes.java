@@ -23,9 +23,13 @@ record HealthRoutes(Views views, Executor loop) {
   }
 
   private Answer health() {
-    return views.healthy()
-        ? Answer.json(Map.of("healthy", true))
-        : Answer.problem(503, views.whyUnhealthy());
+    if (!views.healthy()) {
+      return Answer.problem(503, views.whyUnhealthy());
+    }
+    return Answer.json(
+        views.behindRouters()
+            ? Map.of("healthy", true, "behindRouters", true)
+            : Map.of("healthy", true));
   }
 
   private Answer liveness() {

@@ -13,6 +13,9 @@ public interface Views {
 
   String whyUnhealthy();
 
+  /** Whether the cluster has routers in service, and this node is not one of them. */
+  boolean behindRouters();
+
   /** The cluster's id and this node's history, with a slash between them. */
   String history();
 

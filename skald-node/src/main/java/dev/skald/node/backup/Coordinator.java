@@ -179,7 +179,9 @@ final class Coordinator {
             upgrading || replaced ? List.of() : ApplicationCode.ofThisProcess(),
             file -> add(file, cut, shareable));
     long nodes =
-        clusterMap.nodes().stream().filter(node -> node.state() != NodeSpec.State.REMOVED).count();
+        clusterMap.nodes().stream()
+            .filter(node -> node.state() != NodeSpec.State.REMOVED && !node.router())
+            .count();
     return new Origin(
         config.cluster(),
         (int) nodes,

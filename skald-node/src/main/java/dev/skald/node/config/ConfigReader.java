@@ -95,6 +95,7 @@ final class ConfigReader {
       throw root.wrong(
           "node", "must be the name of one of the [[nodes]], not \"" + root.text("node") + "\"");
     }
+    boolean router = nodes.get(node).router();
     Runtime runtime = Runtime.getRuntime();
     int founders = root.has("founders") ? root.number("founders", 3, nodes.size()) : nodes.size();
     if (nodes.subList(0, founders).stream().anyMatch(Member::router)) {
@@ -104,7 +105,8 @@ final class ConfigReader {
     Duration retention = root.duration("retention", Settings.DEFAULT.retention(), "1s");
     Memory memory =
         new Memory(
-            root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB"));
+            root.size("memory", Memory.aroundThisHeap().total(), (Memory.LEAST >> 20) + "MiB"),
+            router);
     return new NodeConfig(
         root.parsed("cluster", ConfigReader::name),
         node,
@@ -117,7 +119,7 @@ final class ConfigReader {
         path(root, "data", "data"),
         root.has("loops")
             ? root.number("loops", 1, 256)
-            : defaultLoops(runtime.availableProcessors()),
+            : defaultLoops(runtime.availableProcessors(), router),
         memory,
         retention,
         root.duration("handlerTimeout", Duration.ofMillis(500), "100ms"),
@@ -287,8 +289,9 @@ final class ConfigReader {
 
   /**
    * The log, checkpoints and the compiler need cores too, and a loop that waits for one delays all.
+   * A router has no log and no checkpoints.
    */
-  private static int defaultLoops(int cores) {
-    return cores - cores / 4;
+  private static int defaultLoops(int cores, boolean router) {
+    return router ? cores : cores - cores / 4;
   }
 }

@@ -3,13 +3,20 @@ package dev.skald.node.config;
 /**
  * How a node's {@code memory}, which bounds its whole process, is divided. The table in
  * docs/configuration.md mirrors this.
+ *
+ * @param router whether the node has no replicas, and so gives their memory to its traffic
  */
-public record Memory(long total) {
+public record Memory(long total, boolean router) {
   public static final long LEAST = 768L << 20;
   public static final long LARGEST_DEFAULT = 4L << 30;
 
   /** The JVM's classes, compiled code, compilers and stacks, and the native libraries. */
   private static final long FIXED = 256L << 20;
+
+  /** For a node that holds replicas. */
+  public Memory(long total) {
+    this(total, false);
+  }
 
   /** The total whose share for the heap is what this JVM has, up to the largest default. */
   static Memory aroundThisHeap() {
@@ -48,7 +55,7 @@ public record Memory(long total) {
 
   /** On the heap: clients' requests and answers under way. */
   public long requests() {
-    return actualHeap() / 10;
+    return actualHeap() / (router ? 3 : 10);
   }
 
   /** Off the heap: the stores' cache and filters. */
@@ -58,7 +65,7 @@ public record Memory(long total) {
 
   /** Off the heap: frames that wait to be sent. As much again is left for connections' buffers. */
   public long frames() {
-    return usable() / 16;
+    return usable() / 16 * (router ? 3 : 1);
   }
 
   /** Off the heap: services' answers that have partly arrived, among the connections' buffers. */
@@ -70,7 +77,7 @@ public record Memory(long total) {
    * How many HTTPS connections fit in their share, at the 7 KiB of native memory that each takes.
    */
   int secureConnections() {
-    return (int) Math.min(usable() / 16 / (8 << 10), Integer.MAX_VALUE);
+    return (int) Math.min(frames() / (8 << 10), Integer.MAX_VALUE);
   }
 
   /** A sixteenth is for the collector's tables, compactions, and what malloc can't give back. */

@@ -99,15 +99,16 @@ function drainButton(listed) {
       const { nodes } = await request("POST", ["admin", "nodes", listed.name, verb]);
       return `${listed.name} is ${nodes.find((node) => node.id === listed.id).state}.`;
     });
-  if (listed.state === "active") return order("Drain", "drain", `Move every replica off ${listed.name}?`);
-  return listed.state === "draining" && order("Activate", "activate", `Let ${listed.name} hold replicas again?`);
+  const [all, work] = listed.router ? ["all traffic", "carry traffic"] : ["every replica", "hold replicas"];
+  if (listed.state === "active") return order("Drain", "drain", `Move ${all} off ${listed.name}?`);
+  return listed.state === "draining" && order("Activate", "activate", `Let ${listed.name} ${work} again?`);
 }
 
 export function nodesCard(state, withActions = false) {
   const { cluster, history, directory } = state;
   const listed = (node) => directory?.nodes.find(({ id }) => id === node.node);
   const replicas = (node) =>
-    el("div.replicas", node.shards.map((shard) => {
+    node.router ? badge("plain", "router") : el("div.replicas", node.shards.map((shard) => {
       const [tone, text] = condition(node, shard);
       return el(`span.replica.${tone}`, { title: `Shard ${shard.shard}: ${text}` });
     }));

@@ -16,6 +16,16 @@ class MemoryTest {
     assertThat(memory.young() + memory.batches() + memory.requests()).isLessThan(memory.heap());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {768, 4096, 1 << 20})
+  void aRouterGivesTheStoresShareToItsTraffic(long mebibytes) {
+    Memory router = new Memory(mebibytes << 20, true);
+    Memory other = new Memory(mebibytes << 20);
+    assertThat(router.frames()).isGreaterThan(other.frames());
+    assertThat(2 * router.frames()).isLessThanOrEqualTo(other.stores() + 2 * other.frames());
+    assertThat(router.young() + router.requests()).isLessThan(router.heap());
+  }
+
   @Test
   void budgetsOnTheHeapFitThisJvmWhateverTheSetting() {
     long heap = Runtime.getRuntime().maxMemory();
