@@ -15,7 +15,7 @@ import java.util.List;
  * @param slot picks the loop, modulo a node's number of loops. In a node's map it never changes,
  *     and only that map's counts.
  * @param epoch grows with every change, from 0. Both halves of a split go on from the whole's.
- * @param generation grows whenever a replica moves, and names the Raft group
+ * @param generation grows whenever the set of nodes changes, and names the Raft group
  */
 public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoch, int generation) {
   /** The epoch of a shard that is only known to exist, because the one below it has shrunk. */
@@ -46,6 +46,20 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
     out.varint(slot).varint((long) epoch - GUESS).varint(generation);
   }
 
+  /** How many of so many members an election or a commit needs. */
+  public static int quorumOf(int members) {
+    return members / 2 + 1;
+  }
+
+  public int quorum() {
+    return quorumOf(nodes.size());
+  }
+
+  /** How many of its members it can do without. */
+  public int spareMembers() {
+    return nodes.size() - quorum();
+  }
+
   /** The fraction of all hashes that it holds. */
   public double share() {
     return (double) (end - id) / Topology.HASHES;
@@ -58,8 +72,8 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
 
   /** The next epoch, on these nodes. Merely reordering them keeps the generation. */
   public ShardSpec movedTo(List<Integer> next) {
-    return new ShardSpec(
-        id, end, next, slot, epoch + 1, nodes.containsAll(next) ? generation : generation + 1);
+    boolean reordered = next.size() == nodes.size() && nodes.containsAll(next);
+    return new ShardSpec(id, end, next, slot, epoch + 1, reordered ? generation : generation + 1);
   }
 
   /** Whether {@code hash} is in the range. */

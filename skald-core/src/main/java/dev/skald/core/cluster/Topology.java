@@ -13,6 +13,10 @@ public final class Topology {
   /** Hashes run from 0 up to this. */
   public static final int HASHES = Address.HASHES;
 
+  // How many copies of each shard a cluster of several nodes may keep. Four is only a passing size.
+  public static final int FEWEST_COPIES = 3;
+  public static final int MOST_COPIES = 5;
+
   private final List<ShardSpec> shards;
   private final int[] starts;
 

@@ -182,8 +182,8 @@ public final class StoppedCopy {
     } else if (inherited != null) {
       inherited.files().close();
     }
-    boolean shared = sound.values().stream().filter(best::equals).count() > 1;
-    Saved saved = winner == null ? null : saveFrom(winner, id, shared);
+    long holders = sound.values().stream().filter(best::equals).count();
+    Saved saved = winner == null ? null : saveFrom(winner, id, holders);
     if (saved == null
         || 2 * saved.members().stream().filter(sound::containsKey).count()
             <= saved.members().size()) {
@@ -194,10 +194,9 @@ public final class StoppedCopy {
     return saved;
   }
 
-  /** A {@code shared} log is on two disks, so the cluster has kept all of it. */
-  private Saved saveFrom(Disk disk, int id, boolean shared) throws IOException {
+  private Saved saveFrom(Disk disk, int id, long holders) throws IOException {
     try {
-      return replay(id, disk, shared ? Long.MAX_VALUE : disk.log(id).committedIndex());
+      return replay(id, disk, holders);
     } catch (DamagedException damage) {
       throw new IOException(
           "Shard %d is damaged on n%d (%s). Take that data folder out of the copy"
@@ -251,7 +250,9 @@ public final class StoppedCopy {
     return last;
   }
 
-  private Saved replay(int id, Disk disk, long confirmed) throws IOException {
+  /** If a quorum of disks are {@code holders} of the whole log, the cluster has kept all of it. */
+  private Saved replay(int id, Disk disk, long holders) throws IOException {
+    long confirmed = disk.log(id).committedIndex();
     Store store = disk.store(id);
     List<byte[]> unconfirmed = new ArrayList<>();
     CommittedState state = new CommittedState(store);
@@ -276,9 +277,10 @@ public final class StoppedCopy {
           }
         });
     ShardSpec shard = Placement.get(new Rows(state), asItBegan(id));
+    ShardSpec saved = Placement.in(state) instanceof Placement placed ? placed.spec() : shard;
     if (!Migration.isDue(state)) {
       audit.add(id, new Rows(state));
-      if (shard.nodes().size() > 1) {
+      if (holders < saved.quorum()) {
         listEndings(unconfirmed, state);
       }
     }

@@ -11,4 +11,12 @@ public record Position(int term, long index) implements Comparable<Position> {
         ? Integer.compare(term, other.term)
         : Long.compare(index, other.index);
   }
+
+  public Position least(Position other) {
+    return compareTo(other) <= 0 ? this : other;
+  }
+
+  public Position greatest(Position other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
 }

@@ -1,15 +1,17 @@
 package dev.skald.core.reconfiguration;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.Placement;
+import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's part in moving one of its shard's replicas. It copies the shard to the new node, and
+ * A leader's part in moving, adding or dropping replicas. It copies the shard to any new node, and
  * commits a last batch that names the next group. The {@link Reconfiguration} does the rest.
  */
 public final class Mover {
@@ -48,13 +50,21 @@ public final class Mover {
 
   /** Asks for the shard to be on {@code nodes}, if it is still in {@code epoch}. */
   public void order(int epoch, List<Integer> nodes) {
-    if (nodes.size() == group.nodes().size()
+    if (mayHave(nodes.size())
         && nodes.stream().distinct().count() == nodes.size()
         && nodes.stream().filter(node -> !group.nodes().contains(node)).count() <= 1) {
       target = nodes;
       orderedEpoch = epoch;
       orderedAt = context.loop.millis();
     }
+  }
+
+  private boolean mayHave(int members) {
+    return members == group.nodes().size()
+        || (group.nodes().size() > 1
+            && members >= Topology.FEWEST_COPIES
+            && members <= Topology.MOST_COPIES
+            && context.rows.writes(Format.V6));
   }
 
   /** Whether the group's last batch has been filled, so that no more turns may run. */
@@ -81,7 +91,8 @@ public final class Mover {
       return;
     }
     ShardSpec moved = current.movedTo(nodes);
-    if (reconfiguration.setLearner(nodes) == Replica.NOBODY) {
+    reconfiguration.setLearner(nodes);
+    if (moved.generation() == current.generation()) {
       if (mayChange) {
         target = null;
         Placement.put(context.rows, moved);

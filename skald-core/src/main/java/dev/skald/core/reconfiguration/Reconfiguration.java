@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's part in passing its shard from one Raft group to the next. Once the last batch has
- * committed, it polls the members of the next group, and announces that group when two of its
- * members hold the batch. The argument is in docs/replication.md.
+ * committed, it polls the members of the next group, and announces that group when a quorum of its
+ * members holds the batch. The argument is in docs/replication.md.
  */
 public final class Reconfiguration {
   /** Starts the last batch's entry, where a plain batch has the version of its format. */
   private static final byte MARK = (byte) 0x82;
 
-  /** How long the third member is waited for. One that is left behind starts under the guard. */
+  /** How long the other members are waited for. One that is left behind starts under the guard. */
   private static final long TIMEOUT_MILLIS = 400;
 
   private static final long INVITATION_MILLIS = 100;
@@ -147,8 +147,8 @@ public final class Reconfiguration {
     return announced;
   }
 
-  /** Has the leader send its log to whichever of {@code nodes} is no member, and says which. */
-  int setLearner(List<Integer> nodes) {
+  /** Has the leader send its log to whichever of {@code nodes} is no member. */
+  void setLearner(List<Integer> nodes) {
     int newcomer =
         nodes.stream().filter(node -> !group.isOn(node)).findFirst().orElse(Replica.NOBODY);
     replica.setLearner(newcomer);
@@ -157,7 +157,6 @@ public final class Reconfiguration {
       Output frame = Frames.start(Frames.Kind.ADD_LEARNER, group.id(), 256);
       loop.send(newcomer, env.clusterMap().about(group.id()).writeTo(frame).toBytes());
     }
-    return newcomer;
   }
 
   /** Asks each of {@code nodes} for its incarnation, and whether it holds the last batch. */
@@ -219,10 +218,10 @@ public final class Reconfiguration {
     }
     poll(moved.nodes());
     List<Integer> held = moved.nodes().stream().filter(holders::contains).toList();
-    boolean enough = held.size() >= 2 && loop.millis() - endedAt >= TIMEOUT_MILLIS;
+    boolean enough = held.size() >= moved.quorum() && loop.millis() - endedAt >= TIMEOUT_MILLIS;
     // A term this high shows that this node was in the next group, and has lost its map.
     if ((next.floor() > 0 && log.term() >= next.floor())
-        || (enough && held.stream().filter(group::isOn).count() == 2)) {
+        || (enough && held.stream().filter(group::isOn).count() >= moved.quorum())) {
       announce(moved);
     } else if (enough) {
       byte[] goAhead = start(Frames.Kind.MOVE_POLL).bool(true).toBytes();

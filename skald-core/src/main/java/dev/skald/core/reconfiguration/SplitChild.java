@@ -31,7 +31,7 @@ public final class SplitChild {
     /** Its rows are durable here, and the saved map names it. */
     COPIED,
 
-    /** It has committed an entry of its own, so two of its replicas hold its rows. */
+    /** It has committed an entry of its own, so a quorum holds its rows. */
     ESTABLISHED
   }
 

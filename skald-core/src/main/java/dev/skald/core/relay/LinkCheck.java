@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the two other replicas of each of this node's shards reach each other, by
+ * Finds out whether the other replicas of each of this node's shards reach each other, by
  * pinging one through the other. Followers exchange nothing by themselves, so nobody knows until
  * asked.
  */
@@ -85,8 +86,13 @@ final class LinkCheck {
     unanswered.clear();
     shards.get().stream()
         .map(shard -> shard.nodes().stream().filter(node -> node != self).sorted().toList())
-        .filter(others -> others.size() == 2)
+        .flatMap(LinkCheck::pairsOf)
         .distinct()
         .forEach(pair -> unanswered.put(nextNumber++, pair));
+  }
+
+  private static Stream<List<Integer>> pairsOf(List<Integer> nodes) {
+    return nodes.stream()
+        .flatMap(one -> nodes.stream().filter(other -> other > one).map(other -> List.of(one, other)));
   }
 }

@@ -69,12 +69,14 @@ final class ElectionTimer {
     deadline = context.now() + timeout + random(timeout);
   }
 
-  /** Lets a peer go first, but once a term: it may be unable to hear the answers. */
-  void grantedPreVote(int term) {
-    if (term > yieldedInTerm) {
-      yieldedInTerm = term;
-      deadline = Math.max(deadline, context.now() + FIRST_ELECTION + stagger());
+  /** Lets a peer go first, and says so, but once a term: it may be unable to hear the answers. */
+  boolean grantedPreVote(int term) {
+    if (term <= yieldedInTerm) {
+      return false;
     }
+    yieldedInTerm = term;
+    deadline = Math.max(deadline, context.now() + FIRST_ELECTION + stagger());
+    return true;
   }
 
   private long stagger() {

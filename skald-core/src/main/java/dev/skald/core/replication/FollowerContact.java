@@ -14,7 +14,7 @@ final class FollowerContact {
   /** The silence after which it is gone. That is shorter once its connection has broken. */
   private long patience = Timing.EXCLUSION;
 
-  /** When it last answered the other follower. */
+  /** When it last answered another follower. */
   private long foundAt;
 
   private long answeredRound = RaftMessage.NO_ROUND;
@@ -54,7 +54,7 @@ final class FollowerContact {
     patience = Timing.MISSED_BEATS;
   }
 
-  /** It has answered the other follower. */
+  /** It has answered another follower. */
   void found() {
     foundAt = context.now();
   }
@@ -72,7 +72,7 @@ final class FollowerContact {
     return context.now() < answeringUntil;
   }
 
-  /** Whether the two followers are in touch, and so could go on without the leader. */
+  /** Whether it is in touch with another follower, and so could help replace the leader. */
   boolean answersTheOther() {
     return context.now() - foundAt < Timing.EXCLUSION;
   }

@@ -1,17 +1,16 @@
 package dev.skald.core.replication;
 
-import static dev.skald.core.replication.Replica.NOBODY;
-
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which member, if any, this replica's log leaves out of every quorum. While one is out, each
- * election and each commit involves both of the others, so either of them can restart and learn
- * from the other alone all that it may have forgotten.
+ * Which members this replica's log leaves out of every quorum. Those have no part in any election
+ * or commit, so a replica that restarts can learn without them all that it may have forgotten.
  *
  * <p>A member is out from when its {@link Exclusion} is in the log until its return has committed.
- * The leader logs one change at a time, so only the last entry matters.
+ * The leader logs one change at a time, and each names all who are out, so only the last matters.
  */
 final class InSyncSet {
   private record Logged(long index, Exclusion change) {}
@@ -19,7 +18,7 @@ final class InSyncSet {
   private final ReplicaContext context;
   private final RestartGuard guard;
   private final ArrayDeque<Logged> unapplied = new ArrayDeque<>();
-  private int committedOut = NOBODY;
+  private List<Integer> committedOut = List.of();
 
   /** {@code applied} is the last such entry that was applied, or is empty. */
   InSyncSet(ReplicaContext context, RestartGuard guard, byte[] applied) {
@@ -53,33 +52,46 @@ final class InSyncSet {
     return !unapplied.isEmpty();
   }
 
-  /** The member that the log leaves out, or nobody. */
-  int excluded() {
-    return changing() ? unapplied.getLast().change().node() : committedOut;
+  /** The members that the log leaves out. */
+  List<Integer> excluded() {
+    return changing() ? allNamedBy(unapplied.getLast().change()) : committedOut;
   }
 
-  /**
-   * Whether the votes and acknowledgements of {@code member} count. Those of an excluded one do
-   * once an operator has given up another, since nothing could commit without them.
-   */
+  /** Whether a quorum would be left without one more member. */
+  boolean hasRoom() {
+    return excluded().size() < context.spec.spareMembers();
+  }
+
+  /** Whether the votes and acknowledgements of {@code member} count. */
   boolean counts(int member) {
-    return member != excluded() || guard.lostOtherThan(member);
+    List<Integer> out = excluded();
+    return out.isEmpty() || !out.contains(member) || overruled(out);
   }
 
-  /** The peer that this log proves to be out at both of the others, or nobody. */
-  int provenOut() {
-    return changing() || counts(committedOut) || committedOut == context.node
-        ? NOBODY
-        : committedOut;
+  /** Whether an operator has given up so many that nothing could commit without those out. */
+  private boolean overruled(List<Integer> out) {
+    return out.size() + guard.lostOtherThan(out) > context.spec.spareMembers();
   }
 
-  /** The entry that leaves {@code member} out, or takes it back. */
+  /** The peers that this log proves to be out at every member that could lead. */
+  List<Integer> provenOut() {
+    List<Integer> out = changing() ? unapplied.getLast().change().others() : committedOut;
+    return out.stream().filter(member -> member != context.node && !counts(member)).toList();
+  }
+
+  /** The entry that leaves {@code member} out, or takes it back. No change may be under way. */
   byte[] entry(int member, boolean out) {
-    return new Exclusion(context.spec.id(), context.spec.generation(), member, out).toPayload();
+    List<Integer> others = committedOut.stream().filter(other -> other != member).toList();
+    return new Exclusion(context.spec.id(), context.spec.generation(), member, out, others)
+        .toPayload();
   }
 
   private void commit(Exclusion change) {
-    committedOut = change.out() ? change.node() : NOBODY;
+    committedOut = change.out() ? allNamedBy(change) : change.others();
+  }
+
+  private static List<Integer> allNamedBy(Exclusion change) {
+    return Stream.concat(change.others().stream(), Stream.of(change.node())).toList();
   }
 
   private @Nullable Exclusion ofThisGroup(byte[] payload) {

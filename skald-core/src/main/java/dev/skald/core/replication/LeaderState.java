@@ -7,7 +7,10 @@ import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,9 +20,9 @@ import org.slf4j.LoggerFactory;
  * One term as leader: sends the log, advances the commit index, confirms reads, and decides who is
  * left out.
  *
- * <p>A commit needs one follower, so only the quicker one is sent each entry at once. The other is
- * sent several together, which saves it most of its wake-ups and syncs, and takes the first one's
- * place as soon as that is late.
+ * <p>A commit needs half of the followers, so only the quicker half is sent each entry at once. The
+ * others are sent several together, which saves them most of their wake-ups and syncs, and one takes
+ * a prompt follower's place as soon as that is late.
  */
 final class LeaderState implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
@@ -51,8 +54,11 @@ final class LeaderState implements Role {
   private final List<FollowerProgress> followers = new ArrayList<>();
   private @Nullable FollowerProgress learner;
 
-  /** The place in {@link #followers} of the one that is sent entries at once. */
-  private int prompt;
+  /** How many followers make a quorum with the leader. */
+  private final int needed;
+
+  /** By place in {@link #followers}, whether each is sent entries at once. So many are needed. */
+  private final boolean[] prompt;
 
   /** The first round whose answer confirms the read that waits. */
   private long readRound = NO_READ;
@@ -73,17 +79,21 @@ final class LeaderState implements Role {
     this.log = log;
     firstIndex = log.last().index();
     encoder = new AppendEncoder(context, term, log, this::allInSync);
+    needed = context.spec.quorum() - 1;
+    prompt = new boolean[context.peers.size()];
+    Arrays.fill(prompt, 0, needed, true);
     context.peers.forEach(peer -> followers.add(newProgress(peer)));
   }
 
   private FollowerProgress newProgress(int peer) {
-    return new FollowerProgress(context, peer, term, log, encoder, () -> mayGather(peer));
+    int place = context.peers.indexOf(peer);
+    return new FollowerProgress(context, peer, term, log, encoder, () -> mayGather(place));
   }
 
   /** Commits are rare and urgent while a term opens, a group changes or leadership moves. */
-  private boolean mayGather(int peer) {
+  private boolean mayGather(int place) {
     boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
-    return !urgent && peer != followers.get(prompt).peer;
+    return !urgent && place >= 0 && !prompt[place];
   }
 
   @Override
@@ -119,31 +129,54 @@ final class LeaderState implements Role {
   }
 
   LeaderContact contact() {
-    long confirmedAt = Long.MIN_VALUE;
     int quietest = NOBODY;
     long heardAt = context.now();
     boolean copying = learner != null && learner.copying();
     for (FollowerProgress follower : followers) {
-      if (counts(follower)) {
-        confirmedAt = Math.max(confirmedAt, follower.contact.confirmedAt());
-      }
       if (follower.contact.heardAt() < heardAt) {
         quietest = follower.peer;
         heardAt = follower.contact.heardAt();
       }
       copying |= follower.copying();
     }
+    long confirmedAt = ofQuorum(follower -> follower.contact.confirmedAt());
     return new LeaderContact(confirmedAt, copying, quietest, heardAt);
   }
 
-  /** Whether either follower could go on with the other, were this leader to stop. */
-  boolean allInSync() {
-    for (FollowerProgress follower : followers) {
-      if (!follower.electable()) {
-        return false;
+  /** The most that enough followers for a quorum have all reached, by some measure. */
+  private long ofQuorum(ToLongFunction<FollowerProgress> measure) {
+    long best = Long.MIN_VALUE;
+    for (int i = 0; i < followers.size(); i++) {
+      long value = measure.applyAsLong(followers.get(i));
+      if (value > best && counts(followers.get(i))) {
+        int level = 1;
+        for (int j = 0; j < followers.size() && level < needed; j++) {
+          FollowerProgress other = followers.get(j);
+          level += j != i && counts(other) && measure.applyAsLong(other) >= value ? 1 : 0;
+        }
+        best = level == needed ? value : best;
       }
     }
-    return log.inSync.excluded() == NOBODY;
+    return best;
+  }
+
+  private int count(Predicate<FollowerProgress> test) {
+    int count = 0;
+    for (int i = 0; i < followers.size(); i++) {
+      count += test.test(followers.get(i)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Whether a quorum that is fit to lead would be left, were any one member to stop. */
+  boolean allInSync() {
+    List<Integer> out = log.inSync.excluded();
+    int fit = 0;
+    for (int i = 0; i < followers.size(); i++) {
+      FollowerProgress follower = followers.get(i);
+      fit += follower.electable() && (out.isEmpty() || !out.contains(follower.peer)) ? 1 : 0;
+    }
+    return fit > needed || followers.isEmpty();
   }
 
   boolean propose(byte[] payload) {
@@ -169,10 +202,8 @@ final class LeaderState implements Role {
     if (readRound == NO_READ) {
       return false;
     }
-    boolean confirmed = followers.isEmpty();
-    for (FollowerProgress follower : followers) {
-      confirmed |= counts(follower) && follower.contact.answeredRound() >= readRound;
-    }
+    boolean confirmed =
+        followers.isEmpty() || ofQuorum(follower -> follower.contact.answeredRound()) >= readRound;
     if (confirmed) {
       readRound = NO_READ;
     }
@@ -186,13 +217,13 @@ final class LeaderState implements Role {
 
   /** Sends what is due. */
   void flush() {
-    if (followers.size() == 2 && waiting()) {
+    if (waiting()) {
       choosePrompt();
     }
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
       follower.send();
-      if (i == prompt && readRound != NO_READ) {
+      if (prompt[i] && readRound != NO_READ) {
         follower.askSince(readRound);
       }
     }
@@ -206,14 +237,21 @@ final class LeaderState implements Role {
   }
 
   private void choosePrompt() {
-    FollowerProgress current = followers.get(prompt);
-    FollowerProgress other = followers.get(1 - prompt);
-    if (counts(other)
+    for (int i = 0; i < prompt.length; i++) {
+      for (int j = 0; j < prompt.length && prompt[i]; j++) {
+        if (!prompt[j] && isBetter(followers.get(j), followers.get(i))) {
+          prompt[i] = false;
+          prompt[j] = true;
+        }
+      }
+    }
+  }
+
+  private boolean isBetter(FollowerProgress other, FollowerProgress current) {
+    return counts(other)
         && (!counts(current)
             || (other.replicating()
-                && (!current.replicating() || other.latency().beats(current.latency()))))) {
-      prompt = 1 - prompt;
-    }
+                && (!current.replicating() || other.latency().beats(current.latency()))));
   }
 
   /** Follows up on an answer or a sync. */
@@ -227,17 +265,12 @@ final class LeaderState implements Role {
   }
 
   /**
-   * Commits what this leader and a follower have both synced. Two followers are not enough: the
+   * Commits what a quorum has synced. That must include this leader: the
    * restart guard relies on a leader never losing an entry that it committed.
    */
   private void advanceCommitIndex() {
     long own = log.gate.durableIndex();
-    long match = followers.isEmpty() ? own : 0;
-    for (FollowerProgress follower : followers) {
-      if (counts(follower)) {
-        match = Math.max(match, follower.match());
-      }
-    }
+    long match = followers.isEmpty() ? own : ofQuorum(FollowerProgress::match);
     long both = Math.min(match, own);
     if (both >= firstIndex) {
       log.commitTo(both);
@@ -246,35 +279,41 @@ final class LeaderState implements Role {
 
   /** A member that answers is soon taken back, since until then it can stand in for nobody. */
   private void takeBackIfHeard() {
-    int excluded = log.inSync.excluded();
-    if (context.peers.contains(excluded)
-        && (progress(excluded).contact.answering() || progress(excluded).contact.answersTheOther())
-        && !needsProof(excluded)
-        && mayChangeSet()) {
-      LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);
-      log.append(term, log.inSync.entry(excluded, false));
+    List<Integer> out = log.inSync.excluded();
+    for (int i = 0; i < out.size(); i++) {
+      int excluded = out.get(i);
+      if (context.peers.contains(excluded)
+          && (progress(excluded).contact.answering() || progress(excluded).contact.answersTheOther())
+          && !needsProof(excluded)
+          && mayChangeSet()) {
+        LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);
+        log.append(term, log.inSync.entry(excluded, false));
+      }
     }
   }
 
   /**
-   * Whether the other follower has yet to catch up after a start. It may have cleared its log on
-   * the proof that {@code excluded} is out, and would need that proof again after another.
+   * Whether a follower that counts has yet to catch up after a start. It may have cleared its log
+   * on the proof that {@code excluded} is out, and would need that proof again after another.
    */
   private boolean needsProof(int excluded) {
-    return !log.inSync.counts(excluded)
-        && followers.stream().anyMatch(other -> other.peer != excluded && !other.caughtUp());
+    return !log.inSync.counts(excluded) && count(other -> counts(other) && !other.caughtUp()) > 0;
   }
 
-  private void excludeIfSilent(FollowerProgress follower, FollowerProgress other) {
-    if (log.inSync.excluded() == NOBODY
-        && follower.contact.gone()
-        && other.contact.answering()
-        && other.electable()
+  private void excludeIfSilent(FollowerProgress follower) {
+    if (follower.contact.gone()
+        && log.inSync.hasRoom()
+        && !log.inSync.excluded().contains(follower.peer)
+        && count(other -> !other.equals(follower) && canStandIn(other)) >= needed
         && mayChangeSet()) {
       LOG.info("Shard {}: n{} is silent, and is left out.", context.spec.id(), follower.peer + 1);
       log.append(term, log.inSync.entry(follower.peer, true));
       exclusionIndex = log.last().index();
     }
+  }
+
+  private boolean canStandIn(FollowerProgress follower) {
+    return counts(follower) && follower.contact.answering() && follower.electable();
   }
 
   private boolean mayChangeSet() {
@@ -286,10 +325,7 @@ final class LeaderState implements Role {
 
   void tick() {
     timeoutNowSent = false;
-    if (followers.size() == 2) {
-      compare(followers.get(0), followers.get(1));
-      compare(followers.get(1), followers.get(0));
-    }
+    followers.forEach(this::review);
     if (exclusionIndex == log.last().index() && mayChangeSet()) {
       // The commit index reaches the disks only with a later entry, and a restart will need it.
       log.append(term, Bytes.EMPTY);
@@ -298,27 +334,40 @@ final class LeaderState implements Role {
     proposedSinceTick = 0;
   }
 
-  private void compare(FollowerProgress follower, FollowerProgress other) {
-    excludeIfSilent(follower, other);
-    if (!follower.contact.heardWithin(JUST_NOW_MILLIS) && other.contact.answering()) {
+  private void review(FollowerProgress follower) {
+    excludeIfSilent(follower);
+    if (!follower.contact.heardWithin(JUST_NOW_MILLIS)) {
       // If only the link has failed, leaving it out would make the shard depend on this leader.
-      context.send(other.peer, new Seek(follower.peer));
+      followers.stream()
+          .filter(other -> !other.equals(follower) && other.contact.answering())
+          .findFirst()
+          .ifPresent(other -> context.send(other.peer, new Seek(follower.peer)));
     }
-    Lag lag = lag(follower, other);
+    Lag lag = lag(follower);
     if (lag != Lag.NONE) {
       context.send(follower.peer, new Lagging(term, lag == Lag.MUCH));
     }
   }
 
-  private static Lag lag(FollowerProgress follower, FollowerProgress other) {
-    return follower.contact.heardWithin(Timing.LEADER_TIMEOUT) && other.electable()
-        ? follower.latency().behind(other.latency())
-        : Lag.NONE;
+  /** How far it is behind enough other followers for a quorum. */
+  private Lag lag(FollowerProgress follower) {
+    int some = 0;
+    int much = 0;
+    for (FollowerProgress other : followers) {
+      if (!other.equals(follower)
+          && other.electable()
+          && follower.contact.heardWithin(Timing.LEADER_TIMEOUT)) {
+        Lag lag = follower.latency().behind(other.latency());
+        some += lag == Lag.NONE ? 0 : 1;
+        much += lag == Lag.MUCH ? 1 : 0;
+      }
+    }
+    return much >= needed ? Lag.MUCH : some >= needed ? Lag.SOME : Lag.NONE;
   }
 
   /** Why this replica should stop leading, or null if it should go on. */
   @Nullable String unfit() {
-    if (!followers.isEmpty() && followers.stream().noneMatch(this::inTouch)) {
+    if (count(this::inTouch) < needed) {
       return "it can't hear a majority";
     }
     if (followers.stream().anyMatch(FollowerProgress::starved)) {
@@ -326,7 +375,7 @@ final class LeaderState implements Role {
     }
     // When every disk stalls at once, a change of leader would only add to the delay.
     long synced = log.gate.durableIndex();
-    boolean outrun = followers.stream().anyMatch(follower -> follower.match() > synced);
+    boolean outrun = count(follower -> follower.match() > synced) >= Math.max(1, needed);
     if (log.gate.waitedMillis() >= (outrun ? Timing.SLOW_SYNC : Timing.STUCK_SYNC)) {
       return "its log is not syncing";
     }
@@ -349,7 +398,7 @@ final class LeaderState implements Role {
     return target.electable()
         && counts(target)
         && log.last().index() - target.match() <= CLOSE_BEHIND
-        && followers.stream().noneMatch(other -> lag(target, other) == Lag.MUCH);
+        && lag(target) != Lag.MUCH;
   }
 
   void transferTo(int peer) {

@@ -58,7 +58,8 @@ final class MessageCodec {
     SEEK,
     FOUND,
     TAIL,
-    TAIL_ANSWER
+    TAIL_ANSWER,
+    RUN_REPORT
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -96,11 +97,7 @@ final class MessageCodec {
       case TimeoutNow m -> put(start(out, Kind.TIMEOUT_NOW).i32(m.term()), m.last());
       case SteppedDown m -> start(out, Kind.STEPPED_DOWN).i32(m.term());
       case Probe m -> start(out, Kind.PROBE).i64(m.nonce());
-      case Report m ->
-          put(start(out, Kind.REPORT).i64(m.nonce()).i32(m.term()), m.last())
-              .varint(m.excluded() + 1)
-              .bool(m.sound())
-              .bool(m.warm());
+      case Report m -> put(out, m);
       case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
       case Seek m -> start(out, Kind.SEEK).varint(m.member());
       case Found m -> start(out, Kind.FOUND).varint(m.member());
@@ -131,7 +128,16 @@ final class MessageCodec {
           case STEPPED_DOWN -> new SteppedDown(term(in));
           case PROBE -> new Probe(in.i64());
           case REPORT ->
-              new Report(in.i64(), term(in), position(in), in.varint() - 1, in.bool(), in.bool());
+              new Report(in.i64(), term(in), position(in), anyOne(in), in.bool(), in.bool(), null);
+          case RUN_REPORT ->
+              new Report(
+                  in.i64(),
+                  term(in),
+                  position(in),
+                  members(in),
+                  in.bool(),
+                  in.bool(),
+                  new Report.Run(in.i64(), in.bool(), in.bool()));
           case LAGGING -> new Lagging(term(in), in.bool());
           case SEEK -> new Seek(in.varint());
           case FOUND -> new Found(in.varint());
@@ -164,6 +170,15 @@ final class MessageCodec {
       previousTerm = entryTerm;
     }
     return new AppendEntries(term, round, previous, committed, allInSync, entries);
+  }
+
+  private static List<Integer> anyOne(Input in) {
+    int member = in.varint() - 1;
+    return member == Replica.NOBODY ? List.of() : List.of(member);
+  }
+
+  static List<Integer> members(Input in) {
+    return in.list(Input::varint);
   }
 
   private static Tail tail(Input in) {
@@ -218,6 +233,26 @@ final class MessageCodec {
     for (Log.Entry entry : append.entries()) {
       out.i32(entry.term()).i32(entry.payload().length).raw(entry.payload());
     }
+  }
+
+  private static void put(Output out, Report report) {
+    Report.Run run = report.run();
+    List<Integer> proof = report.provenOut();
+    start(out, run == null ? Kind.REPORT : Kind.RUN_REPORT).i64(report.nonce()).i32(report.term());
+    put(out, report.last());
+    if (run == null) {
+      out.varint(proof.isEmpty() ? 0 : proof.getFirst() + 1);
+      out.bool(report.sound()).bool(report.warm());
+    } else {
+      put(out, proof).bool(report.sound()).bool(report.warm());
+      out.i64(run.id()).bool(run.caughtUp()).bool(run.storeless());
+    }
+  }
+
+  static Output put(Output out, List<Integer> members) {
+    out.varint(members.size());
+    members.forEach(out::varint);
+    return out;
   }
 
   private static Output put(Output out, Position position) {

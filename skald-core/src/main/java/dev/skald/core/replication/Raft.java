@@ -18,14 +18,15 @@ import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.SteppedDown;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.core.replication.RaftMessage.Vote;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raft's rules for one member of a group of at most three, where its own vote and one more are a
- * majority. It calls nothing that could call back, and is replaced when a snapshot is installed.
+ * Raft's rules for one member of a group. It calls nothing that could call back, and is replaced when a snapshot is installed.
  *
  * <p>Whatever promises something is sent through the log's {@link SyncGate}.
  */
@@ -41,6 +42,9 @@ final class Raft {
   private final ElectionTimer timer;
   private final CatchUpTimer catchUp;
   private Role role = UNATTACHED;
+
+  /** The peers that have granted what it asks in its present role. */
+  private final Set<Integer> voters = new HashSet<>();
 
   /** Its latest spell as a follower, which may be the present one. */
   private @Nullable FollowerState followed;
@@ -260,7 +264,9 @@ final class Raft {
     boolean free = request.term() > term() || vote == Log.NO_VOTE || vote == from;
     boolean granted = considered && upToDate && free && !winsTie(from, request);
     if (granted && request.preVote()) {
-      timer.grantedPreVote(request.term());
+      if (timer.grantedPreVote(request.term()) && role == PRE_CANDIDATE && mayTie()) {
+        becomeUnattached(term());
+      }
     } else if (granted) {
       log.saveTerm(term(), from);
       timer.electionBegan();
@@ -271,6 +277,11 @@ final class Raft {
       // The candidate has no leader either, and this log is the one that can win.
       becomePreCandidate();
     }
+  }
+
+  /** Whether two that stand could each win half of the survivors of a dead leader. */
+  private boolean mayTie() {
+    return context.spec.quorum() > 2;
   }
 
   /** Two pre-candidates that granted each other's requests would both stand, and split the vote. */
@@ -288,12 +299,19 @@ final class Raft {
         becomeUnattached(vote.term());
       }
     } else if (mayLead() && log.inSync.counts(from)) {
-      if (role == PRE_CANDIDATE && vote.preVote() && vote.term() == term() + 1) {
+      if (role == PRE_CANDIDATE && vote.preVote() && vote.term() == term() + 1 && tally(from)) {
         becomeCandidate(true);
-      } else if (role == CANDIDATE && !vote.preVote() && vote.term() == term()) {
+      } else if (role == CANDIDATE && !vote.preVote() && vote.term() == term() && tally(from)) {
         becomeLeader();
       }
     }
+  }
+
+  /** Counts a grant, and says whether it now has a quorum. */
+  private boolean tally(int voter) {
+    voters.add(voter);
+    voters.removeIf(each -> !log.inSync.counts(each));
+    return voters.size() + 1 >= context.spec.quorum();
   }
 
   void onTimeoutNow(int from, TimeoutNow request) {
@@ -338,6 +356,7 @@ final class Raft {
   private void become(Role next) {
     Role last = role;
     role = last.become(next);
+    voters.clear();
     if (last instanceof LeaderState leading) {
       leading.close();
     }

@@ -4,6 +4,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a shard say to each other. Any may be lost, repeated or late. */
 sealed interface RaftMessage {
@@ -17,7 +18,7 @@ sealed interface RaftMessage {
    * Entries that follow {@code previous}, or a heartbeat if there are none.
    *
    * @param round grows through the leader's term, and comes back in the reply
-   * @param allInSync whether the leader finds all three members fit to lead
+   * @param allInSync whether the leader finds more than a quorum fit to lead
    */
   record AppendEntries(
       int term,
@@ -58,10 +59,10 @@ sealed interface RaftMessage {
   /** The leader of {@code term} has stepped down, so there is no need to wait for a time-out. */
   record SteppedDown(int term) implements RaftMessage {}
 
-  /** The follower answers more slowly than the other does: see {@link Lag}. */
+  /** The follower answers more slowly than the others do: see {@link Lag}. */
   record Lagging(int term, boolean much) implements RaftMessage {}
 
-  /** A leader that can't hear {@code member} asks the other follower, who passes it on. */
+  /** A leader that can't hear {@code member} asks another follower, who passes it on. */
   record Seek(int member) implements RaftMessage {}
 
   /** Answers a {@link Seek}, by the same way: {@code member} is running, and could vote. */
@@ -73,12 +74,31 @@ sealed interface RaftMessage {
   /**
    * Answers a {@link Probe}. It may overstate, but never understates.
    *
-   * @param excluded the member that the sender's log proves to be left out, or nobody
+   * @param provenOut the members that the sender's log proves to be left out
    * @param sound whether the sender has read its log, and is not rebuilding
    * @param warm see {@link Replica.Owner#cold}
+   * @param run null in a group of three
    */
-  record Report(long nonce, int term, Position last, int excluded, boolean sound, boolean warm)
-      implements RaftMessage {}
+  record Report(
+      long nonce,
+      int term,
+      Position last,
+      List<Integer> provenOut,
+      boolean sound,
+      boolean warm,
+      @Nullable Run run)
+      implements RaftMessage {
+    /**
+     * The sender since it last started.
+     *
+     * @param storeless whether its log ends in entries that it can't apply
+     */
+    record Run(long id, boolean caughtUp, boolean storeless) {}
+
+    boolean storeless() {
+      return run != null && run.storeless();
+    }
+  }
 
   /**
    * A replica that must clear its log offers the entries after its last known commit, as their

@@ -142,7 +142,7 @@ public final class RaftReplica implements Replica {
         raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
       }
     } else if (message instanceof Report report) {
-      startup.take(node, report);
+      startup.take(node, report, raft);
       context.warmPeer |= report.warm();
     } else if (message instanceof Tail tail) {
       startup.take(node, tail, raft, leastTerm.applyAsInt(tail.append().entries()));

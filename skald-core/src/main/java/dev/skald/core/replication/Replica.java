@@ -112,7 +112,7 @@ public interface Replica {
 
   /**
    * Call it before {@link #start}, if no earlier run of this node can have been in the group. The
-   * replica then need not hear from both peers first. It starts at the term {@code floor}, or
+   * replica then need not hear from its peers first. It starts at the term {@code floor}, or
    * later.
    */
   void waiveGuard(int floor);
@@ -155,12 +155,12 @@ public interface Replica {
 
   /**
    * Appends an entry, if this replica leads in {@code term}. It is then either applied, in the
-   * order proposed and once two replicas have synced it, or the term ends.
+   * order proposed and once a quorum has synced it, or the term ends.
    */
   boolean propose(int term, byte[] payload);
 
   /**
-   * Asks a follower whether this replica still leads in {@code term}, as Raft's ReadIndex does, and
+   * Asks a quorum whether this replica still leads in {@code term}, as Raft's ReadIndex does, and
    * writes nothing. {@link Owner#confirmed} follows, or the term ends. Ask for one at a time.
    */
   boolean confirm(int term);
@@ -194,13 +194,13 @@ public interface Replica {
    */
   boolean caughtUp();
 
-  /** Whether the other two have left this replica out, and are yet to take it back. */
+  /** Whether its peers have left this replica out, and are yet to take it back. */
   boolean excluded();
 
-  /** Whether its leader has just found all members fit to lead, so that any one may stop. */
+  /** Whether its leader has just found more than a quorum fit to lead, so that any one may stop. */
   boolean allInSync();
 
-  /** How its leader has just found it, beside the other follower. */
+  /** How its leader has just found it, beside the other followers. */
   Lag lag();
 
   /** Whether this replica leads, and {@code node} is in touch, caught up and close behind. */

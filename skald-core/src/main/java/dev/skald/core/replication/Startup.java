@@ -6,6 +6,7 @@ import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.Tail;
 import dev.skald.core.replication.RaftMessage.TailAnswer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * {@link RestartGuard} has heard enough from its peers. It exchanges the probes that this takes.
  *
  * <p>A replica that finds a {@link LostFiles} is rebuilding until it has caught up, and its log
- * says so from before anything is cleared. It goes only by peers that are not rebuilding, and keeps
+ * says so from before anything is cleared. It goes by too few others that are rebuilding to have made a quorum, and keeps
  * what it has until it has heard enough from those, and handed them its tail. So the last copy of
  * an entry is never given up. Meanwhile it reports its {@link UnusableEntries}, so that its peers
  * don't go on without those either.
@@ -37,6 +38,9 @@ final class Startup {
 
   /** What it has lost and not yet made good. */
   private LostFiles loss = LostFiles.NONE;
+
+  /** Whether it began with an empty disk where it should have had a replica. */
+  private boolean beganEmpty;
 
   /** Where the entries end that it has, but can't use, until it gives them up. */
   private Position unusableEnd = Position.NONE;
@@ -61,16 +65,18 @@ final class Startup {
     if (loss != LostFiles.NONE) {
       LOG.warn("Shard {}: {}, so it waits for sound peers", context.spec.id(), loss.words);
       unusableEnd = unusable.last();
-      guard.rebuilding(unusable);
+      guard.inquiry.rebuilding(unusable);
+      guard.inquiry.hasLostData();
       if (!unusable.tail().isEmpty()) {
         tailSender = new TailSender(context, guard, unusable.tail());
       }
     } else if (context.log.term() == 0 && log.last().index() == 0 && !context.mayStartEmpty()) {
-      guard.trustOnlySoundPeers();
+      beganEmpty = true;
+      guard.inquiry.hasLostData();
     }
-    guard.recovered(log.last(), log.inSync.provenOut());
+    guard.inquiry.recovered(log.last(), log.inSync.provenOut());
     if (!context.outlived()) {
-      answeredEarly.forEach((peer, probe) -> context.send(peer, report(probe, log)));
+      answeredEarly.forEach((peer, probe) -> report(peer, probe, log));
     }
     answeredEarly.clear();
   }
@@ -122,7 +128,7 @@ final class Startup {
 
   void tick() {
     if (!guard.caughtUp() && !context.learner) {
-      context.broadcast(guard.probe());
+      context.broadcast(guard.inquiry.probe());
     }
   }
 
@@ -130,21 +136,29 @@ final class Startup {
   void answer(int peer, Probe probe, @Nullable Raft raft) {
     RaftLog log = raft != null ? raft.log : recovered;
     if (log != null) {
-      context.send(peer, report(probe, log));
+      report(peer, probe, log);
     } else {
       answeredEarly.put(peer, probe);
       // Had the node lost its map, such a term could belong to a later group. The log will tell.
-      if (context.log.term() - context.store.position().term() < Replica.TERMS_BETWEEN_GROUPS) {
+      if (!guard.asksInRounds()
+          && context.log.term() - context.store.position().term() < Replica.TERMS_BETWEEN_GROUPS) {
         context.send(peer, upperBound(probe));
       }
     }
-    if (guard.unheard().contains(peer) && probedBack.add(peer)) {
-      context.send(peer, guard.probe()); // It started later, and missed the first one.
+    if (guard.inquiry.unheard().contains(peer) && probedBack.add(peer)) {
+      context.send(peer, guard.inquiry.probe()); // It started later, and missed the first one.
     }
   }
 
-  void take(int peer, Report report) {
+  void take(int peer, Report report, @Nullable Raft raft) {
+    Probe asked = guard.inquiry.probe();
+    if (raft != null) {
+      guard.inquiry.recovered(raft.log.last(), raft.log.inSync.provenOut());
+    }
     guard.take(peer, report);
+    if (!guard.informed() && !asked.equals(guard.inquiry.probe())) {
+      tick(); // The report has voided a round.
+    }
     if (tailSender != null && report.sound()) {
       tailSender.offer(peer);
     }
@@ -171,11 +185,11 @@ final class Startup {
           ? "its only copy is lost"
           : "waiting for a peer to take its last entries, since " + loss.words;
     }
-    var unheard = guard.unheard().stream().map(ReplicaContext::name).toList();
+    var unheard = guard.inquiry.unheard().stream().map(ReplicaContext::name).toList();
     if (loss != LostFiles.NONE) {
       return "waiting for a sound replica on " + unheard + ", since " + loss.words;
     }
-    return guard.passedOverAPeer()
+    return guard.inquiry.passedOverAPeer()
         ? "waiting for a sound replica on " + unheard + ", since it is empty"
         : "waiting to hear from " + unheard;
   }
@@ -185,12 +199,20 @@ final class Startup {
     tailSender = null;
   }
 
-  private Report report(Probe probe, RaftLog log) {
+  private void report(int peer, Probe probe, RaftLog log) {
     int term = Math.max(context.log.term(), log.last().term());
-    Position last = unusableEnd.compareTo(log.last()) > 0 ? unusableEnd : log.last();
-    // The sender of a tail would clear its log on the strength of a sound report.
-    boolean sound = sound() && tailReceiver.synced();
-    return new Report(probe.nonce(), term, last, log.inSync.provenOut(), sound, !context.cold());
+    Position last = unusableEnd.greatest(log.last());
+    List<Integer> proof = log.inSync.provenOut();
+    boolean warm = !context.cold();
+    // The sender of a tail would clear its log on the strength of a report that it goes by.
+    boolean kept = tailReceiver.synced();
+    if (!guard.asksInRounds()) {
+      context.send(peer, new Report(probe.nonce(), term, last, proof, sound() && kept, warm, null));
+    } else if (kept) {
+      var run = new Report.Run(guard.run, guard.caughtUp(), !last.equals(log.last()));
+      boolean sound = sound() && (guard.caughtUp() || !beganEmpty);
+      context.send(peer, new Report(probe.nonce(), term, last, proof, sound, warm, run));
+    }
   }
 
   /**
@@ -200,6 +222,6 @@ final class Startup {
     Position stored = context.store.position();
     int term = Math.max(context.log.term(), stored.term());
     Position last = new Position(term, Math.max(context.log.lastIndex(), stored.index()));
-    return new Report(probe.nonce(), term, last, Replica.NOBODY, false, !context.cold());
+    return new Report(probe.nonce(), term, last, List.of(), false, !context.cold(), null);
   }
 }

@@ -16,9 +16,8 @@ final class StatusText {
     if (!guard.caughtUp()) {
       return "catching up, at entry " + raft.log.last().index() + " of " + guard.bar().index();
     }
-    int excluded = raft.log.inSync.excluded();
-    String without =
-        excluded == Replica.NOBODY ? "" : ", with " + ReplicaContext.name(excluded) + " left out";
+    var excluded = raft.log.inSync.excluded().stream().map(ReplicaContext::name).toList();
+    String without = excluded.isEmpty() ? "" : ", with " + String.join(" and ", excluded) + " left out";
     if (raft.leader() == Replica.NOBODY) {
       return "waiting for an election after term " + raft.term() + without;
     }

@@ -71,7 +71,7 @@ final class TailReceiver {
     Position end = tail.end();
     guard.raiseBar(end);
     if (raft == null) {
-      guard.recovered(end, log.inSync.provenOut());
+      guard.inquiry.recovered(end, log.inSync.provenOut());
     }
   }
 }

@@ -29,7 +29,7 @@ final class TailSender {
     int term = entries.getLast().term();
     tail =
         new Tail(
-            guard.probe().nonce(),
+            guard.run,
             new AppendEntries(
                 term, RaftMessage.NO_ROUND, committed, committed.index(), false, entries));
   }
@@ -38,14 +38,14 @@ final class TailSender {
   boolean pending() {
     return context.peersTakeTails()
         && guard.bar().compareTo(tail.end()) < 0
-        && !refusers.containsAll(guard.believedPeers());
+        && !refusers.containsAll(guard.inquiry.believedPeers());
   }
 
   /** Offers the tail to a peer that has just reported. The next report repeats a lost offer. */
   void offer(int peer) {
     if (guard.informed()
         && pending()
-        && guard.believedPeers().contains(peer)
+        && guard.inquiry.believedPeers().contains(peer)
         && !refusers.contains(peer)) {
       context.send(peer, tail);
     }

@@ -453,7 +453,7 @@ final class Shard implements Replica.Owner {
 
   @Override
   public Output newFrame(int capacity) {
-    Output frame = Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity + ShardClock.BYTES);
+    Output frame = Frames.start(Frames.Kind.REPLICATION, spec.id(), capacity + clock.bytes());
     return clock.writeTo(frame.varint(spec.generation()));
   }
 

@@ -8,17 +8,18 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time by a shard's replicas, such that neither one wrong clock nor any delay can make anything
  * happen early. A peer's reading is a floor under its clock. The round trip that brought it gives a
  * ceiling. Waits start at a ceiling and end at a floor: see journal/clocks.md.
+ *
+ * <p>Three clocks outvote a wrong one, so in a larger group estimates go by the two freshest peers.
  */
 public final class ShardClock {
-  /** The room that {@link #writeTo} needs. */
-  public static final int BYTES = 18;
-
   /** A peer's reading counts for this long. It is longer than a leader lasts without its peers. */
   private static final long FRESH_MILLIS = 1500;
 
@@ -47,10 +48,11 @@ public final class ShardClock {
   final int shard;
   private final Loop loop;
   private final List<Integer> others;
-  private final PeerClock[] peers = {new PeerClock(), new PeerClock()};
+  private final PeerClock[] peers;
+  private final int quorum;
 
   /** This node's place in each peer's list of others. */
-  private final int[] places = new int[peers.length];
+  private final int[] places;
 
   private final long startedAt;
 
@@ -70,7 +72,7 @@ public final class ShardClock {
   /** {@link #ownAhead} at the last round trip. A clock that is set later hides no suspension. */
   private long ownAheadWhenAsked;
 
-  /** Whether both peers had ceilings then. One of those is right, and our own clock may be fast. */
+  /** Whether two peers had ceilings then. One of those is right, and our own clock may be fast. */
   private boolean knewBothPeers;
 
   /** When the monotonic clock was last found to have stood still, or may have. */
@@ -87,13 +89,20 @@ public final class ShardClock {
         spec.nodes().contains(node)
             ? spec.nodes().stream().filter(other -> other != node).sorted().toList()
             : List.of();
-    for (int i = 0; i < others.size(); i++) {
-      places[i] = node < others.get(others.size() - 1 - i) ? 0 : 1;
-    }
+    quorum = spec.quorum();
+    peers = new PeerClock[Math.max(2, spec.nodes().size() - 1)];
+    Arrays.setAll(peers, peer -> new PeerClock());
+    int rank = (int) others.stream().filter(other -> other < node).count();
+    places = others.stream().mapToInt(other -> other < node ? rank - 1 : rank).toArray();
     startedAt = loop.millis();
     ownAheadWhenAsked = ownAhead = loop.wallMillis() - startedAt;
     firstStamp = loop.random().nextInt();
-    stopwatch = new Stopwatch(loop, CEILING_MILLIS);
+    stopwatch = new Stopwatch(loop, peers.length, CEILING_MILLIS);
+  }
+
+  /** The room that {@link #writeTo} needs. */
+  public int bytes() {
+    return 10 + Integer.BYTES * peers.length;
   }
 
   /** Writes this clock's reading, a stamp, and each peer's last stamp plus the time it was held. */
@@ -115,9 +124,12 @@ public final class ShardClock {
   public boolean read(int node, Input frame) {
     long reading = frame.varlong();
     int stamp = frame.i32();
-    int firstEcho = frame.i32();
-    int secondEcho = frame.i32();
     int index = others.indexOf(node);
+    int echo = NO_STAMP;
+    for (int place = 0; place < peers.length; place++) {
+      int each = frame.i32();
+      echo = index >= 0 && place == places[index] ? each : echo;
+    }
     if (index < 0) {
       return false;
     }
@@ -143,7 +155,6 @@ public final class ShardClock {
     if (lost > DISPUTE_MILLIS) {
       leastAhead = leastAhead == UNKNOWN ? UNKNOWN : leastAhead + lost;
     }
-    int echo = places[index] == 0 ? firstEcho : secondEcho;
     int roundTrip = stamp(at) - echo;
     boolean echoed =
         echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS;
@@ -152,7 +163,7 @@ public final class ShardClock {
     if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
       peer.bound(at - roundTrip);
       ownAheadWhenAsked = ownAhead;
-      knewBothPeers = peers[0].bounded() && peers[1].bounded();
+      knewBothPeers = lastAsked(lastAsked(null)).bounded();
       if (roundTrip <= FRESH_MILLIS && agreedAt < at - KEEP_MILLIS) {
         noteAgreement(at);
       }
@@ -223,17 +234,36 @@ public final class ShardClock {
     return false;
   }
 
-  /** Whether a peer is silent, so that no other leader could be elected while this one slept. */
+  /** Whether so many peers are silent that no other leader could be elected while this one slept. */
   boolean missesPeer() {
     long at = loop.millis();
-    return !others.isEmpty()
-        && (freshReading(peers[0], at) == UNKNOWN || freshReading(peers[1], at) == UNKNOWN);
+    int heard = 0;
+    for (PeerClock peer : peers) {
+      heard += freshReading(peer, at) == UNKNOWN ? 0 : 1;
+    }
+    return !others.isEmpty() && heard < quorum;
   }
 
   /** The latest time that a peer which is being heard has reported. */
   long latestReading() {
     long at = loop.millis();
-    return Math.max(0, Math.max(freshReading(peers[0], at), freshReading(peers[1], at)));
+    long latest = 0;
+    for (PeerClock peer : peers) {
+      latest = Math.max(latest, freshReading(peer, at));
+    }
+    return latest;
+  }
+
+  /** The peer with the newest ceilings, but for {@code except}. It has none if no other has. */
+  private PeerClock lastAsked(@Nullable PeerClock except) {
+    PeerClock best = peers[peers[0].equals(except) ? 1 : 0];
+    for (PeerClock peer : peers) {
+      if (!peer.equals(except)
+          && (!best.bounded() || (peer.bounded() && peer.askedAt >= best.askedAt))) {
+        best = peer;
+      }
+    }
+    return best;
   }
 
   /** Whether a floor and a ceiling are so close that a stopwatch could do no better. */
@@ -245,14 +275,24 @@ public final class ShardClock {
     return firstStamp + (int) (at - startedAt);
   }
 
-  /** The latest time that a majority of the replicas have reported as passed, or 0. */
+  /** The latest time that most of the replicas that are heard, and two at least, have passed, or 0. */
   public long passed() {
     if (others.isEmpty()) {
       return loop.wallMillis();
     }
     long at = loop.millis();
-    return Math.max(
-        0, median(loop.wallMillis(), freshReading(peers[0], at), freshReading(peers[1], at)));
+    long latest = loop.wallMillis();
+    long second = 0;
+    long third = 0;
+    int heard = 0;
+    for (PeerClock peer : peers) {
+      long reading = freshReading(peer, at);
+      heard += reading == UNKNOWN ? 0 : 1;
+      third = Math.max(third, Math.min(second, reading));
+      second = Math.max(second, Math.min(latest, reading));
+      latest = Math.max(latest, reading);
+    }
+    return heard > 2 ? third : second;
   }
 
   /** A time that no majority's clocks have passed: the median of three, or one of two. */
@@ -274,10 +314,8 @@ public final class ShardClock {
   }
 
   private Estimate withPeers(long own, long at, long passed) {
-    boolean firstIsNewer =
-        peers[0].bounded() && (!peers[1].bounded() || peers[0].askedAt > peers[1].askedAt);
-    PeerClock newer = peers[firstIsNewer ? 0 : 1];
-    PeerClock older = peers[firstIsNewer ? 1 : 0];
+    PeerClock newer = lastAsked(null);
+    PeerClock older = lastAsked(newer);
     if (!newer.bounded()) {
       long latest = own;
       for (PeerClock peer : peers) {
@@ -287,14 +325,8 @@ public final class ShardClock {
     }
     if (older.bounded() && older.askedAt >= at - CEILING_MILLIS) {
       long now = median(own, newer.ceiling(at), older.ceiling(at));
-      // A reading from before a peer overtook us may have stood still with us, and can't outvote
-      // it.
-      PeerClock behind = newer.floor(at) < older.floor(at) ? newer : older;
-      boolean outvotes = Math.max(newer.floor(at), older.floor(at)) > now + DISPUTE_MILLIS;
       return new Estimate(
-          median(own, newer.floor(at), older.floor(at)),
-          now,
-          !outvotes || behind.lastAskedAt >= overtakenAt);
+          median(own, newer.floor(at), older.floor(at)), now, mayOutvote(newer, older, now, at));
     }
     Estimate ours = new Estimate(own, own, true);
     Estimate theirs = new Estimate(newer.floor(at), newer.ceiling(at), true);
@@ -302,6 +334,20 @@ public final class ShardClock {
     return own > theirs.now()
         ? ofTwo(theirs, ours, floor, mostPossible(newer, at))
         : ofTwo(ours, theirs, floor, mostPossible(newer, at));
+  }
+
+  /**
+   * Whether two peers' readings settle that it is {@code now}, against any peer that is far ahead.
+   * One from before that peer overtook us may have stood still with us.
+   */
+  private boolean mayOutvote(PeerClock newer, PeerClock older, long now, long at) {
+    PeerClock ahead = newer.floor(at) < older.floor(at) ? older : newer;
+    for (PeerClock peer : peers) {
+      ahead = freshReading(peer, at) != UNKNOWN && peer.floor(at) > ahead.floor(at) ? peer : ahead;
+    }
+    return ahead.floor(at) <= now + DISPUTE_MILLIS
+        || ((newer.equals(ahead) || newer.lastAskedAt >= overtakenAt)
+            && (older.equals(ahead) || older.lastAskedAt >= overtakenAt));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.skald.core.time;
 
 import dev.skald.core.port.Loop;
+import java.util.Arrays;
 
 /**
  * Bounds the time since a moment by the monotonic clock, which no step of a wall clock disturbs.
@@ -47,19 +48,21 @@ final class Stopwatch {
   private final Loop loop;
   private final long freshMillis;
   private final Lead ownWall = new Lead();
-  private final Witness[] witnesses = {new Witness(), new Witness()};
+  private final Witness[] witnesses;
   private long doubtedAt;
 
-  /** When a peer's two clocks last jumped alike. The other peer may have slept as we did. */
+  /** When a peer's two clocks last jumped alike. Another peer may have slept as we did. */
   private long overtakenAt = Long.MIN_VALUE;
 
   /** A peer vouches for {@code freshMillis} after it was asked. */
-  Stopwatch(Loop loop, long freshMillis) {
+  Stopwatch(Loop loop, int peers, long freshMillis) {
+    witnesses = new Witness[peers];
+    Arrays.setAll(witnesses, peer -> new Witness());
     this.loop = loop;
     this.freshMillis = freshMillis;
   }
 
-  /** Takes the wall and monotonic clocks of peer 0 or 1, as read after {@code askedAt}. */
+  /** Takes the wall and monotonic clocks of the peer in that place, as read after {@code askedAt}. */
   void heard(int peer, long reading, int stamp, long askedAt) {
     long at = readOwnClocks();
     Witness witness = witnesses[peer];
@@ -85,9 +88,11 @@ final class Stopwatch {
   /** The most that can have passed since {@link Loop#millis} gave {@code start}. */
   long longestSince(long start) {
     long at = readOwnClocks();
-    return overtakenAt < start
-            && (witnesses[0].vouches(start, at) || witnesses[1].vouches(start, at))
-        ? at - start + 2 * SLACK_MILLIS
-        : UNBOUNDED;
+    for (Witness witness : witnesses) {
+      if (overtakenAt < start && witness.vouches(start, at)) {
+        return at - start + 2 * SLACK_MILLIS;
+      }
+    }
+    return UNBOUNDED;
   }
 }

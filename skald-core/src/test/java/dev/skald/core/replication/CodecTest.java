@@ -119,14 +119,7 @@ class CodecTest {
       case 5 -> new TimeoutNow(term(any), position(any));
       case 6 -> new SteppedDown(term(any));
       case 7 -> new Probe(any.anyLong());
-      case 8 ->
-          new Report(
-              any.anyLong(),
-              term(any),
-              position(any),
-              any.between(-1, 999),
-              any.flag(),
-              any.flag());
+      case 8 -> report(any);
       case 9 -> new RaftMessage.Lagging(term(any), any.flag());
       case 10 -> new Offer(term(any), number(any), position(any), any.list(0, 3, () -> part(any)));
       case 11 -> pull(any);
@@ -147,6 +140,12 @@ class CodecTest {
       term = next;
     }
     return new AppendEntries(term, round, previous, number(any), round % 2 == 0, entries);
+  }
+
+  private static Report report(Cases any) {
+    var run = any.flag() ? new Report.Run(any.anyLong(), any.flag(), any.flag()) : null;
+    List<Integer> out = any.list(0, run == null ? 1 : 2, () -> any.between(0, 999));
+    return new Report(any.anyLong(), term(any), position(any), out, any.flag(), any.flag(), run);
   }
 
   private static Pull pull(Cases any) {

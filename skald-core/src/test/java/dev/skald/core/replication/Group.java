@@ -61,7 +61,11 @@ final class Group {
 
   /** Three replicas, with node 0 leading. */
   static Group started(long seed) {
-    Group group = new Group(3, seed);
+    return started(3, seed);
+  }
+
+  static Group started(int size, long seed) {
+    Group group = new Group(size, seed);
     group.spec.nodes().forEach(group::start);
     group.await(1000, () -> group.run(0).leads());
     group.pass(200);
@@ -198,7 +202,8 @@ final class Group {
     trace = ((trace * 31 + micros) * 31 + to) * 31 + frame.length;
     Packet packet = new Packet(from, to, MessageCodec.read(body(frame)), frame);
     if (packet.message() instanceof RaftMessage.Report report
-        && report.excluded() != Replica.NOBODY
+        && spec.nodes().size() == 3
+        && !report.provenOut().isEmpty()
         && !machine(from).recovering) {
       check(
           report.last().index() >= committed()

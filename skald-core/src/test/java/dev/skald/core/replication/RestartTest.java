@@ -84,7 +84,7 @@ class RestartTest {
     group.kill(1);
     group.start(1);
     List<Group.Packet> sent = group.watch();
-    group.inject(2, 1, new Report(123, 2, Position.NONE, 0, true, true));
+    group.inject(2, 1, new Report(123, 2, Position.NONE, List.of(0), true, true, null));
     group.pass(3000);
 
     assertThat(sent)

@@ -9,18 +9,21 @@ final class Storm {
 
   private final Group group;
   private final SplittableRandom random;
-  private final Machine.Backup[] backups = new Machine.Backup[3];
+  private final Machine.Backup[] backups;
+  private final int size;
   private final int largePayload;
   private final int faultGapMillis;
 
-  /** Whether any number of stores and logs go missing, in place of one old disk at a time. */
+  /** Whether any number of stores and logs go missing, in place of as many old disks as are borne. */
   private final boolean losesFiles;
 
   private boolean raging = true;
 
-  private Storm(long seed, boolean losesFiles) {
+  private Storm(int size, long seed, boolean losesFiles) {
+    this.size = size;
+    backups = new Machine.Backup[size];
     this.losesFiles = losesFiles;
-    group = new Group(3, seed);
+    group = new Group(size, seed);
     random = group.random.split();
     group.badLuck = pick(0, 1, 5, 20, 50) / 1000.0;
     group.checkpointEvery = pick(1, 10, 100, 100_000);
@@ -31,16 +34,16 @@ final class Storm {
     group.linkMicros = pick(100, 2000, 20_000);
     largePayload = pick(8, 8, 300_000);
     faultGapMillis = pick(300, 1200, 3000);
-    for (int node = 0; node < 3; node++) {
+    for (int node = 0; node < size; node++) {
       group.machine(node).diskMicros = pick(300, 3000, 20_000);
       backups[node] = group.machine(node).backUp();
       group.start(node);
     }
   }
 
-  static Group run(long seed, boolean losesFiles) {
+  static Group run(int size, long seed, boolean losesFiles) {
     try {
-      return new Storm(seed, losesFiles).rage();
+      return new Storm(size, seed, losesFiles).rage();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e, e);
     }
@@ -54,7 +57,8 @@ final class Storm {
     group.badLuck = 0;
     mend();
     group.pass(5000);
-    group.await(15_000, group::level);
+    // A larger group commits more in a storm, and the slowest replica applies 80 entries a second.
+    group.await(size == 3 ? 15_000 : 30_000, group::level);
     group.pass(1000);
     group.commit(3, 8);
     group.await(1000, group::level);
@@ -82,8 +86,8 @@ final class Storm {
       return;
     }
     Run leader = group.leader();
-    int node = leader != null && random.nextBoolean() ? leader.node : random.nextInt(3);
-    int other = random.nextInt(3);
+    int node = leader != null && random.nextBoolean() ? leader.node : random.nextInt(size);
+    int other = random.nextInt(size);
     Run run = group.run(node);
     switch (random.nextInt(20)) {
       case 0, 1, 2, 3, 4 -> mend();
@@ -104,13 +108,16 @@ final class Storm {
         crash(node);
         if (losesFiles) {
           loseFile(run.machine, backups[node]);
-        } else if (group.runs().stream()
-            .noneMatch(peer -> peer.node != node && peer.machine.recovering)) {
+        } else if (group.runs().stream().filter(peer -> peer.node != node && peer.machine.recovering).count() < mostBadDisks()) {
           run.machine.restore(backups[node]);
         }
       }
     }
     group.after(random.nextInt(faultGapMillis), this::fault);
+  }
+
+  private int mostBadDisks() {
+    return group.spec.quorum() - 1;
   }
 
   private void loseFile(Machine machine, Machine.Backup older) {
@@ -124,14 +131,14 @@ final class Storm {
     }
   }
 
-  /** One loss must heal by itself, so files return only if two replicas are short of them. */
+  /** The losses that are borne must heal by themselves, so files return only after more. */
   private void putFilesBack() {
     List<Run> waiting =
         group.runs().stream()
             .filter(run -> run.machine.missing != null || run.machine.recovering)
             .toList();
     for (Run run : waiting) {
-      if (run.machine.missing != null && waiting.size() > 1) {
+      if (run.machine.missing != null && waiting.size() > mostBadDisks()) {
         crash(run.node);
         run.machine.missing.run();
         run.machine.missing = null;

@@ -7,34 +7,35 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** For a long run, add {@code -Dreplication.seeds=100000}. */
 class StormTest {
   private static final int SEEDS = Integer.getInteger("replication.seeds", 150);
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void staysSafeAndRecovers(boolean losesFiles) {
+  @CsvSource({"3,false", "3,true", "4,false", "4,true", "5,false", "5,true"})
+  void staysSafeAndRecovers(int size, boolean losesFiles) {
+    int seeds = size == 3 ? SEEDS : SEEDS / 3;
     List<long[]> totals =
-        LongStream.range(Cases.firstSeed(), Cases.firstSeed() + SEEDS)
+        LongStream.range(Cases.firstSeed(), Cases.firstSeed() + seeds)
             .parallel()
-            .mapToObj(seed -> Storm.run(seed, losesFiles))
+            .mapToObj(seed -> Storm.run(size, seed, losesFiles))
             .map(group -> new long[] {group.committed(), group.restores})
             .toList();
 
     assertThat(totals.stream().mapToLong(total -> total[0]).sum())
         .as("entries committed")
-        .isGreaterThan(100L * SEEDS);
+        .isGreaterThan(100L * seeds);
     assertThat(totals.stream().mapToLong(total -> total[1]).sum())
         .as("snapshots installed")
-        .isGreaterThan(SEEDS / 4);
+        .isGreaterThan(seeds / 4);
   }
 
   @Test
   void aSeedRepeatsExactly() {
-    assertThat(Storm.run(7, false).trace)
-        .isEqualTo(Storm.run(7, false).trace)
-        .isNotEqualTo(Storm.run(8, false).trace);
+    assertThat(Storm.run(5, 7, false).trace)
+        .isEqualTo(Storm.run(5, 7, false).trace)
+        .isNotEqualTo(Storm.run(5, 8, false).trace);
   }
 }

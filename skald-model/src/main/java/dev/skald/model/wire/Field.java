@@ -29,6 +29,9 @@ public enum Field {
   /** On a node, with no value: it is a router. */
   ROUTER(80),
 
+  /** On an exclusion in a group of five: the members that are out besides the one that it names. */
+  ALSO_OUT(90),
+
   // 100 to 119: backups and recovery.
 
   /** On no encoding. Tests of {@link Fields} use it. */
