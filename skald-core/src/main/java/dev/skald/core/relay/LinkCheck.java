@@ -11,9 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the other replicas of each of this node's shards reach each other, by
- * pinging one through the other. Followers exchange nothing by themselves, so nobody knows until
- * asked.
+ * Finds out whether the other replicas of each of this node's shards reach each other, by pinging
+ * one through the other. Followers exchange nothing by themselves, so nobody knows until asked.
  */
 final class LinkCheck {
   /** Its pings have numbers from here on. The failure detector's are lower. */
@@ -93,6 +92,7 @@ final class LinkCheck {
 
   private static Stream<List<Integer>> pairsOf(List<Integer> nodes) {
     return nodes.stream()
-        .flatMap(one -> nodes.stream().filter(other -> other > one).map(other -> List.of(one, other)));
+        .flatMap(
+            one -> nodes.stream().filter(other -> other > one).map(other -> List.of(one, other)));
   }
 }

@@ -33,7 +33,8 @@ public record Exclusion(int shard, int generation, int node, boolean out, List<I
     return new Output(16)
         .u8(MARK)
         .i32(shard)
-        .fields(Fields.NONE.with(Field.ALSO_OUT, others.isEmpty() ? null : others, MessageCodec::put))
+        .fields(
+            Fields.NONE.with(Field.ALSO_OUT, others.isEmpty() ? null : others, MessageCodec::put))
         .varint(generation)
         .varint(node)
         .bool(out)

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * left out.
  *
  * <p>A commit needs half of the followers, so only the quicker half is sent each entry at once. The
- * others are sent several together, which saves them most of their wake-ups and syncs, and one takes
- * a prompt follower's place as soon as that is late.
+ * others are sent several together, which saves them most of their wake-ups and syncs, and one
+ * takes a prompt follower's place as soon as that is late.
  */
 final class LeaderState implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
@@ -265,8 +265,8 @@ final class LeaderState implements Role {
   }
 
   /**
-   * Commits what a quorum has synced. That must include this leader: the
-   * restart guard relies on a leader never losing an entry that it committed.
+   * Commits what a quorum has synced. That must include this leader: the restart guard relies on a
+   * leader never losing an entry that it committed.
    */
   private void advanceCommitIndex() {
     long own = log.gate.durableIndex();
@@ -283,7 +283,8 @@ final class LeaderState implements Role {
     for (int i = 0; i < out.size(); i++) {
       int excluded = out.get(i);
       if (context.peers.contains(excluded)
-          && (progress(excluded).contact.answering() || progress(excluded).contact.answersTheOther())
+          && (progress(excluded).contact.answering()
+              || progress(excluded).contact.answersTheOther())
           && !needsProof(excluded)
           && mayChangeSet()) {
         LOG.info("Shard {}: n{} is back, and counts again.", context.spec.id(), excluded + 1);

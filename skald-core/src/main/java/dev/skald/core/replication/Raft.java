@@ -26,7 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raft's rules for one member of a group. It calls nothing that could call back, and is replaced when a snapshot is installed.
+ * Raft's rules for one member of a group. It calls nothing that could call back, and is replaced
+ * when a snapshot is installed.
  *
  * <p>Whatever promises something is sent through the log's {@link SyncGate}.
  */

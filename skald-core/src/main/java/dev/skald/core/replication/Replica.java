@@ -112,8 +112,7 @@ public interface Replica {
 
   /**
    * Call it before {@link #start}, if no earlier run of this node can have been in the group. The
-   * replica then need not hear from its peers first. It starts at the term {@code floor}, or
-   * later.
+   * replica then need not hear from its peers first. It starts at the term {@code floor}, or later.
    */
   void waiveGuard(int floor);
 

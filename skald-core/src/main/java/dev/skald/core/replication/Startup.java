@@ -19,10 +19,10 @@ import org.slf4j.LoggerFactory;
  * {@link RestartGuard} has heard enough from its peers. It exchanges the probes that this takes.
  *
  * <p>A replica that finds a {@link LostFiles} is rebuilding until it has caught up, and its log
- * says so from before anything is cleared. It goes by too few others that are rebuilding to have made a quorum, and keeps
- * what it has until it has heard enough from those, and handed them its tail. So the last copy of
- * an entry is never given up. Meanwhile it reports its {@link UnusableEntries}, so that its peers
- * don't go on without those either.
+ * says so from before anything is cleared. It goes by too few others that are rebuilding to have
+ * made a quorum, and keeps what it has until it has heard enough from those, and handed them its
+ * tail. So the last copy of an entry is never given up. Meanwhile it reports its {@link
+ * UnusableEntries}, so that its peers don't go on without those either.
  */
 final class Startup {
   private static final Logger LOG = LoggerFactory.getLogger(Startup.class);

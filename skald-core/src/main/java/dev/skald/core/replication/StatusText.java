@@ -17,7 +17,8 @@ final class StatusText {
       return "catching up, at entry " + raft.log.last().index() + " of " + guard.bar().index();
     }
     var excluded = raft.log.inSync.excluded().stream().map(ReplicaContext::name).toList();
-    String without = excluded.isEmpty() ? "" : ", with " + String.join(" and ", excluded) + " left out";
+    String without =
+        excluded.isEmpty() ? "" : ", with " + String.join(" and ", excluded) + " left out";
     if (raft.leader() == Replica.NOBODY) {
       return "waiting for an election after term " + raft.term() + without;
     }

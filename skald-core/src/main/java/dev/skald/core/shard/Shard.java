@@ -1,6 +1,5 @@
 package dev.skald.core.shard;
 
-import dev.skald.core.state.Placement;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.environment.Environment;
@@ -31,6 +30,7 @@ import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.shard.Proposer.Speculation;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Placement;
 import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.time.ShardClock;

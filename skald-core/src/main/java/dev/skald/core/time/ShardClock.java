@@ -234,7 +234,9 @@ public final class ShardClock {
     return false;
   }
 
-  /** Whether so many peers are silent that no other leader could be elected while this one slept. */
+  /**
+   * Whether so many peers are silent that no other leader could be elected while this one slept.
+   */
   boolean missesPeer() {
     long at = loop.millis();
     int heard = 0;
@@ -275,7 +277,9 @@ public final class ShardClock {
     return firstStamp + (int) (at - startedAt);
   }
 
-  /** The latest time that most of the replicas that are heard, and two at least, have passed, or 0. */
+  /**
+   * The latest time that most of the replicas that are heard, and two at least, have passed, or 0.
+   */
   public long passed() {
     if (others.isEmpty()) {
       return loop.wallMillis();

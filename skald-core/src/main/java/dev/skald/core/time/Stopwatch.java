@@ -62,7 +62,9 @@ final class Stopwatch {
     this.freshMillis = freshMillis;
   }
 
-  /** Takes the wall and monotonic clocks of the peer in that place, as read after {@code askedAt}. */
+  /**
+   * Takes the wall and monotonic clocks of the peer in that place, as read after {@code askedAt}.
+   */
   void heard(int peer, long reading, int stamp, long askedAt) {
     long at = readOwnClocks();
     Witness witness = witnesses[peer];

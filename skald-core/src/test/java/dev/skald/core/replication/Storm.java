@@ -14,7 +14,9 @@ final class Storm {
   private final int largePayload;
   private final int faultGapMillis;
 
-  /** Whether any number of stores and logs go missing, in place of as many old disks as are borne. */
+  /**
+   * Whether any number of stores and logs go missing, in place of as many old disks as are borne.
+   */
   private final boolean losesFiles;
 
   private boolean raging = true;
@@ -108,7 +110,10 @@ final class Storm {
         crash(node);
         if (losesFiles) {
           loseFile(run.machine, backups[node]);
-        } else if (group.runs().stream().filter(peer -> peer.node != node && peer.machine.recovering).count() < mostBadDisks()) {
+        } else if (group.runs().stream()
+                .filter(peer -> peer.node != node && peer.machine.recovering)
+                .count()
+            < mostBadDisks()) {
           run.machine.restore(backups[node]);
         }
       }
