@@ -45,6 +45,7 @@ public final class FinalState {
           Table.SAGA,
           Table.OBJECT,
           Table.COLLECTION,
+          Table.SCHEDULES_PUT_OFF,
           Table.PLACEMENT,
           Table.DIRECTORY,
           Table.BUILDS,

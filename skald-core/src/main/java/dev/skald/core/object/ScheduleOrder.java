@@ -67,7 +67,7 @@ final class ScheduleOrder {
    * search is not over, and goes on when it is asked again.
    */
   @Nullable Due firstToFire(Due due) {
-    return schedules.mayOvertake(due.schedule()) ? firstOfItsObject(due) : due;
+    return schedules.mayOvertake(due) ? firstOfItsObject(due) : due;
   }
 
   /** As {@link #firstToFire}, for an occurrence that has not come to the head of the queue. */

@@ -60,6 +60,7 @@ final class Ownership {
           PLACEMENT,
           SWEEP,
           PAUSE,
+          SCHEDULES_PUT_OFF,
           LAST_BUILD,
           SECRET,
           RESTORES,

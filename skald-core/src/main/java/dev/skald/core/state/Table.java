@@ -26,6 +26,8 @@ public enum Table {
   SCHEDULE(6),
   /** Schedules by due time. */
   SCHEDULE_TIMER(7),
+  /** The latest times to which groups of objects have had schedules put off. Since format 6. */
+  SCHEDULES_PUT_OFF(100),
   /** What a step did to an object, or the fence that stops it. Freed by the saga's release. */
   STEP_KEY(8),
   /** A running saga's input. */

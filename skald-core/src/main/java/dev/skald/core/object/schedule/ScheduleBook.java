@@ -13,6 +13,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,16 +57,12 @@ public final class ScheduleBook {
   private static final long LAG_RENEWED_MILLIS = 1000;
   private static final long LAG_SHOWN_MILLIS = 5000;
 
-  /**
-   * More than the longest back-off. What an earlier leader put off is due this soon, or, if it
-   * spaced many out, this soon after another of them.
-   */
-  private static final long PUT_OFF_MILLIS = 15_000;
-
   private final Map<String, Lag> lagsByType = new HashMap<>();
 
-  /** No schedule has been put off to a later time than this. */
-  private long putOffUntil;
+  private final PutOffs putOffs;
+
+  /** The groups of objects that have had a schedule taken, since none was. */
+  private final BitSet takenFrom = new BitSet();
 
   private record Follower(Timer timer, long occurrence) {}
 
@@ -79,7 +76,7 @@ public final class ScheduleBook {
 
   public ScheduleBook(TurnContext context) {
     this.context = context;
-    putOffUntil = context.now() + PUT_OFF_MILLIS;
+    putOffs = new PutOffs(context);
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
     aside = new SetAside(timers, context.settings.queueWindow());
     earliest = new EarliestSchedules(context, this);
@@ -97,7 +94,7 @@ public final class ScheduleBook {
     Key row = rowKey(timer);
     earliest.replace(timer, before, after);
     if (before != null) {
-      noteIfPutOff(before);
+      putOffs.note(timer.object(), before);
       timers.remove(timerKey(timer, before.due()));
       context.rows.delete(row);
       PriorityQueue<Follower> waiting = followers.isEmpty() ? null : followers.remove(timer);
@@ -109,7 +106,7 @@ public final class ScheduleBook {
       }
     }
     if (after != null) {
-      noteIfPutOff(after);
+      putOffs.note(timer.object(), after);
       timers.add(timerKey(timer, after.due()), after);
       context.rows.insert(row, new DueAt(after.due()));
       if (after.isRequeued()) {
@@ -146,12 +143,6 @@ public final class ScheduleBook {
     return some;
   }
 
-  private void noteIfPutOff(Schedule schedule) {
-    if (schedule.due() > schedule.occurrence()) {
-      putOffUntil = Math.max(putOffUntil, schedule.due() + PUT_OFF_MILLIS);
-    }
-  }
-
   /**
    * As {@link #replace}, but a cron with the same times goes on from where it is, with the new
    * event, unless that is before {@code from}. So its random ranges are not drawn again.
@@ -168,8 +159,17 @@ public final class ScheduleBook {
   }
 
   /** Whether an earlier occurrence may be behind it, or out of the queue. */
-  public boolean mayOvertake(Schedule schedule) {
-    return schedule.occurrence() <= putOffUntil || timers.anyTaken();
+  public boolean mayOvertake(Due due) {
+    Address object = due.timer.object();
+    return due.occurrence() <= putOffs.bound(object)
+        || (timers.anyTaken() && takenFrom.get(PutOffs.groupOf(object)));
+  }
+
+  private void noteTaken(Timer timer) {
+    if (!timers.anyTaken()) {
+      takenFrom.clear();
+    }
+    takenFrom.set(PutOffs.groupOf(timer.object()));
   }
 
   /** The rows of up to {@code limit} other schedules of the same object. */
@@ -202,6 +202,7 @@ public final class ScheduleBook {
 
   /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
   public void take(Timer timer, Schedule schedule) {
+    noteTaken(timer);
     timers.take(timerKey(timer, schedule.due()));
   }
 
@@ -225,6 +226,7 @@ public final class ScheduleBook {
   }
 
   public void setAside(Timer timer, Schedule schedule) {
+    noteTaken(timer);
     aside.add(timerKey(timer, schedule.due()), timer.object());
   }
 
