@@ -283,6 +283,13 @@ public final class Host {
     return workers.stream().mapToInt(worker -> worker.shards().leading()).sum();
   }
 
+  /** What it tells the directory of each shard that it leads. */
+  public Map<Integer, Leadership> leaderships() {
+    Map<Integer, Leadership> all = new TreeMap<>();
+    workers.forEach(worker -> all.putAll(worker.shards().leaderships()));
+    return all;
+  }
+
   /** This node's replicas, in hash order. */
   public CompletableFuture<List<ShardStatus>> status() {
     CompletableFuture<List<ShardStatus>> all = CompletableFuture.completedFuture(List.of());
@@ -353,9 +360,7 @@ public final class Host {
 
     @Override
     public Map<Integer, Leadership> leaderships() {
-      Map<Integer, Leadership> all = new TreeMap<>();
-      workers.forEach(worker -> all.putAll(worker.shards().leaderships()));
-      return all;
+      return Host.this.leaderships();
     }
 
     @Override

@@ -56,6 +56,14 @@ public final class Counters {
     }
   }
 
+  /**
+   * Takes the last turn out of the {@link #load}. The rate at which a backlog is worked off shows
+   * how much time a node has to spare, and is no reason to move or split its shards.
+   */
+  public void discountTurn() {
+    workBefore++;
+  }
+
   /** A handler or an action has been started off the loop, because it is slow. */
   public void ranAside(CodeName code) {
     restraining.put(code.toString(), "slow");
@@ -89,7 +97,7 @@ public final class Counters {
     restrained = restraining;
     restraining = new LinkedHashMap<>();
     long work = counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
-    load = (work - workBefore) * 1000 / Math.max(1, millis);
+    load = Math.max(0, work - workBefore) * 1000 / Math.max(1, millis);
     refusing = counts[Count.REFUSED_AS_BUSY.ordinal()] > refusedBefore;
     refusedBefore = counts[Count.REFUSED_AS_BUSY.ordinal()];
     workBefore = work;

@@ -48,6 +48,9 @@ final class Firings {
     record Stalled(Failure failure, Stall stall) implements Result {}
   }
 
+  /** A firing that is this late is part of a backlog. */
+  private static final long BACKLOG_MILLIS = 1000;
+
   private static final Result OVER = new Result.Over();
 
   private final TurnContext context;
@@ -308,6 +311,9 @@ final class Firings {
         schedule,
         recurrence == null ? null : schedule.after(recurrence, occurrence, context.passed()));
     context.count(Counters.Count.SCHEDULES_FIRED);
+    if (context.passed() - occurrence > BACKLOG_MILLIS) {
+      context.counters.discountTurn();
+    }
   }
 
   private static Entry entry(Timer timer, Schedule schedule, Entry.Verdict verdict, String reason) {

@@ -112,6 +112,7 @@ public final class ObjectEngine {
   public void tick(boolean inboxCongested) {
     events.tick(inboxCongested);
     stepKeys.tick();
+    schedules.tick();
   }
 
   /** Names the code that resident work may need. {@link StoredWork} does so for rows. */

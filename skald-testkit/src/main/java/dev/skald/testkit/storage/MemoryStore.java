@@ -44,6 +44,8 @@ final class MemoryStore implements Store {
     /** The loop has had to read a stored row that had not been fetched ahead. */
     void missedOnLoop();
 
+    void scanned();
+
     void removesLate(long deletedAt);
   }
 
@@ -114,6 +116,7 @@ final class MemoryStore implements Store {
     if (Arrays.compareUnsigned(from, to) >= 0) {
       return;
     }
+    home.scanned();
     for (Map.Entry<byte[], byte[]> row : home.contents().rows.subMap(from, to).entrySet()) {
       check(row.getKey());
       if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {

@@ -72,6 +72,7 @@ public final class SimStorage {
   private boolean unreadable;
   private boolean exportsFail;
   private long missesOnLoops;
+  private long scans;
   private LongConsumer lateRemovals = deletedAt -> {};
 
   /** Makes an empty disk, whose log retains from 8 to 128 KiB as the seed has it. */
@@ -324,6 +325,11 @@ public final class SimStorage {
     return missesOnLoops;
   }
 
+  /** How many scans its stores have made. A real one costs as much as several turns. */
+  public long scans() {
+    return scans;
+  }
+
   /** Shows each time that {@link Store#removesLate} is given from now on. */
   public void watchLateRemovals(LongConsumer watcher) {
     lateRemovals = watcher;
@@ -488,6 +494,11 @@ public final class SimStorage {
     @Override
     public void missedOnLoop() {
       missesOnLoops++;
+    }
+
+    @Override
+    public void scanned() {
+      scans++;
     }
 
     @Override

@@ -74,11 +74,15 @@ final class PutOffs {
     return Math.max(unrecorded.bound, boundOf(groupOf(object)));
   }
 
-  /** Takes each schedule that is stored or removed. */
-  void note(Address object, Schedule schedule) {
+  /** Begins to keep rows, once the cluster writes a format that has them. */
+  void tick() {
     if (!isRecording() && context.rows.writes(Format.V6)) {
       setUnrecorded(context.now(), unrecorded.bound);
     }
+  }
+
+  /** Takes each schedule that is stored or removed. */
+  void note(Address object, Schedule schedule) {
     long due = schedule.due();
     if (due <= schedule.occurrence()) {
       return;

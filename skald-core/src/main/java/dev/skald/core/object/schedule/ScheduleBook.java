@@ -82,6 +82,10 @@ public final class ScheduleBook {
     earliest = new EarliestSchedules(context, this);
   }
 
+  public void tick() {
+    putOffs.tick();
+  }
+
   public @Nullable Schedule get(Timer timer) {
     DueAt due = context.rows.get(rowKey(timer), DueAt::read);
     return due == null ? null : context.rows.require(timerKey(timer, due.time()), Schedule::read);

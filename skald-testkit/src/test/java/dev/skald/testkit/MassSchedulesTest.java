@@ -1,0 +1,173 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A firing looks for an earlier occurrence of its object only if there may be one. */
+class MassSchedulesTest {
+  private static final int BELLS = 2000;
+
+  record Bell(String heard) {
+    /** Has other bells ring at that time. */
+    @Exposed
+    record Spread(long at) implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        for (int i = 0; i < BELLS; i++) {
+          turn.send(new Wind("ring", at), "bell-" + i);
+        }
+        return bell;
+      }
+    }
+
+    @Exposed
+    record Wind(String sound, long at) implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        turn.schedule(
+            sound, Instant.ofEpochMilli(at), sound.equals("ring") ? new Ring() : new Toll());
+        return bell;
+      }
+    }
+
+    record Ring() implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        return new Bell(bell.heard + "ring ");
+      }
+    }
+
+    record Toll() implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        return new Bell(bell.heard + "toll ");
+      }
+    }
+  }
+
+  private final Cluster cluster =
+      new Cluster(
+          App.named("bells").object("bell", new Bell("")),
+          new Layout(3, 1, 1, Settings.DEFAULT),
+          1,
+          null);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewLeaderFiresABurstWithFewScans(boolean besideOneThatIsPutOff) {
+    long due = in(60_000);
+    call("spread", new Bell.Spread(due));
+    if (besideOneThatIsPutOff) {
+      tolls(Request.Pause.Verb.PAUSE);
+      call("wind", new Bell.Wind("toll", in(1000)));
+    }
+    runTo(due - 5000);
+    restart();
+    long before = scans();
+    runTo(due + 5000);
+
+    assertThat(fired()).isEqualTo(BELLS);
+    assertThat(scans() - before).isLessThan(BELLS / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewLeaderKnowsWhatTheLastPutOff(boolean inFormatFive) {
+    if (inFormatFive) {
+      cluster.nodes().forEach(node -> node.knowFormat(Format.V6 - 1));
+      restart();
+    }
+    long due = in(90_000);
+    tolls(Request.Pause.Verb.PAUSE);
+    call("wind", new Bell.Wind("toll", in(1000)));
+    call("wind", new Bell.Wind("ring", due));
+    runTo(due - 30_000);
+    assertThat(cluster.node(0).writesNewestFormat()).isEqualTo(!inFormatFive);
+    cluster.nodes().forEach(node -> node.knowFormat(Format.V6));
+    restart();
+    runTo(due - 1500);
+    restart();
+    runTo(due + 5000);
+    tolls(Request.Pause.Verb.RESUME);
+    runTo(due + 60_000);
+
+    assertThat(Json.tree(ask(Request.read("bell", "own")).body()).at("/state/heard").asString())
+        .isEqualTo("toll ring ");
+  }
+
+  @Test
+  void aBacklogIsNoLoadToSplitShardsFor() {
+    long due = in(10_000);
+    call("spread", new Bell.Spread(due));
+    runTo(due - 1000);
+    cluster.nodes().forEach(Node::losePower);
+    runTo(due + 10_000);
+    cluster.nodes().forEach(Node::start);
+    long most = 0;
+    for (int i = 0; i < 100; i++) {
+      cluster.time().runFor(100);
+      for (Node node : cluster.nodes()) {
+        for (var led : node.host().leaderships().values()) {
+          most = Math.max(most, led.load());
+        }
+      }
+    }
+
+    assertThat(fired()).isEqualTo(BELLS);
+    assertThat(most).isZero();
+  }
+
+  private long fired() {
+    return cluster.leaders().values().stream()
+        .mapToLong(shard -> shard.counters().get("schedulesFired"))
+        .sum();
+  }
+
+  private long scans() {
+    return cluster.nodes().stream().mapToLong(node -> node.disk().scans()).sum();
+  }
+
+  private long in(long millis) {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    return cluster.time().trueMillis() + millis;
+  }
+
+  private void runTo(long time) {
+    cluster.time().runFor(Math.max(0, time - cluster.time().trueMillis()));
+  }
+
+  private void restart() {
+    cluster.nodes().forEach(Node::losePower);
+    cluster.nodes().forEach(Node::start);
+  }
+
+  private void tolls(Request.Pause.Verb verb) {
+    assertThat(ask(new Request.Pause(0, verb, "bell", "toll")).status()).isEqualTo(200);
+  }
+
+  private void call(String handler, Event<Bell> event) {
+    assertThat(ask(Request.call("bell", "own", handler, Json.write(event), "")).status())
+        .isEqualTo(200);
+  }
+
+  private Response ask(Request request) {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    return cluster.ask(cluster.node(0), request);
+  }
+}
