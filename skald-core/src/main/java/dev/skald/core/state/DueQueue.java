@@ -8,7 +8,6 @@ import dev.skald.model.wire.Output;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ public final class DueQueue {
   private final int capacity;
 
   /** Every key before the horizon, apart from those taken. */
-  private final TreeSet<Key> window = new TreeSet<>();
+  private final OrderedKeys window = new OrderedKeys();
 
   private final Set<Key> taken = new HashSet<>();
   private Key horizon;
@@ -136,7 +135,12 @@ public final class DueQueue {
 
   /** Up to {@code limit} of the first keys that are due by {@code time} and in memory. */
   public List<Key> peek(long time, int limit) {
-    return window.stream().takeWhile(key -> due(key) <= time).limit(limit).toList();
+    List<Key> keys = window.view();
+    int count = 0;
+    while (count < Math.min(limit, keys.size()) && due(keys.get(count)) <= time) {
+      count++;
+    }
+    return List.copyOf(keys.subList(0, count));
   }
 
   /**
@@ -160,6 +164,10 @@ public final class DueQueue {
     int limit = Math.ceilDiv(capacity, 16) + taken.size();
     KeyPage page = rows.pageOnce(horizon, end, limit);
     horizon = requireNonNullElse(page.next(), end);
-    page.keys().stream().filter(key -> !taken.contains(key)).forEach(window::add);
+    for (Key key : page.keys()) {
+      if (!taken.contains(key)) {
+        window.add(key);
+      }
+    }
   }
 }

@@ -2,11 +2,10 @@ package dev.skald.core.state;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeSet;
 
 /** Keeps the least keys of a range, out of those offered in any order. */
 final class FirstKeys {
-  private final TreeSet<Key> keys = new TreeSet<>();
+  private final OrderedKeys keys = new OrderedKeys();
   private final Key from;
   private final int limit;
   private Key to;
@@ -41,7 +40,7 @@ final class FirstKeys {
   void offer(Key key) {
     keys.add(key);
     if (keys.size() > limit) {
-      keys.pollLast();
+      keys.removeLast();
     }
     if (full()) {
       to = keys.last();
@@ -53,11 +52,12 @@ final class FirstKeys {
     if (end.compareTo(to) < 0) {
       to = end;
       cutShort = true;
-      keys.tailSet(end).clear();
+      keys.removeFrom(end);
     }
   }
 
   KeyPage toPage() {
-    return new KeyPage(List.copyOf(keys), full() ? keys.last().next() : cutShort ? to : null);
+    return new KeyPage(
+        List.copyOf(keys.view()), full() ? keys.last().next() : cutShort ? to : null);
   }
 }
