@@ -4,16 +4,18 @@ import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.memory.Budgets;
 import dev.skald.core.port.Settings;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a node's memory among the replicas that it now has. Any thread may use it. */
 public final class MemoryShares {
-  private record Division(Topology topology, Settings each) {}
+  private record Division(Topology topology, int replicas, Settings each) {}
 
   private final int node;
   private final ClusterMap clusterMap;
   private final Settings configured;
   private final Budgets budgets;
+  private final AtomicInteger leaders = new AtomicInteger();
   private volatile @Nullable Division latest;
 
   public MemoryShares(int node, ClusterMap clusterMap, Settings configured) {
@@ -28,14 +30,31 @@ public final class MemoryShares {
     return budgets;
   }
 
-  @SuppressWarnings("ReferenceEquality") // To compare topologies would cost more than it saves.
   public Settings each() {
+    return division().each;
+  }
+
+  /** The node leads this many more shards, or fewer. */
+  public void addLeaders(int change) {
+    leaders.addAndGet(change);
+  }
+
+  /** What each leader may cache. Followers cache nothing, so leaders divide their shares too. */
+  public long cacheBytes() {
+    Division division = division();
+    int replicas = Math.max(1, division.replicas);
+    return division.each.cacheBytes() * replicas / Math.clamp(leaders.get(), 1, replicas);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // To compare topologies would cost more than it saves.
+  private Division division() {
     Topology topology = clusterMap.topology();
     Division division = latest;
     if (division == null || division.topology != topology) {
-      division = new Division(topology, configured.sharedAmong(topology.shardsOn(node).size()));
+      int replicas = topology.shardsOn(node).size();
+      division = new Division(topology, replicas, configured.sharedAmong(replicas));
       latest = division;
     }
-    return division.each;
+    return division;
   }
 }

@@ -376,7 +376,7 @@ public final class Leader {
 
   public void tick() {
     context.batch.tick();
-    context.rows.resizeCache(context.env.settings().cacheBytes());
+    context.rows.resizeCache(context.env.shares().cacheBytes());
     cutRequests.tick();
     context.noteRetention();
     context.noteRunning();

@@ -201,6 +201,7 @@ public final class ShardRunner {
       replicas.tidy();
       secondBeganAt = loop.millis();
     }
+    env.shares().addLeaders(led - leading);
     leading = led;
     leaderships = taking;
     return members;

@@ -34,27 +34,49 @@ final class RowCache {
   // A cell holds the key's length and the value's, in two bytes each, and then the key and value.
   private static final int KEY = 4;
 
-  private final int segmentBits;
-  private final long capacity;
-  private final byte[][] segments;
+  private int segmentBits;
+  private long capacity;
+  private byte[][] segments = {};
   private long[] entries = new long[BUCKET];
 
   /** The place of the next cell. Places only grow, so those of overwritten cells are known. */
   private long front;
 
+  /** No cell before this place is kept, and an empty entry lies before it. */
+  private long firstPlace;
+
   /** It takes memory as it fills, up to about {@code bytes}. */
   RowCache(long bytes) {
-    long ring = Math.max(bytes, 2048) * BYTES_FOR_AN_ENTRY / (BYTES_FOR_AN_ENTRY + 2 * Long.BYTES);
-    long segment = Math.min(Long.highestOneBit(ring / LEAST_SEGMENTS), LARGEST_SEGMENT);
-    segmentBits = Long.numberOfTrailingZeros(segment);
-    segments = new byte[(int) (ring / segment)][];
-    capacity = segments.length * segment;
-    front = firstPlace();
+    resize(bytes);
   }
 
-  /** So far on that an empty entry counts as overwritten. */
-  private long firstPlace() {
-    return 2 * capacity;
+  /** Keeps the latest cells that fit, without copying them, unless it is or becomes very small. */
+  void resize(long bytes) {
+    long ring = Math.max(bytes, 2048) * BYTES_FOR_AN_ENTRY / (BYTES_FOR_AN_ENTRY + 2 * Long.BYTES);
+    long segment = Math.min(Long.highestOneBit(ring / LEAST_SEGMENTS), LARGEST_SEGMENT);
+    byte[][] old = segments;
+    segments = new byte[(int) (ring / segment)][];
+    capacity = segments.length * segment;
+    if (segment != 1L << segmentBits) {
+      segmentBits = Long.numberOfTrailingZeros(segment);
+      clear();
+      return;
+    }
+    long last = front >>> segmentBits;
+    long first = Math.max(0, last + 1 - Math.min(old.length, segments.length));
+    for (long number = first; number <= last; number++) {
+      segments[(int) (number % segments.length)] = old[(int) (number % old.length)];
+    }
+    firstPlace = Math.max(firstPlace, first << segmentBits);
+    int mostEntries = (int) Long.highestOneBit(2 * capacity / BYTES_FOR_AN_ENTRY);
+    if (entries.length > mostEntries) {
+      reindex(mostEntries);
+    }
+  }
+
+  private void clear() {
+    entries = new long[BUCKET];
+    front = firstPlace = ALIGNMENT;
   }
 
   boolean contains(Key key) {
@@ -131,9 +153,8 @@ final class RowCache {
     long place = allocate(size);
     System.arraycopy(key.bytes(), 0, segmentAt(place), offsetOf(place) + KEY, key.bytes().length);
     writeValue(place, key, bytes, from, length);
-    if ((long) entries.length * BYTES_FOR_AN_ENTRY
-        < Math.min(2 * (front - firstPlace()), capacity)) {
-      growIndex();
+    if ((long) entries.length * BYTES_FOR_AN_ENTRY < Math.min(2 * (front - firstPlace), capacity)) {
+      reindex(2 * entries.length);
     }
     index((long) key.hashCode() << PLACE_BITS | place / ALIGNMENT);
   }
@@ -141,8 +162,7 @@ final class RowCache {
   /** Gives a place for a cell, within one segment. */
   private long allocate(int size) {
     if (front > LAST_PLACE) {
-      Arrays.fill(entries, 0);
-      front = firstPlace();
+      clear();
     }
     int left = (1 << segmentBits) - offsetOf(front);
     long place = size > left ? front + left : front;
@@ -169,9 +189,9 @@ final class RowCache {
     entries[oldest] = entry;
   }
 
-  private void growIndex() {
+  private void reindex(int length) {
     long[] old = entries;
-    entries = new long[2 * old.length];
+    entries = new long[length];
     for (long entry : old) {
       if (isLive(entry)) {
         index(entry);
@@ -200,7 +220,7 @@ final class RowCache {
   }
 
   private boolean isLive(long entry) {
-    return front - placeOf(entry) <= capacity;
+    return placeOf(entry) >= Math.max(firstPlace, front - capacity);
   }
 
   private int bucketOf(int hash) {

@@ -51,7 +51,7 @@ public final class Rows {
   private final CommittedState committed;
   private final IntSupplier format;
   private final Slots slots = new Slots();
-  private RowCache objects;
+  private final RowCache objects;
   private long cacheBytes;
   private final EmptyRanges emptyRanges = new EmptyRanges();
 
@@ -72,6 +72,11 @@ public final class Rows {
   private long weight;
   private int heaviest;
   private long keptBytes;
+
+  /** The compiler would drop reads whose values went nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
   private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
 
@@ -184,11 +189,10 @@ public final class Rows {
     }
   }
 
-  /** That empties the cache, so a change of under a quarter is ignored. */
   public void resizeCache(long bytes) {
-    if (Math.abs(bytes - cacheBytes) > bytes / 4) {
+    if (bytes != cacheBytes) {
       cacheBytes = bytes;
-      objects = new RowCache(bytes);
+      objects.resize(bytes);
     }
   }
 
@@ -214,7 +218,18 @@ public final class Rows {
 
   /** Makes it quicker to {@link #get} these rows of one table soon. */
   public void readAhead(List<Key> keys) {
-    committed.readAhead(keys.stream().filter(this::onlyInStore).toList());
+    int[] hashes = new int[keys.size()];
+    Arrays.setAll(hashes, i -> keys.get(i).hashCode());
+    warmed = objects.warm(hashes, hashes.length);
+    List<Key> stored = new ArrayList<>();
+    for (Key key : keys) {
+      if (onlyInStore(key)) {
+        stored.add(key);
+      }
+    }
+    if (!stored.isEmpty()) {
+      committed.readAhead(stored);
+    }
   }
 
   /**

@@ -21,11 +21,15 @@ class RowCacheTest {
         50,
         any -> {
           Random random = new Random(any.seed());
-          RowCache cache = new RowCache(random.nextInt(40_000));
+          int size = 1 + random.nextInt(40_000);
+          RowCache cache = new RowCache(size);
           Map<Key, byte[]> model = new HashMap<>();
           int hits = 0;
           for (int i = 0; i < 10_000; i++) {
             Key key = key(random.nextInt(1 + random.nextInt(500)));
+            if (random.nextInt(300) == 0) {
+              cache.resize(size / 2 + random.nextInt(size));
+            }
             switch (random.nextInt(8)) {
               case 0 -> {
                 model.remove(key);
@@ -48,6 +52,20 @@ class RowCacheTest {
           }
           assertThat(hits).isPositive();
         });
+  }
+
+  @Test
+  void resizingKeepsTheLatestRows() {
+    RowCache cache = new RowCache(8 << 20);
+    byte[] value = new byte[100];
+    IntStream.range(0, 40_000).forEach(i -> cache.put(key(i), value, 0, value.length));
+    cache.resize(24 << 20);
+    assertThat(IntStream.range(0, 40_000).filter(i -> cache.contains(key(i))).count())
+        .isGreaterThan(39_000);
+    cache.resize(1 << 20);
+    assertThat(IntStream.range(0, 30_000).filter(i -> cache.contains(key(i)))).isEmpty();
+    assertThat(IntStream.range(35_000, 40_000).filter(i -> cache.contains(key(i))).count())
+        .isGreaterThan(4900);
   }
 
   @Test
