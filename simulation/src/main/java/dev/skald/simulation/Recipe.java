@@ -31,9 +31,13 @@ record Recipe(
     double hangChance,
     double providerTrouble) {
 
+  private static final int ROUTED_EVERY = Integer.getInteger("re", 6);
+
   static Recipe of(long seed) {
     RandomGenerator random = new SplittableRandom(Bytes.mix(seed));
-    int nodes = nodes(random);
+    int routers = routers(seed);
+    // Among fewer, all hosts replicate together, and only routers' own clients' frames are routed.
+    int nodes = routers >= 0 ? Math.max(nodes(random), seed % 4 == 0 ? 3 : 6) : nodes(random);
     int shards = nodes <= 5 ? random.nextInt(1, nodes + 2) : random.nextInt(nodes / 3, nodes + 1);
     Settings settings =
         new Settings(
@@ -43,11 +47,11 @@ record Recipe(
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     double share = random.nextDouble(0.15, 0.8);
     for (Fault fault : Fault.values()) {
-      if (random.nextDouble() < share) {
+      if (fault.concernsRouters() ? routers >= 0 : random.nextDouble() < share) {
         faults.add(fault);
       }
     }
-    boolean reshaping = random.nextInt(5) < 2;
+    boolean reshaping = random.nextInt(5) < 2 || routers == 0;
     faults.removeIf(fault -> fault.reshapes() && !reshaping);
     if (reshaping) {
       faults.add(Fault.MOVE);
@@ -60,7 +64,8 @@ record Recipe(
     int scale = random.nextInt(100) == 0 ? 5 : 1;
     return new Recipe(
         new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0)
-            .with(growth, reshaping ? random.nextInt(4) : 0),
+            .with(growth, reshaping ? random.nextInt(4) : 0)
+            .withRouters(Math.max(0, routers)),
         faults,
         random.nextLong(300, 3600) / Math.max(3, nodes / 2),
         random.nextLong(2000, 9000) * scale * (reshaping ? 2 : 1),
@@ -69,6 +74,13 @@ record Recipe(
         random.nextBoolean() ? 0 : random.nextDouble(0.15),
         random.nextInt(8) > 0 ? 0 : random.nextDouble(0.02),
         random.nextBoolean() ? 0 : random.nextDouble(0.5));
+  }
+
+  /** How many routers it begins with, or -1 if it will never have any. */
+  private static int routers(long seed) {
+    RandomGenerator random = new SplittableRandom(Bytes.mix(~seed));
+    // The last release had no routers.
+    return random.nextInt(ROUTED_EVERY) == 0 && !Run.rollsRelease(seed) ? random.nextInt(5) : -1;
   }
 
   private static int nodes(RandomGenerator random) {

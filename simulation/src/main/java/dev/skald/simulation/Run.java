@@ -96,13 +96,16 @@ final class Run {
             recipe.callLimit(),
             app -> indexed.apply(deploys ? Toll.Newer.addTo(app) : app),
             reader);
+    for (int i = recipe.layout().nodes(); i < recipe.layout().size(); i++) {
+      world.cluster().node(i).setClientLoops(i % 3); // Routers and hosts differ in their loops.
+    }
     BuildRolls builds =
         deploys
             ? new BuildRolls(
                 world.cluster(),
                 indexed.apply(Toll.Older.addTo(World.appOf(world.post(), recipe.callLimit()))))
             : null;
-    ReleaseRoll roll = seed % ROLL_EVERY == 0 ? new ReleaseRoll(world.cluster()) : null;
+    ReleaseRoll roll = rollsRelease(seed) ? new ReleaseRoll(world.cluster()) : null;
     world.awaitHealth();
     if (roll != null) {
       roll.begin(recipe.millis(), !recipe.faults().contains(Fault.MOVE));
@@ -114,6 +117,10 @@ final class Run {
     random = world.cluster().newRandom();
     nemesis = new Nemesis(world.cluster(), recipe.faults(), recipe.faultGapMillis());
     operator = new Operator(world.client(), world.cluster());
+  }
+
+  static boolean rollsRelease(long seed) {
+    return seed % ROLL_EVERY == 0;
   }
 
   /** {@code reader}, if any, takes the trace. */

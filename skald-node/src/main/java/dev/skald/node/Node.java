@@ -182,7 +182,7 @@ final class Node {
     host.expectHistory(config.knownHistory());
     starts = new Starts(this, storage);
     NodeViews views = new NodeViews(this);
-    peerQueries = new PeerQueries(transport, views::answer);
+    peerQueries = new PeerQueries(reactors.get(PeerQueries.LOOP), host.worker(PeerQueries.LOOP)::send, views::answer);
     Webhooks webhooks =
         new Webhooks(
             app, codeAndSettings(resultOf(catalog)), clusterMap::agreement, Webhooks.TIMEOUT);
@@ -396,7 +396,7 @@ final class Node {
     if (!alone(config)) {
       long noticeEnd = System.nanoTime() + NOTICE.toNanos();
       host.retire();
-      if (!await(HAND_OVER, () -> host.leading() == 0)) {
+      if (!await(HAND_OVER, () -> host.leading() == 0 && host.tier().unused())) {
         LOG.warn("Stopping as the leader of {} shard(s) that no peer took", host.leading());
       }
       await(NOTICE, () -> System.nanoTime() - noticeEnd >= 0);
@@ -464,6 +464,11 @@ final class Node {
     @Override
     public List<byte[]> greeting() {
       return List.of(host.greeting());
+    }
+
+    @Override
+    public int laneTo(int node) {
+      return host.tier().laneTo(node);
     }
 
     @Override

@@ -102,6 +102,11 @@ final class NodeLoop implements Loop {
   }
 
   @Override
+  public void deliver(int origin, byte[] frame) {
+    port.deliver(origin, frame);
+  }
+
+  @Override
   public void send(int node, byte[] frame) {
     port.send(node, frame);
   }

@@ -55,7 +55,9 @@ public final class Frames {
     /** A leader asks a node whether it still runs a call's blocking code. */
     RUNNER_QUESTION,
     /** The answer. */
-    RUNNER_ANSWER;
+    RUNNER_ANSWER,
+    /** Frames of any kinds and origins, on their way to a router or from one. */
+    BUNDLE;
 
     /** Whether it goes from one shard to another's leader, and begins with its source. */
     public boolean isRedirected() {
@@ -66,7 +68,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case MOVE_POLL, MOVE_STATUS, CLAIM, GREETING -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM, GREETING, BUNDLE -> false;
         default -> true;
       };
     }
@@ -89,6 +91,7 @@ public final class Frames {
     public boolean forLoop() {
       return this == RESPONSE
           || this == RELAY
+          || this == BUNDLE
           || this == PROBE
           || this == GREETING
           || this == RUNNER_QUESTION;
@@ -145,10 +148,10 @@ public final class Frames {
 
   /**
    * Whether the network may deliver this frame twice. A request, as on TCP, arrives at most once,
-   * and a relay frame may hold one.
+   * and a relay frame or a bundle may hold one.
    */
   public static boolean mayRepeat(byte[] frame) {
     Kind kind = kind(open(frame));
-    return kind != Kind.REQUEST && kind != Kind.RELAY;
+    return kind != Kind.REQUEST && kind != Kind.RELAY && kind != Kind.BUNDLE;
   }
 }

@@ -22,6 +22,7 @@ import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.relay.FailureDetector;
 import dev.skald.core.relay.FrameRouter;
 import dev.skald.core.relay.RoutedLoop;
+import dev.skald.core.relay.RouterTier;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.shard.ShardRunner;
 import dev.skald.core.shard.ShardStatus;
@@ -53,6 +54,7 @@ public final class Host {
   private final int shardLoops;
 
   private final FailureDetector detector;
+  private final RouterTier tier;
   private final List<FrameRouter> routers = new ArrayList<>();
 
   /**
@@ -93,10 +95,11 @@ public final class Host {
             () -> onEachLoop(worker -> worker.shards().followMap()));
     gate = new HistoryGate(node, clusterMap, storage, loops.getFirst());
     detector = new FailureDetector(node, clusterMap, env.leaders());
+    tier = new RouterTier(node, clusterMap, this::knowsNodes, this::hostLost);
     List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
       routers.add(
-          new FrameRouter(loops.get(i), i, loops.size(), node, detector, new RoutersOwner(i)));
+          new FrameRouter(loops.get(i), i, loops.size(), node, detector, tier, new RoutersOwner()));
       routedLoops.add(new RoutedLoop(loops.get(i), routers.get(i)));
     }
     heartbeater =
@@ -202,6 +205,23 @@ public final class Host {
   public void suspect(int node) {
     boolean requestsLost = detector.connectionLost(node);
     onEachLoop(worker -> worker.suspect(node, requestsLost));
+    workers.getFirst().execute(() -> tier.connectionLost(node));
+  }
+
+  /** Replicas have connections of their own, and go by those. */
+  private void hostLost(int node) {
+    if (detector.connectionLost(node)) {
+      onEachLoop(worker -> worker.requestsLost(node));
+    }
+  }
+
+  private boolean knowsNodes() {
+    return map.found() || heartbeater.answered();
+  }
+
+  /** This node's place among the routers, if there are any. */
+  public RouterTier tier() {
+    return tier;
   }
 
   /**
@@ -324,25 +344,9 @@ public final class Host {
   }
 
   private final class RoutersOwner implements FrameRouter.Owner {
-    private final int loop;
-
-    RoutersOwner(int loop) {
-      this.loop = loop;
-    }
-
     @Override
     public FrameRouter router(int index) {
       return routers.get(index);
-    }
-
-    @Override
-    public int loopFor(byte[] frame) {
-      return workerFor(frame);
-    }
-
-    @Override
-    public void deliver(int origin, byte[] frame) {
-      workers.get(loop).receiveRelayed(origin, frame);
     }
 
     @Override

@@ -83,19 +83,15 @@ public final class Worker {
 
   /** Takes a frame. It runs none of the application's code. */
   public void receive(int node, byte[] frame) {
-    take(node, frame, node == env.node() || gate.admits(Frames.stampOf(frame)));
-  }
-
-  /** Takes a frame that was inside a relay frame, whose history has been checked. */
-  void receiveRelayed(int origin, byte[] frame) {
-    take(origin, frame, true);
-  }
-
-  private void take(int node, byte[] frame, boolean ofThisHistory) {
     try {
       Input in = Frames.open(frame);
       Frames.Kind kind = Frames.kind(in);
       int target = in.i32();
+      if (kind == Frames.Kind.BUNDLE) {
+        router.receiveBundle(in); // Each frame in it is admitted by its own origin and stamp.
+        return;
+      }
+      boolean ofThisHistory = node == env.node() || gate.admits(Frames.stampOf(frame));
       if (!strangers.admits(node)) {
         strangers.turnedAway(node, loop.millis());
       } else if (kind == Frames.Kind.GREETING) {
@@ -108,6 +104,11 @@ public final class Worker {
     } catch (MalformedException malformed) {
       LOG.error("Dropped a frame from node {}: {}", node + 1, malformed.getMessage());
     }
+  }
+
+  /** Sends a frame that is not one of the core's, through routers if there are any. */
+  public void send(int node, byte[] frame) {
+    router.sendAsItIs(node, frame);
   }
 
   private void greeted(int node, Input frame) {
@@ -287,9 +288,13 @@ public final class Worker {
     loop.execute(task);
   }
 
+  void requestsLost(int node) {
+    gateway().suspect(node);
+  }
+
   void suspect(int node, boolean requestsLost) {
     if (requestsLost) {
-      gateway().suspect(node);
+      requestsLost(node);
     }
     shards.suspect(node);
   }

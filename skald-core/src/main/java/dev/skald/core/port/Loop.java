@@ -50,6 +50,12 @@ public interface Loop extends Executor {
     send(node, frame);
   }
 
+  /**
+   * Hands this node a frame that a router has brought from {@code origin}. One that is for this
+   * loop may be taken inside this call.
+   */
+  void deliver(int origin, byte[] frame);
+
   /** Tells the watchdog that the application's code is about to run. Calls do not nest. */
   void enterUserCode();
 

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
 
 /**
  * Keeps a node's {@link Liveness}, much as SWIM does. A peer that owes an answer and is silent is
@@ -39,9 +38,6 @@ public final class FailureDetector {
   private static final int MOST_RELAYS_TRIED = 8;
   private static final int STRANGERS_TRIED = 2;
 
-  /** In place of a relay: as other frames go, which may be through the {@link Grid}. */
-  static final int USUAL_WAY = -2;
-
   /** Sends a ping to {@code node}, by way of {@code relay} or {@link Liveness#DIRECT}. */
   interface Pinger {
     void ping(int node, int relay);
@@ -66,7 +62,6 @@ public final class FailureDetector {
   private final ClusterMap clusterMap;
   private final Leaders leaders;
   private final Liveness liveness;
-  private final Grid grid;
   private final ZoneProbe zoneProbe;
   private final List<Watch> watches = new ArrayList<>();
 
@@ -82,11 +77,6 @@ public final class FailureDetector {
     this.leaders = leaders;
     liveness = leaders.liveness();
     zoneProbe = new ZoneProbe(clusterMap, liveness);
-    grid = new Grid(self, clusterMap, liveness);
-  }
-
-  Grid grid() {
-    return grid;
   }
 
   List<ShardSpec> ownShards() {
@@ -130,24 +120,20 @@ public final class FailureDetector {
     lastGoodRelay = relay;
   }
 
-  /** Call it on one loop, at every tick. {@code overdue} takes each peer that is asked again. */
-  void tick(Pinger pinger, IntConsumer overdue) {
+  /** Call it on one loop, at every tick. */
+  void tick(Pinger pinger) {
     zoneProbe.tick();
     for (Peer peer; (peer = liveness.nextAdded()) != null; ) {
       if (peer.node != self) {
         watches.add(new Watch(peer));
       }
     }
-    watches.removeIf(watch -> !tick(watch, pinger, overdue));
+    watches.removeIf(watch -> !tick(watch, pinger));
   }
 
   /** Returns false once the peer is forgotten. */
-  private boolean tick(Watch watch, Pinger pinger, IntConsumer overdue) {
+  private boolean tick(Watch watch, Pinger pinger) {
     Peer peer = watch.peer;
-    if (peer.overdue) {
-      peer.overdue = false;
-      overdue.accept(peer.node);
-    }
     count(watch);
     if (watch.unusedMillis > FORGET_MILLIS) {
       relaysFound.remove(peer.node);
@@ -205,8 +191,7 @@ public final class FailureDetector {
       return;
     }
     watch.sincePingMillis = 0;
-    boolean first = !relayed && watch.silentMillis < INDIRECT_MILLIS;
-    pinger.ping(peer.node, first ? USUAL_WAY : Liveness.DIRECT);
+    pinger.ping(peer.node, Liveness.DIRECT);
     if (silent && relayed) {
       pinger.ping(peer.node, peer.relay());
     }

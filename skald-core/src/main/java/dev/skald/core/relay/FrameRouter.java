@@ -16,20 +16,14 @@ import java.util.stream.Stream;
 /**
  * Chooses the way for each frame that one loop sends. Replication always goes straight to its peer,
  * and other frames for that peer share its writes. For any other peer, one loop gathers the whole
- * node's frames. They go through a relay if the link to their peer has failed, or if the {@link
- * Grid} says so. Frames may still be lost, but none is sent twice.
+ * node's frames. They go through the {@link RouterTier} if there is one, and by way of a relay if
+ * their peer can't be reached otherwise. Frames may still be lost, but none is sent twice.
  */
 public final class FrameRouter {
-  /** What a router needs from its node. */
+  /** What it needs from its node. */
   public interface Owner {
-    /** The router of one of the node's loops. */
+    /** That of one of the node's loops. */
     FrameRouter router(int loop);
-
-    /** The loop that takes a frame which has arrived. */
-    int loopFor(byte[] frame);
-
-    /** Takes a frame that is for this loop. */
-    void deliver(int origin, byte[] frame);
 
     /** The frame as it leaves for another node. */
     byte[] stamped(byte[] frame);
@@ -45,7 +39,8 @@ public final class FrameRouter {
   private final int self;
   private final FailureDetector detector;
   private final Liveness liveness;
-  private final Grid grid;
+  private final RouterTier tier;
+  private final Forwarder forwarder;
   private final Owner owner;
   private final WriteBatcher batcher;
 
@@ -60,21 +55,17 @@ public final class FrameRouter {
 
   private long ticks;
 
-  /** Those since the last tick that had no write of replication's to share. */
-  private int framesMade;
-
-  private boolean willingToRelay;
-
   /** {@code loop} is number {@code index} of the {@code loops} on node {@code self}. */
   public FrameRouter(
-      Loop loop, int index, int loops, int self, FailureDetector detector, Owner owner) {
+      Loop loop, int index, int loops, int self, FailureDetector detector, RouterTier tier, Owner owner) {
     this.loop = loop;
     this.index = index;
     this.self = self;
     this.detector = detector;
     this.owner = owner;
     liveness = detector.liveness();
-    grid = detector.grid();
+    this.tier = tier;
+    forwarder = new Forwarder(loop, index, loops, self, tier);
     batcher = new WriteBatcher(loop, owner::stamped);
     links = new LinkCheck(self, detector::ownShards, this::pingThroughOnly);
     forLoops =
@@ -91,41 +82,43 @@ public final class FrameRouter {
     if (kind == Frames.Kind.REPLICATION) {
       replicatedAt.computeIfAbsent(node, any -> new long[1])[0] = ticks;
     }
-    if (!kind.relayed() || frame.length > Relayed.LARGEST_FRAME) {
-      loop.send(node, owner.stamped(frame));
-      return;
-    }
-    int detour = liveness.relayTo(node);
-    if (detour != Liveness.DIRECT) {
-      sendBy(detour, true, node, frame, priority);
-    } else if (replicatedAt.containsKey(node)) {
+    if (kind == Frames.Kind.GREETING) {
+      sendAsItIs(node, owner.stamped(frame));
+    } else if (!kind.relayed() || frame.length > Relayed.LARGEST_FRAME) {
       loop.send(node, owner.stamped(frame));
     } else {
-      framesMade++;
-      int relay =
-          frame.length < WriteBatcher.FULL_BYTES ? grid.routes().relayTo(node) : Liveness.DIRECT;
-      sendBy(relay, false, node, frame, priority);
+      sendBy(liveness.relayTo(node), node, frame, priority);
     }
   }
 
-  private void sendBy(int relay, boolean detour, int node, byte[] frame, Priority priority) {
+  /** Sends a frame that need not be one of the core's, with no stamp and through no relay. */
+  public void sendAsItIs(int node, byte[] frame) {
+    if (node != self && tier.carries(node) && frame.length <= Relayed.LARGEST_FRAME) {
+      forwarder.send(node, frame, false);
+    } else {
+      loop.send(node, frame);
+    }
+  }
+
+  private void sendBy(int relay, int node, byte[] frame, Priority priority) {
     if (relay == Liveness.DIRECT) {
       write(node, frame, priority);
     } else {
       boolean urgent = priority == Priority.URGENT;
-      pass(relay, new Relayed(self, node, Relayed.MOST_RELAYS, detour, urgent, frame));
+      pass(relay, new Relayed(self, node, Relayed.MOST_RELAYS, true, urgent, frame));
     }
   }
 
   private void pass(int node, Relayed relayed) {
-    Priority usual = relayed.detour() ? Priority.IN_TURN : Priority.GRID;
-    Priority priority = relayed.urgent() ? Priority.URGENT : usual;
+    Priority priority = relayed.urgent() ? Priority.URGENT : Priority.IN_TURN;
     write(node, relayed.toFrame(writerFor(node)), priority);
   }
 
   private void write(int node, byte[] frame, Priority priority) {
     if (replicatedAt.containsKey(node)) {
       loop.send(node, owner.stamped(frame));
+    } else if (tier.carries(node)) {
+      forwarder.send(node, owner.stamped(frame), priority == Priority.URGENT);
     } else if (writerFor(node) == index) {
       batcher.add(node, frame, priority);
     } else {
@@ -149,43 +142,17 @@ public final class FrameRouter {
       }
     }
     batcher.flush();
+    forwarder.flush();
   }
 
-  /** A node that is slow or stopping is not {@code willingToRelay} for other nodes' grids. */
-  public void tick(boolean willingToRelay) {
-    this.willingToRelay = willingToRelay;
+  /** A router that is stopping is not {@code willing} to carry other nodes' frames. */
+  public void tick(boolean willing) {
     ticks++;
     replicatedAt.values().removeIf(at -> ticks - at[0] > REPLICATING_TICKS);
-    grid.report(framesMade, batcher.waitingPeers());
-    framesMade = 0;
     if (index == 0) {
-      detector.tick(this::ping, this::overdue);
+      tier.tick(willing);
+      detector.tick((node, relay) -> probeBy(relay, node, Probe.PING, relay + 1L));
       links.tick();
-      grid.tick(forLoops.size(), this::probeAtOnce);
-    }
-    if (batcher.waitingPeers() >= Grid.LONG_LINE) {
-      divert(grid.routes());
-    }
-  }
-
-  /** Gives routes to the frames that joined the line before there were any. */
-  private void divert(Grid.Routes routes) {
-    batcher.divert(
-        node -> routes.relayTo(node) != Liveness.DIRECT,
-        (node, frame, priority) -> {
-          boolean relayable = Frames.kind(new Input(frame)).relayed();
-          if (relayable) {
-            sendBy(routes.relayTo(node), false, node, frame, priority);
-          }
-          return relayable;
-        });
-  }
-
-  private void ping(int node, int relay) {
-    if (relay == FailureDetector.USUAL_WAY) {
-      probeBy(grid.routes().relayTo(node), false, node, Probe.PING, Liveness.DIRECT + 1L);
-    } else {
-      probeBy(relay, true, node, Probe.PING, relay + 1L);
     }
   }
 
@@ -200,17 +167,16 @@ public final class FrameRouter {
         new Relayed(self, node, 1, true, false, Probe.PING.toFrame(writerFor(node), number)));
   }
 
-  /** Either end's grid may be losing the frames. */
-  private void overdue(int node) {
-    grid.bypass(node);
-    probeBy(Liveness.DIRECT, false, node, Probe.BYPASS, 0);
-  }
-
   /** Notes a frame from {@code origin}, before it is handled. */
   public void received(int origin, Frames.Kind kind) {
     if (kind.isAnswer() && origin != self) {
       liveness.answered(origin);
     }
+  }
+
+  /** Takes the rest of a bundle. */
+  public void receiveBundle(Input bundle) {
+    forwarder.receive(bundle);
   }
 
   /** Takes the rest of a relay frame that {@code node} sent. */
@@ -230,30 +196,25 @@ public final class FrameRouter {
     Frames.Kind kind = Frames.kind(in);
     if (kind == Frames.Kind.PROBE) {
       in.i32();
-      receiveProbe(relayed.origin(), lastRelay, relayed.detour(), in);
+      receiveProbe(relayed.origin(), lastRelay, in);
       return;
     }
     if (relayed.detour() && kind.isQuestion()) {
       detector.askedThrough(relayed.origin(), lastRelay);
     }
-    int taker = owner.loopFor(relayed.frame());
-    if (taker == index) {
-      owner.deliver(relayed.origin(), relayed.frame());
-    } else {
-      loop.send(self, relayed.arrived().toFrame(taker));
-    }
+    loop.deliver(relayed.origin(), owner.stamped(relayed.frame()));
   }
 
   /** Takes the rest of a probe that came straight from {@code node}. */
   public void receiveProbe(int node, Input frame) {
-    receiveProbe(node, Liveness.DIRECT, false, frame);
+    receiveProbe(node, Liveness.DIRECT, frame);
   }
 
-  private void receiveProbe(int origin, int lastRelay, boolean detour, Input frame) {
+  private void receiveProbe(int origin, int lastRelay, Input frame) {
     Probe probe = Probe.read(frame);
     long number = frame.varlong();
     switch (probe) {
-      case PING -> probeBy(lastRelay, detour, origin, Probe.PONG, number);
+      case PING -> probeBy(lastRelay, origin, Probe.PONG, number);
       case PONG -> {
         if (number >= LinkCheck.FIRST_NUMBER) {
           FrameRouter first = owner.router(0);
@@ -262,22 +223,11 @@ public final class FrameRouter {
           detector.ponged(origin, (int) number - 1);
         }
       }
-      case LEASE_REQUEST -> {
-        if (willingToRelay) {
-          probeAtOnce(origin, Probe.LEASE, number);
-        }
-      }
-      case LEASE -> owner.router(0).loop.execute(() -> grid.leased(origin, number));
-      case BYPASS -> owner.router(0).loop.execute(() -> grid.bypass(origin));
+      case LEASE_REQUEST, LEASE, BYPASS -> {}
     }
   }
 
-  private void probeBy(int relay, boolean detour, int node, Probe probe, long number) {
-    sendBy(relay, detour, node, probe.toFrame(writerFor(node), number), Priority.IN_TURN);
-  }
-
-  /** A lease must not wait in the very line that it is to shorten. */
-  private void probeAtOnce(int node, Probe probe, long number) {
-    write(node, probe.toFrame(writerFor(node), number), Priority.AT_ONCE);
+  private void probeBy(int relay, int node, Probe probe, long number) {
+    sendBy(relay, node, probe.toFrame(writerFor(node), number), Priority.IN_TURN);
   }
 }

@@ -9,11 +9,9 @@ enum Probe {
   PING,
   /** The answer, which names the same. */
   PONG,
-  /** Asks a node to relay for the sender's {@link Grid}, and gives the sender's tick. */
+  // Nodes of 0.5.0 send these for their grid of relays. With no answer, they send direct.
   LEASE_REQUEST,
-  /** The answer of a node that will, with the same tick. */
   LEASE,
-  /** The sender misses answers, so frames for it should keep off the grid. */
   BYPASS;
 
   private static final Probe[] ALL = values();

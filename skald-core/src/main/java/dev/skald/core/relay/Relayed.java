@@ -7,7 +7,7 @@ import dev.skald.model.wire.MalformedException;
 /**
  * A frame on its way from {@code origin} to {@code destination}, which may visit more relays.
  *
- * @param detour whether it goes around a failed link, rather than through the {@link Grid}
+ * @param detour whether it goes around a failed link, as all do but those of 0.5.0's grid
  */
 record Relayed(
     int origin, int destination, int relaysLeft, boolean detour, boolean urgent, byte[] frame) {
@@ -36,11 +36,6 @@ record Relayed(
   /** As it leaves a relay. */
   Relayed onward() {
     return new Relayed(origin, destination, Math.max(0, relaysLeft - 1), detour, urgent, frame);
-  }
-
-  /** As it goes to another loop of its destination. */
-  Relayed arrived() {
-    return new Relayed(origin, destination, 0, false, false, frame);
   }
 
   byte[] toFrame(int loop) {

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** A loop whose frames go by way of its router. */
 public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   @Override
+  public void deliver(int origin, byte[] frame) {
+    loop.deliver(origin, frame);
+  }
+
+  @Override
   public void send(int node, byte[] frame) {
     router.send(node, frame, WriteBatcher.Priority.IN_TURN);
   }

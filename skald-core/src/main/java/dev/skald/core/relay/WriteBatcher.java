@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,21 +27,12 @@ final class WriteBatcher {
   static final int FULL_BYTES = 32 << 10;
 
   /**
-   * Every batch stands in the first line, and also in that of each of its frames. The lines take
-   * turns, so a flood in one starves no other. No frame overtakes another for the same peer.
+   * Peers with urgent frames get every second write, so a flood of either kind starves nobody. No
+   * frame overtakes another for the same peer.
    */
   enum Priority {
     IN_TURN,
-    /** For the few links of the {@link Grid}, which must not wait for hundreds of lone frames. */
-    GRID,
-    URGENT,
-    /** Outside the budget, so only for frames that a timer limits. */
-    AT_ONCE
-  }
-
-  /** Is offered a frame that waits, and returns true if it has sent it another way. */
-  interface Diversion {
-    boolean takes(int node, byte[] frame, Priority priority);
+    URGENT
   }
 
   private static final class Batch {
@@ -60,14 +50,10 @@ final class WriteBatcher {
   private final SequencedMap<Integer, Batch> waiting = new LinkedHashMap<>();
   private final SequencedMap<Integer, Batch> urgent = new LinkedHashMap<>();
 
-  /** In the order of {@link Priority}. */
-  private final List<SequencedMap<Integer, Batch>> lines =
-      List.of(waiting, new LinkedHashMap<>(), urgent);
-
   /** The budget allows a write from this time on. */
   private long nextWriteNanos;
 
-  private int turn;
+  private boolean urgentsTurn;
   private boolean alarmSet;
   private boolean overBudget;
   private long flushedAt;
@@ -83,25 +69,10 @@ final class WriteBatcher {
     Batch batch = waiting.computeIfAbsent(node, Batch::new);
     batch.frames.add(frame);
     batch.bytes += frame.length;
-    if (priority == Priority.AT_ONCE || batch.bytes >= FULL_BYTES) {
+    if (batch.bytes >= FULL_BYTES) {
       write(batch);
-    } else if (priority != Priority.IN_TURN) {
-      lines.get(priority.ordinal()).put(node, batch);
-    }
-  }
-
-  int waitingPeers() {
-    return waiting.size();
-  }
-
-  /** Offers the frames for some peers to {@code diversion}, which may add only for others. */
-  void divert(IntPredicate peers, Diversion diversion) {
-    for (Batch batch : waiting.values().stream().filter(each -> peers.test(each.node)).toList()) {
-      Priority priority = urgent.containsKey(batch.node) ? Priority.URGENT : Priority.IN_TURN;
-      batch.frames.removeIf(frame -> diversion.takes(batch.node, frame, priority));
-      if (batch.frames.isEmpty()) {
-        remove(batch);
-      }
+    } else if (priority == Priority.URGENT) {
+      urgent.put(node, batch);
     }
   }
 
@@ -117,10 +88,8 @@ final class WriteBatcher {
     flushedAt = now;
     long credit = Math.min(now - nextWriteNanos, BURST * NANOS_A_WRITE);
     for (; !waiting.isEmpty() && credit >= 0; credit -= NANOS_A_WRITE) {
-      do {
-        turn = (turn + 1) % lines.size();
-      } while (lines.get(turn).isEmpty());
-      write(lines.get(turn).sequencedValues().getFirst());
+      urgentsTurn = !urgentsTurn && !urgent.isEmpty();
+      write((urgentsTurn ? urgent : waiting).sequencedValues().getFirst());
     }
     nextWriteNanos = now - credit;
     overBudget = !waiting.isEmpty();
@@ -131,13 +100,8 @@ final class WriteBatcher {
   }
 
   private void write(Batch batch) {
-    remove(batch);
+    waiting.remove(batch.node);
+    urgent.remove(batch.node);
     batch.frames.forEach(frame -> loop.send(batch.node, stamp.apply(frame)));
-  }
-
-  private void remove(Batch batch) {
-    for (int line = 0; line < lines.size(); line++) {
-      lines.get(line).remove(batch.node);
-    }
   }
 }

@@ -84,7 +84,6 @@ public final class LeaderClient {
     }
     sentAt = now;
     timeoutMillis = Math.clamp(2 * timeoutMillis, FIRST_TIMEOUT_MILLIS, LONGEST_TIMEOUT_MILLIS);
-    leaders.liveness().watch(node).overdue = true;
     return Advice.REPEAT;
   }
 

@@ -25,9 +25,6 @@ public final class Liveness {
     /** It has answered since then, which shows that frames get there and back. */
     public volatile boolean answered;
 
-    /** Something has given up waiting for it since then, and asks again. */
-    public volatile boolean overdue;
-
     /** A frame has been sent to it by a relay since then. */
     public volatile boolean relayUsed;
 

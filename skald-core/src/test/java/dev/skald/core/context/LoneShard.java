@@ -152,6 +152,11 @@ public final class LoneShard implements Loop {
   }
 
   @Override
+  public void deliver(int origin, byte[] frame) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void send(int node, byte[] frame) {
     sent.add(frame);
   }

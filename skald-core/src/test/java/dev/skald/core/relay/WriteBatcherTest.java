@@ -45,14 +45,6 @@ class WriteBatcherTest {
   }
 
   @Test
-  void theGridsLinksWaitNeitherForLoneFramesNorForUrgentOnes() {
-    add(0, 100, Priority.IN_TURN);
-    add(100, 200, Priority.URGENT);
-    add(200, 202, Priority.GRID);
-    assertThat(writtenIn(4, 1)).containsExactly(200, 100, 0, 201, 101);
-  }
-
-  @Test
   void aFullBatchDoesNotWait() {
     add(0, 100, Priority.IN_TURN);
     batcher.add(99, new byte[WriteBatcher.FULL_BYTES], Priority.IN_TURN);

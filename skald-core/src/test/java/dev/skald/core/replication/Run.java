@@ -226,6 +226,11 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
+  public void deliver(int origin, byte[] frame) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void send(int to, byte[] frame) {
     group.transmit(node, to, frame);
   }

@@ -147,9 +147,15 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     filled = 0;
     if (run == 0) {
       run = Bytes.getLong(partial, 0);
-    } else if (!removed || Frames.open(partial).u8() == Frames.Kind.HEARTBEAT.ordinal()) {
+    } else if (!removed || passesFromRemoved(partial)) {
       port.received(peer, partial);
     }
+  }
+
+  /** A bundle's frames are judged one by one, where they end up. */
+  static boolean passesFromRemoved(byte[] frame) {
+    int kind = Frames.open(frame).u8();
+    return kind == Frames.Kind.HEARTBEAT.ordinal() || kind == Frames.Kind.BUNDLE.ordinal();
   }
 
   @Override

@@ -15,6 +15,14 @@ public interface FrameSink {
     return List.of();
   }
 
+  /**
+   * If one loop at each end writes to the link to that node, the number that names both, modulo
+   * their counts of loops. Otherwise -1.
+   */
+  default int laneTo(int node) {
+    return -1;
+  }
+
   /** A connection to this node broke or was refused. Called on any loop. */
   void suspect(int node);
 }

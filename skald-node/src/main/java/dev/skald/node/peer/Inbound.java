@@ -43,7 +43,8 @@ final class Inbound extends Connection {
   /** Two nodes keep the connection that the one with the lower number has dialed. */
   @Override
   void heard() {
-    if (link == null && peer() < transport.config.node() && dialingLoop == port.loop.index()) {
+    boolean paired = dialingLoop == port.loop.index() || dialingLoop >= PeerAcceptor.SOLE_LINK;
+    if (link == null && peer() < transport.config.node() && paired) {
       port.offer(this);
     }
     super.heard();

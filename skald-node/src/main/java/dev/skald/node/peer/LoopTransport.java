@@ -22,6 +22,9 @@ public final class LoopTransport {
    */
   private static final long FULL_HAND_OFF = 1 << 20;
 
+  /** Floors are set for twice the links that there are, since more may open, and for this many. */
+  private static final int FEW_LINKS = 16;
+
   final Transport transport;
   final Reactor loop;
   final Set<Connection> connections = new HashSet<>();
@@ -96,6 +99,25 @@ public final class LoopTransport {
     }
   }
 
+  /** Takes a frame that came to this loop inside another. */
+  public void deliver(int origin, byte[] frame) {
+    if (transport.removed(origin) && !Connection.passesFromRemoved(frame)) {
+      return;
+    }
+    if (transport.sink.loopFor(frame) == loop.index()) {
+      transport.sink.receive(loop.index(), origin, frame);
+    } else {
+      received(origin, frame);
+    }
+  }
+
+  /** What a connection that this loop dials to that node says in its preface. */
+  int laneTo(int node) {
+    int lane = transport.sink.laneTo(node);
+    boolean own = lane >= 0 && lane < PeerAcceptor.SOLE_LINK && lane % handOffs.length == loop.index();
+    return own ? PeerAcceptor.SOLE_LINK | lane : loop.index();
+  }
+
   /** Gives this loop its own frames in this round, rather than in the next. */
   void deliverOwn() {
     HandOff own = handOffs[loop.index()];
@@ -166,7 +188,7 @@ public final class LoopTransport {
     accepts.tick();
     links.values().removeIf(link -> !link.tick());
     List.copyOf(connections).forEach(Connection::tick);
-    linkFloor = share / 4 / transport.nodeCount();
+    linkFloor = share / 4 / Math.min(transport.nodeCount(), Math.max(FEW_LINKS, 2 * links.size()));
   }
 
   /** A round's frames for one loop, with their senders. */

@@ -81,7 +81,7 @@ final class Outbound extends Connection implements HandshakeLimit.Waiter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.writeAndFlush(PeerAcceptor.preface(port.transport.oldestFormat(), port.loop.index()));
+    context.writeAndFlush(PeerAcceptor.preface(port.transport.oldestFormat(), port.laneTo(node)));
     SslHandler tls = transport.tls().dialing().newHandler(context.alloc());
     tls.setHandshakeTimeoutMillis(0);
     context.pipeline().addFirst(tls);

@@ -14,9 +14,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Takes new peer connections. Each opens with eight plain bytes: "SKLD", the oldest and the newest
  * format version that the dialer can send, and the dialing loop's number. It moves to the loop of
- * that number before TLS starts.
+ * that number before TLS starts. A router's link names its {@linkplain FrameSink#laneTo lane}
+ * instead, since its two ends differ in their loops.
  */
 final class PeerAcceptor {
+  /** Marks a lane. */
+  static final int SOLE_LINK = 0x8000;
+
   private static final int MAGIC = 0x534B4C44;
   private static final int PREFACE_BYTES = 8;
   private static final int MAX_UNAUTHENTICATED = 1024;
@@ -132,7 +136,7 @@ final class PeerAcceptor {
         return;
       }
       loop = received.readUnsignedShort();
-      LoopTransport port = transport.port(loop % transport.ports.size());
+      LoopTransport port = transport.port(loop % SOLE_LINK % transport.ports.size());
       channel.config().setAutoRead(false);
       channel
           .deregister()

@@ -3,11 +3,13 @@ package dev.skald.node.peer;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
+import dev.skald.node.loop.Reactor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,13 +29,16 @@ public final class PeerQueries {
   private static final int QUESTION = 0xFE;
   private static final int ANSWER = 0xFF;
 
-  private final LoopTransport port;
+  private final Reactor loop;
+  private final BiConsumer<Integer, byte[]> send;
   private final Function<String, CompletableFuture<byte[]>> answers;
   private final Map<Long, CompletableFuture<Optional<byte[]>>> open = new HashMap<>();
   private long nextId = ThreadLocalRandom.current().nextLong();
 
-  public PeerQueries(Transport transport, Function<String, CompletableFuture<byte[]>> answers) {
-    port = transport.port(LOOP);
+  /** {@code send} takes a node and a frame for it, on that loop. */
+  public PeerQueries(Reactor loop, BiConsumer<Integer, byte[]> send, Function<String, CompletableFuture<byte[]>> answers) {
+    this.loop = loop;
+    this.send = send;
     this.answers = answers;
   }
 
@@ -48,12 +53,12 @@ public final class PeerQueries {
 
   public CompletableFuture<Optional<byte[]>> ask(int node, String question, int timeoutMillis) {
     CompletableFuture<Optional<byte[]>> answer = new CompletableFuture<>();
-    port.loop.execute(
+    loop.execute(
         () -> {
           long id = nextId++;
           open.put(id, answer);
-          port.send(node, new Output(64).u8(QUESTION).i64(id).string(question).toBytes());
-          port.loop.after(timeoutMillis, () -> settle(id, Optional.empty()));
+          send.accept(node, new Output(64).u8(QUESTION).i64(id).string(question).toBytes());
+          loop.after(timeoutMillis, () -> settle(id, Optional.empty()));
         });
     return answer;
   }
@@ -77,10 +82,10 @@ public final class PeerQueries {
         .apply(in.string())
         .thenAcceptAsync(
             answer ->
-                port.send(
+                send.accept(
                     sender,
                     new Output(answer.length + 16).u8(ANSWER).i64(id).bytes(answer).toBytes()),
-            port.loop);
+            loop);
   }
 
   private void settle(long id, Optional<byte[]> answer) {

@@ -54,10 +54,14 @@ public enum Fault {
   SPLIT,
   /** Two of the directory's three nodes are killed. */
   DIRECTORY_DOWN,
+  /** Some routers or all of them die, freeze, or lose some of their links. */
+  ROUTERS_FAIL,
   /** A node is away for long enough to have its replicas rebuilt elsewhere. */
   LONG_OUTAGE,
   /** A node joins. */
   NEW_NODE,
+  /** A router joins, which may be the cluster's first. */
+  NEW_ROUTER,
   /** A node is drained, removed, or put back to work. */
   DRAIN,
   /** A replica is ordered to another node, for no good reason. */
@@ -68,6 +72,11 @@ public enum Fault {
   /** Whether it can change which nodes hold a shard. */
   public boolean reshapes() {
     return compareTo(LONG_OUTAGE) >= 0;
+  }
+
+  /** Whether it is only for clusters that have routers, or are to get some. */
+  public boolean concernsRouters() {
+    return this == ROUTERS_FAIL || this == NEW_ROUTER;
   }
 
   /** Whether it leaves a node with a wrong clock. */
@@ -86,6 +95,7 @@ public enum Fault {
           CLOCK_STEP,
           SUSPENSION,
           DIRECTORY_DOWN,
+          ROUTERS_FAIL,
           DEAD_THEN_RESTART ->
           false;
       default -> !reshapes();

@@ -194,7 +194,9 @@ public final class Nemesis {
       case SLOW_HOST -> stutter(node, round, random.nextInt(20, 60));
       case DIRECTORY_DOWN -> killDirectory();
       case LONG_OUTAGE -> stayAway(node);
-      case NEW_NODE -> grow();
+      case ROUTERS_FAIL -> failRouters();
+      case NEW_NODE -> grow(false);
+      case NEW_ROUTER -> grow(true);
       case DRAIN -> {
         reshaper.tell(
             List.of("drain", "remove", "activate", "lead-nothing").get(random.nextInt(4)), node);
@@ -212,6 +214,20 @@ public final class Nemesis {
     return holders.stream()
         .filter(index -> index != spared)
         .allMatch(index -> stop(cluster.node(index), Node::crash));
+  }
+
+  private boolean failRouters() {
+    boolean all = random.nextInt(3) == 0;
+    boolean struck = false;
+    for (Node node : List.copyOf(cluster.nodes())) {
+      boolean router = node.up() && node.host().clusterMap().isRouter(node.index());
+      if (router && (all || random.nextBoolean())) {
+        List<Fault> ways =
+            List.of(Fault.CRASH, Fault.PAUSE, Fault.PARTITION, Fault.ONE_WAY_PARTITION);
+        struck |= inject(ways.get(random.nextInt(ways.size())), node);
+      }
+    }
+    return struck;
   }
 
   /** The restarts fall around the moments at which it is left out, and taken back. */
@@ -252,10 +268,10 @@ public final class Nemesis {
     return true;
   }
 
-  private boolean grow() {
+  private boolean grow(boolean router) {
     boolean room = cluster.nodes().size() < cluster.layout().size() + MOST_NEW_NODES;
     if (room) {
-      reshaper.add();
+      reshaper.add(router);
     }
     return room;
   }
@@ -278,7 +294,7 @@ public final class Nemesis {
   /** A move is over in some tens of milliseconds, so the next fault is aimed at that time. */
   private boolean move() {
     if (reshaper.misdirect().isEmpty()) {
-      grow();
+      grow(false);
       return false;
     }
     int ownRound = round;

@@ -353,6 +353,18 @@ public final class Node {
     }
   }
 
+  /** Takes a frame that came to one of its loops inside another. */
+  void deliver(SimLoop holder, int origin, byte[] frame) {
+    Host current = host();
+    int index = current.workerFor(frame);
+    Runnable take = () -> current.worker(index).receive(origin, frame);
+    if (loops.get(index).equals(holder)) {
+      take.run();
+    } else {
+      loops.get(index).execute(take);
+    }
+  }
+
   void noteStandstill(long millis) {
     stoodStillUntilMicros =
         Math.max(stoodStillUntilMicros, cluster.time().micros() + millis * 1000);

@@ -198,6 +198,11 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public void deliver(int origin, byte[] frame) {
+    node.deliver(this, origin, frame);
+  }
+
+  @Override
   public void send(int to, byte[] frame) {
     if (to != node.index()) {
       Costs costs = node.costs();

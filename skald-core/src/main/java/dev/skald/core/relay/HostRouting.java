@@ -1,0 +1,110 @@
+package dev.skald.core.relay;
+
+import dev.skald.core.relay.RouterWatch.Standing;
+import dev.skald.core.routing.Leaders;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the one router through which a host sends. The host watches its first two choices, so a
+ * link to the spare is always open, and further ones only while fewer than two answer. It sends
+ * straight to its peers only once every router is gone, since among hundreds of peers that would
+ * turn one silence into many.
+ */
+final class HostRouting extends Routing {
+  private static final int ANSWERING_WANTED = 2;
+  private static final int WIDEN_TICKS = 300 / Leaders.TICK_MILLIS;
+
+  /** How many of its choices it watches. */
+  private int width = ANSWERING_WANTED;
+
+  private long widenAt = WIDEN_TICKS;
+  private @Nullable RouterWatch chosen;
+
+  /** A host that has just started gives its first choice the benefit of the doubt. */
+  private boolean direct;
+
+  HostRouting(int self, Beacon.Sender beacons) {
+    super(self, beacons);
+  }
+
+  @Override
+  Routes review(Routers routers, long now) {
+    List<RouterWatch> candidates = watchChoices(routers, now);
+    RouterWatch best = null;
+    for (RouterWatch watch : candidates) {
+      watch.review(now);
+      if (best == null || !best.standing().atLeast(watch.standing())) {
+        best = watch;
+      }
+    }
+    boolean allWatched = width >= routers.size();
+    resize(candidates, routers, now);
+    direct =
+        best == null
+            || (direct && !best.standing().atLeast(Standing.LATE))
+            || (allWatched && best.standing() == Standing.GONE);
+    choose(direct ? null : best);
+    RouterWatch router = chosen;
+    return new Routes(routers, router == null ? null : destination -> router.node);
+  }
+
+  /** In order of preference. Earlier choices are kept until a new one has answered. */
+  private List<RouterWatch> watchChoices(Routers routers, long now) {
+    List<RouterWatch> candidates = new ArrayList<>();
+    for (int place = 0; place < Math.min(width, routers.size()); place++) {
+      candidates.add(
+          watches.computeIfAbsent(
+              routers.choiceOf(self, place), router -> new RouterWatch(router, now)));
+    }
+    if (candidates.stream().noneMatch(watch -> watch.standing().atLeast(Standing.LATE))) {
+      for (RouterWatch earlier : watches.values()) {
+        if (earlier.standing().atLeast(Standing.LATE) && routers.size() > 0) {
+          candidates.add(earlier);
+        }
+      }
+    }
+    watches.values().retainAll(candidates);
+    return candidates;
+  }
+
+  private void resize(List<RouterWatch> candidates, Routers routers, long now) {
+    int answering = 0;
+    int steady = 0;
+    for (int place = 0; place < Math.min(width, candidates.size()); place++) {
+      Standing standing = candidates.get(place).standing();
+      answering += standing.atLeast(Standing.LATE) ? 1 : 0;
+      if (standing == Standing.STEADY && ++steady == ANSWERING_WANTED) {
+        width = place + 1;
+      }
+    }
+    if (answering >= ANSWERING_WANTED || width >= routers.size()) {
+      widenAt = now + WIDEN_TICKS;
+    } else if (now >= widenAt) {
+      widenAt = now + WIDEN_TICKS;
+      width = answering == 0 ? 2 * width : width + 1;
+    }
+  }
+
+  /** Both routers hear of a change at once, since the others send by what those two tell them. */
+  private void choose(@Nullable RouterWatch next) {
+    if (next != chosen) {
+      watches.values().forEach(RouterWatch::askSoon);
+      chosen = next;
+    }
+  }
+
+  @Override
+  boolean hasChosen(int router) {
+    return chosen != null && chosen.node == router;
+  }
+
+  @Override
+  void receive(int node, Beacon beacon, long now) {
+    RouterWatch watch = watches.get(node);
+    if (watch != null && beacon instanceof Beacon.Answer answer) {
+      watch.answered(answer, now);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.skald.core.relay;
+
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.relay.RouterWatch.Standing;
+import dev.skald.core.routing.Leaders;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's routes. It watches every other router, and each tells it which hosts have chosen that
+ * one. A host's frames go to the router that it has chosen. If that one fails, or none is known,
+ * they go to the host's spare, whose link is open too.
+ */
+final class RouterRouting extends Routing {
+  /** Routers that are started together wait this long for each other, or one would get all. */
+  private static final int JOINING_TICKS = 10_000 / Leaders.TICK_MILLIS;
+
+  private final ClusterMap clusterMap;
+
+  /** The hosts that have chosen this router, and when each last said so. */
+  private final Map<Integer, Long> hosts = new TreeMap<>();
+
+  private @Nullable Routes routes;
+  private int knownNodes;
+  private boolean changed;
+  private boolean linked;
+  private boolean ready;
+
+  /** The last tick at which it was ready, or had a host. */
+  private long usedAt = -RouterWatch.SILENT_TICKS;
+
+  RouterRouting(int self, ClusterMap clusterMap, Beacon.Sender beacons) {
+    super(self, beacons);
+    this.clusterMap = clusterMap;
+  }
+
+  /** A router asks for no hosts until its links to the other routers are open. */
+  void offerService(boolean willing, Routers routers, long now) {
+    linked |=
+        willing
+            && routers.contains(self)
+            && watches.values().stream().noneMatch(RouterWatch::unknown)
+            && (now >= JOINING_TICKS || clusterMap.nodes().stream().noneMatch(this::isJoining));
+    boolean before = ready;
+    ready = linked && willing && routers.contains(self);
+    changed |= ready != before;
+    usedAt = ready || !hosts.isEmpty() ? now : usedAt;
+  }
+
+  private boolean isJoining(NodeSpec node) {
+    return node.router() && node.state() == NodeSpec.State.JOINING;
+  }
+
+  boolean ready() {
+    return ready;
+  }
+
+  /** Whether its neighbours have had time to learn that it is not ready, and to turn elsewhere. */
+  boolean unused(long now) {
+    return now - usedAt >= RouterWatch.SILENT_TICKS;
+  }
+
+  @Override
+  Routes review(Routers routers, long now) {
+    if (routes == null || !routes.routers().equals(routers)) {
+      changed = true;
+      watches.keySet().retainAll(routers.ids());
+      routers.ids().stream()
+          .filter(router -> router != self)
+          .forEach(router -> watches.computeIfAbsent(router, any -> new RouterWatch(router, now)));
+    }
+    for (RouterWatch watch : watches.values()) {
+      changed |= watch.review(now);
+    }
+    changed |= hosts.values().removeIf(at -> now - at > RouterWatch.SILENT_TICKS);
+    if (routes == null || changed || knownNodes != clusterMap.nodeCount()) {
+      changed = false;
+      knownNodes = clusterMap.nodeCount();
+      int[] table = table(routers);
+      routes = new Routes(routers, node -> node < table.length ? table[node] : node);
+    }
+    return routes;
+  }
+
+  private int[] table(Routers routers) {
+    List<NodeSpec> nodes = clusterMap.nodes();
+    int[] table = new int[nodes.isEmpty() ? 0 : nodes.getLast().id() + 1];
+    for (int node = 0; node < table.length; node++) {
+      table[node] = routers.contains(node) ? wayToRouter(node, routers) : spareOf(node, routers);
+    }
+    for (RouterWatch watch : watches.values()) {
+      for (int host : watch.hosts()) {
+        if (host < table.length
+            && (watch.standing().atLeast(Standing.RECOVERING)
+                || watch.standing().atLeast(standingOf(table[host])))) {
+          table[host] = watch.standing() == Standing.GONE ? table[host] : watch.node;
+        }
+      }
+    }
+    for (int node = 0; node < table.length; node++) {
+      table[node] = table[node] == self || hosts.containsKey(node) ? node : table[node];
+    }
+    return table;
+  }
+
+  /** The link to a router may be cut, while a third still reaches both. */
+  private int wayToRouter(int router, Routers routers) {
+    for (int place = 0; place < routers.size() && !standingOf(router).atLeast(Standing.LATE); place++) {
+      int third = routers.choiceOf(self, place);
+      if (third != self && standingOf(third) == Standing.STEADY) {
+        return third;
+      }
+    }
+    return router;
+  }
+
+  /**
+   * The better of the first two of the host's choices that are not gone. A router that looked
+   * further would choose itself, and dial every host, whenever it heard the others late.
+   */
+  private int spareOf(int host, Routers routers) {
+    int best = self;
+    for (int place = 0, seen = 0; place < routers.size() && seen < 2; place++) {
+      int router = routers.choiceOf(host, place);
+      if (standingOf(router) != Standing.GONE
+          && (seen++ == 0 || !standingOf(best).atLeast(standingOf(router)))) {
+        best = router;
+      }
+    }
+    return best;
+  }
+
+  private Standing standingOf(int router) {
+    RouterWatch watch = watches.get(router);
+    return watch != null ? watch.standing() : ready ? Standing.STEADY : Standing.GONE;
+  }
+
+  @Override
+  boolean hasChosen(int router) {
+    return false;
+  }
+
+  @Override
+  void receive(int node, Beacon beacon, long now) {
+    switch (beacon) {
+      case Beacon.Ask ask -> {
+        changed |= ask.chosen() ? hosts.put(node, now) == null : hosts.remove(node) != null;
+        List<Integer> told = clusterMap.isRouter(node) ? List.copyOf(hosts.keySet()) : List.of();
+        beacons.send(node, new Beacon.Answer(ask.tick(), ready, told));
+      }
+      case Beacon.Answer answer -> {
+        RouterWatch watch = watches.get(node);
+        changed |= watch != null && watch.answered(answer, now);
+      }
+      case Beacon.Lost lost -> tellHosts(lost);
+    }
+  }
+
+  /** Only a host's router sees its connection break, so that one tells the whole cluster. */
+  @Override
+  void connectionLost(int node) {
+    super.connectionLost(node);
+    if (hosts.remove(node) != null) {
+      changed = true;
+      Beacon.Lost lost = new Beacon.Lost(node);
+      watches.keySet().forEach(router -> beacons.send(router, lost));
+      tellHosts(lost);
+    }
+  }
+
+  private void tellHosts(Beacon.Lost lost) {
+    hosts.keySet().forEach(host -> beacons.send(host, lost));
+  }
+}

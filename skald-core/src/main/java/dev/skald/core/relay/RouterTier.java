@@ -1,0 +1,134 @@
+package dev.skald.core.relay;
+
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.Topology;
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/**
+ * A node's place in the tier of routers, if its cluster has any. A frame goes from its host to that
+ * host's router, to its destination's router, and to its destination. To all else the tier is only
+ * a network, which may lose frames and never repeats one.
+ *
+ * <p>Use it on the first loop, except where a method says otherwise.
+ */
+public final class RouterTier {
+  /** The nodes that share a shard with this one. */
+  private record Partners(Topology topology, BitSet nodes) {}
+
+  private final int self;
+  private final ClusterMap clusterMap;
+  private final BooleanSupplier knowsNodes;
+  private final IntConsumer onHostLost;
+  private Beacon.Sender beacons = (node, beacon) -> {};
+  private Routing routing;
+  private long ticks;
+
+  private volatile Routes routes;
+  private volatile Partners partners;
+  private volatile boolean forwarding;
+  private volatile boolean ready;
+  private volatile boolean unused = true;
+
+  /**
+   * Makes the first routes.
+   *
+   * @param knowsNodes whether the map is more than the configuration, which may lack nodes
+   * @param onHostLost takes each host whose connection to its router has broken
+   */
+  public RouterTier(
+      int self, ClusterMap clusterMap, BooleanSupplier knowsNodes, IntConsumer onHostLost) {
+    this.self = self;
+    this.clusterMap = clusterMap;
+    this.knowsNodes = knowsNodes;
+    this.onHostLost = onHostLost;
+    partners = partnersIn(clusterMap.topology());
+    routing = new HostRouting(self, this::send);
+    routes = review();
+  }
+
+  void sendBeaconsBy(Beacon.Sender sender) {
+    beacons = sender;
+  }
+
+  private void send(int node, Beacon beacon) {
+    beacons.send(node, beacon);
+  }
+
+  /** Any thread may ask. */
+  Routes routes() {
+    return routes;
+  }
+
+  /**
+   * Whether frames for {@code node} go through routers. Replicas have links of their own, which
+   * {@link LinkCheck} must be able to test. Any thread may ask.
+   */
+  boolean carries(int node) {
+    return routes.inUse() && !partners.nodes().get(node);
+  }
+
+  /** Whether this node is a router. Any thread may ask. */
+  boolean forwarding() {
+    return forwarding;
+  }
+
+  /** False for a router that takes no hosts, or has yet to open its links. Any thread may ask. */
+  public boolean ready() {
+    return !forwarding || ready;
+  }
+
+  /** Whether no other node sends through this one any more. Any thread may ask. */
+  public boolean unused() {
+    return unused;
+  }
+
+  /** As {@link Routers#laneBetween}, or -1 unless one end is a router. Any thread may ask. */
+  public int laneTo(int node) {
+    return forwarding || clusterMap.isRouter(node) ? routes.routers().laneBetween(self, node) : -1;
+  }
+
+  /** A node that is stopping is not {@code willing} to carry others' frames. */
+  void tick(boolean willing) {
+    ticks++;
+    routes = review();
+    if (routing instanceof RouterRouting router) {
+      router.offerService(willing && knowsNodes.getAsBoolean(), routes.routers(), ticks);
+      ready = router.ready();
+      unused = router.unused(ticks);
+    }
+    routing.askRouters(ticks);
+  }
+
+  private Routes review() {
+    if (!forwarding && clusterMap.isRouter(self)) {
+      routing = new RouterRouting(self, clusterMap, this::send);
+      forwarding = true;
+    }
+    Routers routers = new Routers(clusterMap.routers());
+    if (routers.size() > 0 && !partners.topology().equals(clusterMap.topology())) {
+      partners = partnersIn(clusterMap.topology());
+    }
+    return routing.review(routers, ticks);
+  }
+
+  private Partners partnersIn(Topology topology) {
+    BitSet nodes = new BitSet();
+    topology.shardsOn(self).forEach(shard -> shard.nodes().forEach(nodes::set));
+    return new Partners(topology, nodes);
+  }
+
+  void receive(int node, Beacon beacon) {
+    routing.receive(node, beacon, ticks);
+    if (beacon instanceof Beacon.Lost lost && lost.host() != self) {
+      onHostLost.accept(lost.host());
+    }
+  }
+
+  /** The connection to {@code node} broke or was refused. */
+  public void connectionLost(int node) {
+    routing.connectionLost(node);
+    routes = review();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.skald.core.relay;
+
+import dev.skald.core.routing.Leaders;
+import java.util.List;
+
+/**
+ * What a node knows of one router, which it asks ten times a second. That also keeps their link
+ * open. Times are the asker's ticks, so a node that was paused itself blames nobody.
+ */
+final class RouterWatch {
+  /** From the worst to the best. */
+  enum Standing {
+    /** It is not ready, its connection has broken, or it has been silent for seconds. */
+    GONE,
+    SILENT,
+    /** It answers, but slowly. */
+    LATE,
+    /** It answers promptly again, though it did not a moment ago. */
+    RECOVERING,
+    STEADY;
+
+    boolean atLeast(Standing other) {
+      return compareTo(other) >= 0;
+    }
+  }
+
+  private static final int ASK_TICKS = 100 / Leaders.TICK_MILLIS;
+
+  /** Well under the {@link FailureDetector}'s patience, or it would blame a router's hosts. */
+  private static final int LATE_TICKS = 220 / Leaders.TICK_MILLIS;
+
+  static final int SILENT_TICKS = 400 / Leaders.TICK_MILLIS;
+  private static final int RECOVERY_TICKS = 2000 / Leaders.TICK_MILLIS;
+  private static final int GONE_TICKS = 3000 / Leaders.TICK_MILLIS;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  final int node;
+  private final long watchedSince;
+  private long nextAsk;
+  private long answeredAsk = NEVER;
+  private long heardAt = NEVER;
+  private long failedAt = NEVER;
+  private boolean refusing;
+  private List<Integer> hosts = List.of();
+  private Standing standing = Standing.SILENT;
+
+  RouterWatch(int node, long now) {
+    this.node = node;
+    watchedSince = nextAsk = now;
+  }
+
+  /** As of the last {@link #review}. */
+  Standing standing() {
+    return standing;
+  }
+
+  /** The hosts that have chosen it, as it last told a router. */
+  List<Integer> hosts() {
+    return hosts;
+  }
+
+  /** Whether it has neither answered nor been given up yet. */
+  boolean unknown() {
+    return heardAt == NEVER && standing != Standing.GONE;
+  }
+
+  boolean takeTurnToAsk(long now) {
+    boolean due = now >= nextAsk;
+    nextAsk = due ? now + ASK_TICKS : nextAsk;
+    return due;
+  }
+
+  void askSoon() {
+    nextAsk = NEVER;
+  }
+
+  /** Returns whether its hosts have changed. */
+  boolean answered(Beacon.Answer answer, long now) {
+    if (answer.tick() < Math.max(answeredAsk, watchedSince) || answer.tick() > now) {
+      return false; // It has been overtaken, or is for an earlier run of this node.
+    }
+    answeredAsk = answer.tick();
+    heardAt = now;
+    refusing = !answer.ready();
+    boolean changed = !hosts.equals(answer.hosts());
+    hosts = answer.hosts();
+    return changed;
+  }
+
+  void connectionLost() {
+    refusing = true;
+  }
+
+  /** Returns whether its standing has changed. */
+  boolean review(long now) {
+    Standing before = standing;
+    if (refusing || now - Math.max(heardAt, watchedSince) > GONE_TICKS) {
+      standing = Standing.GONE;
+    } else if (now - answeredAsk > LATE_TICKS) {
+      standing = now - heardAt > SILENT_TICKS ? Standing.SILENT : Standing.LATE;
+    } else {
+      standing = now - failedAt > RECOVERY_TICKS ? Standing.STEADY : Standing.RECOVERING;
+    }
+    if (!standing.atLeast(Standing.RECOVERING) && heardAt != NEVER) {
+      failedAt = now;
+    }
+    return standing != before;
+  }
+}

@@ -1,0 +1,40 @@
+package dev.skald.core.relay;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** How a node works out its {@link Routes} from the routers that it watches. */
+abstract sealed class Routing permits HostRouting, RouterRouting {
+  final int self;
+  final Beacon.Sender beacons;
+  final Map<Integer, RouterWatch> watches = new TreeMap<>();
+
+  Routing(int self, Beacon.Sender beacons) {
+    this.self = self;
+    this.beacons = beacons;
+  }
+
+  /** Judges the routers, and gives the routes as they now are. */
+  abstract Routes review(Routers routers, long now);
+
+  /** Whether this is a host that sends through that router. */
+  abstract boolean hasChosen(int router);
+
+  abstract void receive(int node, Beacon beacon, long now);
+
+  /** The connection to {@code node} broke or was refused. */
+  void connectionLost(int node) {
+    RouterWatch watch = watches.get(node);
+    if (watch != null) {
+      watch.connectionLost();
+    }
+  }
+
+  final void askRouters(long now) {
+    for (RouterWatch watch : watches.values()) {
+      if (watch.takeTurnToAsk(now)) {
+        beacons.send(watch.node, new Beacon.Ask(now, hasChosen(watch.node)));
+      }
+    }
+  }
+}
