@@ -27,15 +27,10 @@ import java.util.random.RandomGenerator;
  */
 final class FlatOut {
   static final String HEADING =
-      "nodes | checkouts/s a node  p50 ms  p99 ms  failed | each: writes  frames  relayed  probes  bytes";
+      "nodes | checkouts/s a node  p50 ms  p99 ms  failed | each: writes  frames  bytes | links";
 
   /** A modest core, whose writes cost what they do in {@link Peak}. */
   static final Costs COSTS = new Costs(18, 30, 100, 12);
-
-  // Far less than a real node has, so that a thousand fit in one heap.
-  private static final Settings SETTINGS =
-      new Settings(Settings.DEFAULT.retention(), 2 << 20, Settings.DEFAULT.queueWindow());
-  private static final LogLimits LOG = new LogLimits(64 << 10, 64 << 10, 4 << 20);
 
   private static final int ROUND_TRIP_MICROS = 2500;
   private static final int RAMP_MICROS = 100_000;
@@ -46,24 +41,16 @@ final class FlatOut {
     private final int nodes;
     private final int millis;
     private final List<Long> waitsMicros = new ArrayList<>();
-    private final long[] framesByKind = new long[Frames.Kind.values().length];
-    private long writes;
-    private long bytes;
+    private final Traffic traffic;
     private int failed;
 
-    private Sample(int nodes, int millis) {
+    private Sample(int nodes, int millis, Traffic traffic) {
       this.nodes = nodes;
       this.millis = millis;
+      this.traffic = traffic;
     }
 
-    private void count(Network.Frame frame) {
-      if (frame.from() != frame.to()) {
-        framesByKind[frame.kind().ordinal()]++;
-        bytes += frame.bytes().length;
-      }
-    }
-
-    /** Checkouts a simulated second, for each node. */
+    /** Checkouts a simulated second, for each host. */
     double rate() {
       return waitsMicros.size() * 1000.0 / millis / nodes;
     }
@@ -79,19 +66,19 @@ final class FlatOut {
     }
 
     double writesEach() {
-      return each(writes);
+      return each(traffic.writes());
     }
 
     double framesEach() {
-      return each(Arrays.stream(framesByKind).sum());
+      return each(traffic.frames());
     }
 
-    double framesEach(Frames.Kind kind) {
-      return each(framesByKind[kind.ordinal()]);
+    int mostLinksOfAHost() {
+      return traffic.mostLinksOfAHost();
     }
 
     double bytesEach() {
-      return each(bytes);
+      return each(traffic.bytes());
     }
 
     private double each(long total) {
@@ -101,7 +88,7 @@ final class FlatOut {
     String line() {
       return String.format(
           Locale.ROOT,
-          "%5d | %18.0f %7.0f %7.0f %7d | %12.2f %7.2f %8.2f %7.2f %6.0f",
+          "%5d | %18.0f %7.0f %7.0f %7d | %12.2f %7.2f %6.0f | %5d",
           nodes,
           rate(),
           waitMillis(50),
@@ -109,50 +96,43 @@ final class FlatOut {
           failed,
           writesEach(),
           framesEach(),
-          framesEach(Frames.Kind.RELAY),
-          framesEach(Frames.Kind.PROBE),
-          bytesEach());
+          bytesEach(),
+          mostLinksOfAHost());
     }
   }
 
   final Cluster cluster;
+  private final Site site;
   private final Timeline time;
   private final RandomGenerator random;
   private Sample sample;
   private long ids;
 
-  FlatOut(int nodes, int loops, int underWayEach) {
-    Layout layout = new Layout(nodes, loops, loops * nodes, SETTINGS);
-    cluster = new Cluster(Tidewell.app(Provider.ADDRESS), layout.with(LOG), 1, null);
+  FlatOut(int hosts, int loops, int routers, int underWayEach) {
+    site = new Site(hosts, loops, routers, ROUND_TRIP_MICROS);
+    cluster = site.found(Tidewell.app(Provider.ADDRESS));
     time = cluster.time();
     random = cluster.newRandom();
-    sample = new Sample(nodes, 0);
-    cluster.network().setRoundTripMicros(ROUND_TRIP_MICROS);
-    cluster.network().keepOrder();
+    sample = measure(0);
     cluster
         .outside()
         .serve(
             Provider.ADDRESS.getHost(),
             charge -> CompletableFuture.completedFuture(Peak.verdictOn(charge)));
-    while (!cluster.healthy()) {
-      time.runFor(100);
-    }
-    for (Node node : cluster.nodes()) {
-      node.setCosts(COSTS);
-      for (int i = 0; i < underWayEach; i++) {
-        time.afterMicros(random.nextInt(RAMP_MICROS), () -> checkout(node));
-      }
+    cluster.nodes().forEach(node -> node.setCosts(COSTS));
+    List<Node> entrances = site.entrancesOf(cluster);
+    for (int i = 0; i < hosts * underWayEach; i++) {
+      Node node = entrances.get(i % entrances.size());
+      time.afterMicros(random.nextInt(RAMP_MICROS), () -> checkout(node));
     }
   }
 
   /** Lets the load run for that long. */
   Sample measure(int millis) {
-    Sample taken = new Sample(cluster.nodes().size(), millis);
+    Sample taken = new Sample(site.hosts(), millis, new Traffic(cluster.network(), site));
     sample = taken;
-    long writesBefore = cluster.network().writes();
-    cluster.network().watch(taken::count);
     time.runFor(millis);
-    taken.writes = cluster.network().writes() - writesBefore;
+    taken.traffic.stop();
     taken.waitsMicros.sort(null);
     return taken;
   }

@@ -27,79 +27,103 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * How long checkouts wait in a cluster whose work and writes take time. Requests enter at any node,
- * and every item is equally popular.
+ * How long checkouts wait in a cluster whose work and writes take time. Requests enter at any
+ * router, or at any host if there is none, and every item is equally popular.
  */
 final class Peak {
-  static final String HEADING = "nodes loops checkouts/s events/s | finished %  p50 ms  p99 ms";
+  static final String HEADING =
+      "hosts routers         period | finished %  p50 ms  p99 ms | writes/s a host  links";
+
+  /** What may be killed, with no word to its peers, once the first period has been measured. */
+  enum Victim {
+    HOST,
+    ROUTER
+  }
 
   /** A write costs its sender about 35 µs, and the network's and the reader's shares count too. */
   private static final Costs COSTS =
       new Costs(Costs.TYPICAL.turn(), Costs.TYPICAL.request(), 100, Costs.TYPICAL.kilobyte());
 
+  /** The worst machines that were tried, whose packets go through tunnels on their own cores. */
+  private static final Costs POOR_COSTS = new Costs(18, 30, 350, 12);
+
   private static final int PROVIDER_MILLIS = 300;
   private static final int EVENT_BATCH = 200;
-  private static final int SHARDS_A_NODE = 3;
-  private static final int SETTLE_MILLIS = 700;
-  private static final int MEASURED_MILLIS = 500;
+  private static final int SETTLE_MILLIS = 1000;
+  private static final int RECOVERY_MILLIS = 3000;
 
   /** A checkout that has not ended this long after the last measured one began is a miss. */
   private static final int TAIL_MILLIS = 1500;
 
+  private final Site site;
   private final Cluster cluster;
   private final Timeline time;
   private final RandomGenerator random;
-  private final List<Long> waitsMicros = new ArrayList<>();
   private final boolean prefixed;
-  private boolean measuring;
-  private int measured;
-  private int answered;
+  private Period period = new Period();
   private long ids;
 
-  Peak(int nodes, int loops, int roundTripMicros, boolean prefixed) {
-    this.prefixed = prefixed;
-    App app = Tidewell.app(Provider.ADDRESS);
-    Layout layout = new Layout(nodes, loops, SHARDS_A_NODE * nodes, Settings.DEFAULT);
-    cluster = new Cluster(prefixed ? Tidewell.nearCustomers(app) : app, layout, 1, null);
-    time = cluster.time();
-    random = cluster.newRandom();
-    cluster.network().setRoundTripMicros(roundTripMicros);
-    cluster.network().keepOrder();
-    cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
-    while (!cluster.healthy()) {
-      time.runFor(100);
+  /** The checkouts that began in one stretch of time. */
+  private static final class Period {
+    final List<Long> waitsMicros = new ArrayList<>();
+    int begun;
+    int answered;
+
+    /** Beyond the provider's own time. A miss counts as an endless wait. */
+    double waitMillis(int percentile) {
+      waitsMicros.sort(null);
+      int rank = begun * percentile / 100;
+      return rank < waitsMicros.size()
+          ? waitsMicros.get(rank) / 1000.0 - PROVIDER_MILLIS
+          : Double.POSITIVE_INFINITY;
     }
-    cluster.nodes().forEach(node -> node.setCosts(COSTS));
   }
 
-  /** Runs the load, and gives a line to go under {@link #HEADING}. */
-  String run(int checkouts, int events) {
+  /** Starts the load, and lets it settle. */
+  Peak(Site site, boolean poor, boolean prefixed, int checkouts, int events) {
+    this.site = site;
+    this.prefixed = prefixed;
+    App app = Tidewell.app(Provider.ADDRESS);
+    cluster = site.found(prefixed ? Tidewell.nearCustomers(app) : app);
+    time = cluster.time();
+    random = cluster.newRandom();
+    cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
+    if (poor) {
+      Site.spoil(cluster, POOR_COSTS);
+    } else {
+      cluster.nodes().forEach(node -> node.setCosts(COSTS));
+    }
     repeat(checkouts, this::checkout);
     repeat((double) events / EVENT_BATCH, this::track);
     time.runFor(SETTLE_MILLIS);
-    measuring = true;
-    time.runFor(MEASURED_MILLIS);
-    measuring = false;
-    time.runUntil(() -> answered == measured, TAIL_MILLIS);
-    waitsMicros.sort(null);
-    return String.format(
-        Locale.ROOT,
-        "%5d %5d %11d %8d | %10.1f %7.0f %7.0f",
-        cluster.nodes().size(),
-        cluster.layout().loops(),
-        checkouts,
-        events,
-        100.0 * waitsMicros.size() / measured,
-        waitMillis(50),
-        waitMillis(99));
   }
 
-  /** Beyond the provider's own time. A miss counts as an endless wait. */
-  private double waitMillis(int percentile) {
-    int rank = measured * percentile / 100;
-    return rank < waitsMicros.size()
-        ? waitsMicros.get(rank) / 1000.0 - PROVIDER_MILLIS
-        : Double.POSITIVE_INFINITY;
+  /** Cuts a machine's power, and lets a few seconds pass. Clients avoid it from then on. */
+  void kill(Victim victim) {
+    cluster.node(victim == Victim.HOST ? site.hosts() / 2 : site.hosts()).losePower();
+    time.runFor(RECOVERY_MILLIS);
+  }
+
+  /** Measures the checkouts that begin in that time, and gives a line for {@link #HEADING}. */
+  String measure(String name, int millis) {
+    Period measured = new Period();
+    period = measured;
+    Traffic traffic = new Traffic(cluster.network(), site);
+    time.runFor(millis);
+    traffic.stop();
+    period = new Period();
+    time.runUntil(() -> measured.answered == measured.begun, TAIL_MILLIS);
+    return String.format(
+        Locale.ROOT,
+        "%5d %7d %14s | %10.1f %7.0f %7.0f | %15.0f %6d",
+        site.hosts(),
+        site.routers(),
+        name,
+        100.0 * measured.waitsMicros.size() / measured.begun,
+        measured.waitMillis(50),
+        measured.waitMillis(99),
+        traffic.writes() * 1000.0 / millis / site.hosts(),
+        traffic.mostLinksOfAHost());
   }
 
   private void repeat(double perSecond, Runnable send) {
@@ -134,16 +158,16 @@ final class Peak {
   private void checkout() {
     Checkout cart = anyCart(random);
     String id = (prefixed ? cart.customer() + ":o" : "o") + ids++;
-    boolean counts = measuring;
+    Period own = period;
     long began = time.micros();
-    measured += counts ? 1 : 0;
+    own.begun++;
     anyNode()
         .submit(
             List.of(Request.start("checkout", id, Json.write(cart), 30_000)),
             answers -> {
-              answered += counts ? 1 : 0;
-              if (counts && answers.getFirst().code() == ResultCode.OK) {
-                waitsMicros.add(time.micros() - began);
+              own.answered++;
+              if (answers.getFirst().code() == ResultCode.OK) {
+                own.waitsMicros.add(time.micros() - began);
               }
             });
   }
@@ -166,7 +190,9 @@ final class Peak {
   }
 
   private Node anyNode() {
-    return cluster.node(random.nextInt(cluster.nodes().size()));
+    List<Node> entrances = site.entrancesOf(cluster);
+    Node node = entrances.get(random.nextInt(entrances.size()));
+    return node.up() ? node : anyNode();
   }
 
   private static String anyKey(RandomGenerator random) {

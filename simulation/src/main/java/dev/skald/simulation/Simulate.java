@@ -99,7 +99,7 @@ public final class Simulate implements Callable<Integer> {
   @Option(
       names = "--millis",
       paramLabel = "N",
-      description = "With --flat-out, how long the load settles, and then how long it is measured.")
+      description = "With --peak or --flat-out, how long it is measured. The latter settles for as long.")
   int millis = 500;
 
   @Option(
@@ -122,6 +122,22 @@ public final class Simulate implements Callable<Integer> {
       paramLabel = "MICROS",
       description = "With --peak, between two nodes.")
   int roundTripMicros = 2000;
+
+  @Option(
+      names = "--routers",
+      paramLabel = "N",
+      description = "With --peak or --flat-out, how many routers of four loops take the clients.")
+  int routers;
+
+  @Option(names = "--poor", description = "With --peak, gives machines uneven speeds, dear writes and stolen time.")
+  boolean poor;
+
+  @Option(
+      names = "--kill",
+      paramLabel = "VICTIM",
+      split = ",",
+      description = "With --peak, measures again three seconds after a HOST or a ROUTER has died.")
+  List<Peak.Victim> kill = new ArrayList<>();
 
   @Option(
       names = "--prefixed",
@@ -149,6 +165,10 @@ public final class Simulate implements Callable<Integer> {
   public Integer call() throws InterruptedException, IOException {
     if (replay != null) {
       return replay(replay);
+    }
+    if (routers < 0) {
+      System.err.println("--routers can't be negative");
+      return CommandLine.ExitCode.USAGE;
     }
     if (!scale.isEmpty()) {
       return measureScale();
@@ -193,15 +213,24 @@ public final class Simulate implements Callable<Integer> {
       System.err.println("--peak needs at least 3 nodes, a loop and 100 checkouts a second");
       return CommandLine.ExitCode.USAGE;
     }
-    if (roundTripMicros < 1) {
-      System.err.println("--round-trip must be at least 1");
+    if (roundTripMicros < 1 || millis < 1) {
+      System.err.println("--round-trip and --millis must be at least 1");
+      return CommandLine.ExitCode.USAGE;
+    }
+    if (routers < 2 && kill.contains(Peak.Victim.ROUTER)) {
+      System.err.println("--kill ROUTER needs at least 2 routers");
       return CommandLine.ExitCode.USAGE;
     }
     System.out.println(Peak.HEADING);
-    peak.forEach(
-        size ->
-            System.out.println(
-                new Peak(size, loops, roundTripMicros, prefixed).run(checkouts, events)));
+    for (int size : peak) {
+      Site site = new Site(size, loops, routers, roundTripMicros);
+      Peak load = new Peak(site, poor, prefixed, checkouts, events);
+      System.out.println(load.measure("at first", millis));
+      for (Peak.Victim victim : kill) {
+        load.kill(victim);
+        System.out.println(load.measure("less a " + victim, millis));
+      }
+    }
     return 0;
   }
 
@@ -212,7 +241,7 @@ public final class Simulate implements Callable<Integer> {
     }
     System.out.println(FlatOut.HEADING);
     for (int size : flatOut) {
-      FlatOut load = new FlatOut(size, loops, underWay);
+      FlatOut load = new FlatOut(size, loops, routers, underWay);
       load.measure(millis);
       System.out.println(load.measure(millis).line());
     }

@@ -2,7 +2,6 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.core.frame.Frames;
 import dev.skald.testkit.cluster.Costs;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,26 +11,24 @@ class FlatOutTest {
   /** Loops fill up at a quarter of the rate, while writes can take as much of their time. */
   private static final Costs SLOW_CORE = new Costs(72, 120, FlatOut.COSTS.write(), 24);
 
-  /** The largest has fewer checkouts, which settle sooner and still need more than its budget. */
   @ParameterizedTest
   @CsvSource(
       textBlock =
           """
-          # nodes, under way, settling ms, measured ms; a checkout's writes, frames, bytes
-          12,  130, 500, 500, 3.2,  6, 3300
-          100, 130, 350, 250, 6.5, 23, 4800
-          600,  60, 220,  80,  20, 48, 6800
+          # hosts, routers, under way, settling ms, measured ms; a checkout's writes, frames, bytes; links
+          12,  0, 130, 500, 500, 3.2,  6, 3300, 11
+          100, 5, 130, 350, 250, 0.1, 1, 1, 4
           """)
   void aCheckoutSendsAtMost(
-      int nodes, int underWay, int settling, int measured, double writes, int frames, int bytes) {
-    FlatOut load = new FlatOut(nodes, 1, underWay);
+      int nodes, int routers, int underWay, int settling, int measured, double writes, int frames, int bytes, int links) {
+    FlatOut load = new FlatOut(nodes, 1, routers, underWay);
     load.cluster.nodes().forEach(node -> node.setCosts(SLOW_CORE));
     load.measure(settling);
     FlatOut.Sample sample = load.measure(measured);
 
     String all = FlatOut.HEADING + "\n" + sample.line();
     assertThat(sample.failed()).as(all).isZero();
-    assertThat(sample.framesEach(Frames.Kind.RELAY) > 1).as(all).isEqualTo(nodes >= 100);
+    assertThat(sample.mostLinksOfAHost()).as(all).isLessThanOrEqualTo(links);
     assertThat(sample.writesEach()).as(all).isLessThan(writes);
     assertThat(sample.framesEach()).as(all).isLessThan(frames);
     assertThat(sample.bytesEach()).as(all).isLessThan(bytes);
