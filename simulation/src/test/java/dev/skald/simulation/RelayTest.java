@@ -240,6 +240,23 @@ class RelayTest {
   }
 
   @Test
+  void peersThatAnswerInTimeAreNotPinged() {
+    Stage.play(
+        layout(16),
+        stage -> {
+          stage.time.runFor(2000);
+          Set<Frames.Kind> kinds = new HashSet<>();
+          stage.network.watch(frame -> kinds.add(frame.kind()));
+          for (int shard = 0; shard < 16; shard++) {
+            stage.network.setRoundTripMicros(40_000);
+            millisToRead(stage, 0, shard);
+          }
+          stage.time.runFor(500);
+          assertThat(kinds).doesNotContain(Frames.Kind.RELAY, Frames.Kind.PROBE);
+        });
+  }
+
+  @Test
   void aNodeThatRestartsWithACutLinkServesAndBecomesHealthy() {
     Stage.play(
         layout(3),

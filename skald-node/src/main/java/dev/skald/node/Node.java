@@ -387,6 +387,9 @@ final class Node {
     metrics.counter("skald.peer.sent.bytes", peers.bytesSent()::sum);
     metrics.counter("skald.peer.writes", peers.writes()::sum);
     metrics.counter("skald.peer.dropped.frames", peers.framesDropped()::sum);
+    metrics.gauge("skald.peer.connections", peers.connections()::sum);
+    metrics.gauge("skald.router.chosen", () -> host.tier().chosen() + 1);
+    metrics.counter("skald.router.changes", host.tier()::changes);
     metrics.counter("skald.peer.turned.away", peers.turnedAway()::sum);
   }
 

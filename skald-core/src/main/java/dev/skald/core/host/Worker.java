@@ -257,7 +257,7 @@ public final class Worker {
 
   private void tick() {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
-    router.tick(willingness() == Willingness.WILLING);
+    router.tick(willingness() == Willingness.WILLING, env.rejoinPacer().cold());
     gateway().tick();
     if (health.stranded()) {
       gateway().stranded();

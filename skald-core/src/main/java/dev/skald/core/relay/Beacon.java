@@ -26,7 +26,7 @@ sealed interface Beacon {
    * @param tick that of the question
    * @param hosts those that have chosen it, if a router asked
    */
-  record Answer(long tick, boolean ready, List<Integer> hosts) implements Beacon {}
+  record Answer(long tick, Offer offer, List<Integer> hosts) implements Beacon {}
 
   /** The connection between that host and its router has broken, as when the host is killed. */
   record Lost(int host) implements Beacon {}
@@ -34,7 +34,7 @@ sealed interface Beacon {
   static Beacon read(Input in) {
     return switch (in.u8()) {
       case 0 -> new Ask(in.varlong(), in.bool());
-      case 1 -> new Answer(in.varlong(), in.bool(), in.list(Input::varint));
+      case 1 -> new Answer(in.varlong(), in.oneOf(Offer.values()), in.list(Input::varint));
       case 2 -> new Lost(in.varint());
       default -> throw new MalformedException("a beacon is of no known kind");
     };
@@ -45,7 +45,7 @@ sealed interface Beacon {
     switch (this) {
       case Ask ask -> out.u8(0).varint(ask.tick()).bool(ask.chosen());
       case Answer answer -> {
-        out.u8(1).varint(answer.tick()).bool(answer.ready()).varint(answer.hosts().size());
+        out.u8(1).varint(answer.tick()).u8(answer.offer().ordinal()).varint(answer.hosts().size());
         answer.hosts().forEach(out::varint);
       }
       case Lost lost -> out.u8(2).varint(lost.host());

@@ -145,12 +145,12 @@ public final class FrameRouter {
     forwarder.flush();
   }
 
-  /** A router that is stopping is not {@code willing} to carry other nodes' frames. */
-  public void tick(boolean willing) {
+  /** A router that is stopping is not {@code willing} to carry frames, and a cold one is a last resort. */
+  public void tick(boolean willing, boolean cold) {
     ticks++;
     replicatedAt.values().removeIf(at -> ticks - at[0] > REPLICATING_TICKS);
     if (index == 0) {
-      tier.tick(willing);
+      tier.tick(willing, cold);
       detector.tick((node, relay) -> probeBy(relay, node, Probe.PING, relay + 1L));
       links.tick();
     }

@@ -25,6 +25,9 @@ final class HostRouting extends Routing {
   /** A host that has just started gives its first choice the benefit of the doubt. */
   private boolean direct;
 
+  /** A cluster that has done without routers goes on so until they are ready. */
+  private Standing wantedToReturn = Standing.STARTING;
+
   HostRouting(int self, Beacon.Sender beacons) {
     super(self, beacons);
   }
@@ -43,8 +46,9 @@ final class HostRouting extends Routing {
     resize(candidates, routers, now);
     direct =
         best == null
-            || (direct && !best.standing().atLeast(Standing.LATE))
+            || (direct && !best.standing().atLeast(wantedToReturn))
             || (allWatched && best.standing() == Standing.GONE);
+    wantedToReturn = best == null ? Standing.LATE : direct ? wantedToReturn : Standing.STARTING;
     choose(direct ? null : best);
     RouterWatch router = chosen;
     return new Routes(routers, router == null ? null : destination -> router.node);
@@ -74,7 +78,7 @@ final class HostRouting extends Routing {
     int steady = 0;
     for (int place = 0; place < Math.min(width, candidates.size()); place++) {
       Standing standing = candidates.get(place).standing();
-      answering += standing.atLeast(Standing.LATE) ? 1 : 0;
+      answering += standing.atLeast(Standing.STARTING) ? 1 : 0;
       if (standing == Standing.STEADY && ++steady == ANSWERING_WANTED) {
         width = place + 1;
       }

@@ -27,9 +27,9 @@ final class RouterRouting extends Routing {
   private int knownNodes;
   private boolean changed;
   private boolean linked;
-  private boolean ready;
+  private Offer offer = Offer.CLOSED;
 
-  /** The last tick at which it was ready, or had a host. */
+  /** The last tick at which it was open, or had a host. */
   private long usedAt = -RouterWatch.SILENT_TICKS;
 
   RouterRouting(int self, ClusterMap clusterMap, Beacon.Sender beacons) {
@@ -37,28 +37,28 @@ final class RouterRouting extends Routing {
     this.clusterMap = clusterMap;
   }
 
-  /** A router asks for no hosts until its links to the other routers are open. */
-  void offerService(boolean willing, Routers routers, long now) {
+  /** A router is not ready until its links to the other routers are open. */
+  void makeOffer(Offer most, Routers routers, long now) {
     linked |=
-        willing
-            && routers.contains(self)
+        routers.contains(self)
             && watches.values().stream().noneMatch(RouterWatch::unknown)
             && (now >= JOINING_TICKS || clusterMap.nodes().stream().noneMatch(this::isJoining));
-    boolean before = ready;
-    ready = linked && willing && routers.contains(self);
-    changed |= ready != before;
-    usedAt = ready || !hosts.isEmpty() ? now : usedAt;
+    Offer before = offer;
+    offer =
+        !routers.contains(self) ? Offer.CLOSED : most == Offer.READY && !linked ? Offer.STARTING : most;
+    changed |= offer != before;
+    usedAt = offer != Offer.CLOSED || !hosts.isEmpty() ? now : usedAt;
   }
 
   private boolean isJoining(NodeSpec node) {
     return node.router() && node.state() == NodeSpec.State.JOINING;
   }
 
-  boolean ready() {
-    return ready;
+  boolean linked() {
+    return linked;
   }
 
-  /** Whether its neighbours have had time to learn that it is not ready, and to turn elsewhere. */
+  /** Whether its neighbours have had time to learn that it is closed, and to turn elsewhere. */
   boolean unused(long now) {
     return now - usedAt >= RouterWatch.SILENT_TICKS;
   }
@@ -108,7 +108,7 @@ final class RouterRouting extends Routing {
 
   /** The link to a router may be cut, while a third still reaches both. */
   private int wayToRouter(int router, Routers routers) {
-    for (int place = 0; place < routers.size() && !standingOf(router).atLeast(Standing.LATE); place++) {
+    for (int place = 0; place < routers.size() && !standingOf(router).atLeast(Standing.STARTING); place++) {
       int third = routers.choiceOf(self, place);
       if (third != self && standingOf(third) == Standing.STEADY) {
         return third;
@@ -135,7 +135,14 @@ final class RouterRouting extends Routing {
 
   private Standing standingOf(int router) {
     RouterWatch watch = watches.get(router);
-    return watch != null ? watch.standing() : ready ? Standing.STEADY : Standing.GONE;
+    if (watch != null) {
+      return watch.standing();
+    }
+    return switch (offer) {
+      case READY -> Standing.STEADY;
+      case STARTING -> Standing.STARTING;
+      case CLOSED -> Standing.GONE;
+    };
   }
 
   @Override
@@ -149,7 +156,7 @@ final class RouterRouting extends Routing {
       case Beacon.Ask ask -> {
         changed |= ask.chosen() ? hosts.put(node, now) == null : hosts.remove(node) != null;
         List<Integer> told = clusterMap.isRouter(node) ? List.copyOf(hosts.keySet()) : List.of();
-        beacons.send(node, new Beacon.Answer(ask.tick(), ready, told));
+        beacons.send(node, new Beacon.Answer(ask.tick(), offer, told));
       }
       case Beacon.Answer answer -> {
         RouterWatch watch = watches.get(node);

@@ -3,6 +3,7 @@ package dev.skald.core.relay;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
@@ -25,10 +26,11 @@ public final class RouterTier {
   private Routing routing;
   private long ticks;
 
+  private final AtomicLong changes = new AtomicLong();
   private volatile Routes routes;
   private volatile Partners partners;
   private volatile boolean forwarding;
-  private volatile boolean ready;
+  private volatile boolean linked;
   private volatile boolean unused = true;
 
   /**
@@ -74,9 +76,9 @@ public final class RouterTier {
     return forwarding;
   }
 
-  /** False for a router that takes no hosts, or has yet to open its links. Any thread may ask. */
-  public boolean ready() {
-    return !forwarding || ready;
+  /** False for a router that has yet to open its links to the others. Any thread may ask. */
+  public boolean linked() {
+    return !forwarding || linked;
   }
 
   /** Whether no other node sends through this one any more. Any thread may ask. */
@@ -84,21 +86,47 @@ public final class RouterTier {
     return unused;
   }
 
+  /** The router that {@code host} prefers, or -1 if there is none. Any thread may ask. */
+  public int routerOf(int host) {
+    Routers routers = routes.routers();
+    return routers.size() == 0 ? -1 : routers.choiceOf(host, 0);
+  }
+
+  /** The router through which this host sends just now, or -1. Any thread may ask. */
+  public int chosen() {
+    Routes now = routes;
+    return forwarding || !now.inUse() ? -1 : now.nextHop(self);
+  }
+
+  /** How often this host has turned from one router to another, or to none. Any thread may ask. */
+  public long changes() {
+    return changes.get();
+  }
+
   /** As {@link Routers#laneBetween}, or -1 unless one end is a router. Any thread may ask. */
   public int laneTo(int node) {
     return forwarding || clusterMap.isRouter(node) ? routes.routers().laneBetween(self, node) : -1;
   }
 
-  /** A node that is stopping is not {@code willing} to carry others' frames. */
-  void tick(boolean willing) {
+  /** See {@link FrameRouter#tick}. */
+  void tick(boolean willing, boolean cold) {
     ticks++;
-    routes = review();
+    reroute();
     if (routing instanceof RouterRouting router) {
-      router.offerService(willing && knowsNodes.getAsBoolean(), routes.routers(), ticks);
-      ready = router.ready();
+      boolean open = willing && knowsNodes.getAsBoolean();
+      router.makeOffer(!open ? Offer.CLOSED : cold ? Offer.STARTING : Offer.READY, routes.routers(), ticks);
+      linked = router.linked();
       unused = router.unused(ticks);
     }
     routing.askRouters(ticks);
+  }
+
+  private void reroute() {
+    int before = chosen();
+    routes = review();
+    if (before >= 0 && chosen() != before) {
+      changes.incrementAndGet();
+    }
   }
 
   private Routes review() {
@@ -129,6 +157,6 @@ public final class RouterTier {
   /** The connection to {@code node} broke or was refused. */
   public void connectionLost(int node) {
     routing.connectionLost(node);
-    routes = review();
+    reroute();
   }
 }

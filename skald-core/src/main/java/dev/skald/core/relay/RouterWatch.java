@@ -10,9 +10,10 @@ import java.util.List;
 final class RouterWatch {
   /** From the worst to the best. */
   enum Standing {
-    /** It is not ready, its connection has broken, or it has been silent for seconds. */
+    /** It is closed, its connection has broken, or it has been silent for seconds. */
     GONE,
     SILENT,
+    STARTING,
     /** It answers, but slowly. */
     LATE,
     /** It answers promptly again, though it did not a moment ago. */
@@ -40,7 +41,7 @@ final class RouterWatch {
   private long answeredAsk = NEVER;
   private long heardAt = NEVER;
   private long failedAt = NEVER;
-  private boolean refusing;
+  private Offer offer = Offer.READY;
   private List<Integer> hosts = List.of();
   private Standing standing = Standing.SILENT;
 
@@ -81,23 +82,27 @@ final class RouterWatch {
     }
     answeredAsk = answer.tick();
     heardAt = now;
-    refusing = !answer.ready();
+    offer = answer.offer();
     boolean changed = !hosts.equals(answer.hosts());
     hosts = answer.hosts();
     return changed;
   }
 
   void connectionLost() {
-    refusing = true;
+    offer = Offer.CLOSED;
   }
 
   /** Returns whether its standing has changed. */
   boolean review(long now) {
     Standing before = standing;
-    if (refusing || now - Math.max(heardAt, watchedSince) > GONE_TICKS) {
+    if (offer == Offer.CLOSED || now - Math.max(heardAt, watchedSince) > GONE_TICKS) {
       standing = Standing.GONE;
+    } else if (now - heardAt > SILENT_TICKS) {
+      standing = Standing.SILENT;
+    } else if (offer == Offer.STARTING) {
+      standing = Standing.STARTING;
     } else if (now - answeredAsk > LATE_TICKS) {
-      standing = now - heardAt > SILENT_TICKS ? Standing.SILENT : Standing.LATE;
+      standing = Standing.LATE;
     } else {
       standing = now - failedAt > RECOVERY_TICKS ? Standing.STEADY : Standing.RECOVERING;
     }

@@ -65,6 +65,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     peer = node;
     Objects.requireNonNull(channel).config().setWriteBufferWaterMark(UNSENT);
     port.connections.add(this);
+    transport.counters.connections().increment();
   }
 
   /** The far node, or -1 until it is {@link #authenticated}. */
@@ -184,7 +185,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Closes at once, and discards what the kernel has not sent. */
   void close() {
     closed = true;
-    port.connections.remove(this);
+    if (port.connections.remove(this)) {
+      transport.counters.connections().decrement();
+    }
     if (channel != null && channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       channel.unsafe().close(channel.voidPromise()); // TLS would wait to say goodbye.

@@ -1,0 +1,287 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.frame.Frames;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Costs;
+import dev.skald.testkit.cluster.Network;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.cluster.Timeline;
+import dev.skald.tidewell.Customer;
+import dev.skald.tidewell.Tidewell;
+import dev.skald.simulation.load.Provider;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Eighteen hosts in trios, and three routers. Host 9 sends through router 18, and then 20. */
+class RoutersTest {
+  private static final int HOSTS = 18;
+  private static final int HOST = 9;
+  private static final int ITS_ROUTER = 18;
+  private static final int OTHER_ROUTER = 19;
+  private static final int ITS_SPARE = 20;
+  private static final int FAR_HOST = 4;
+
+  /** Longer than any read takes that is sent only once. */
+  private static final long PROMPT_MILLIS = 60;
+
+  private Cluster cluster = found(3);
+  private Timeline time = cluster.time();
+  private final RandomGenerator random = cluster.newRandom();
+
+  /** The pairs of hosts of different trios that have exchanged any frame. */
+  private final Set<String> directLinks = new TreeSet<>();
+
+  private Cluster found(int routers) {
+    Cluster founded = new Site(HOSTS, 1, routers, 2000).found(Tidewell.app(Provider.ADDRESS));
+    founded.time().runFor(2500);
+    founded.network().watch(this::noteLink);
+    return founded;
+  }
+
+  private void noteLink(Network.Frame frame) {
+    if (Math.max(frame.from(), frame.to()) < HOSTS && frame.from() / 3 != frame.to() / 3) {
+      directLinks.add(frame.from() + " to " + frame.to());
+    }
+  }
+
+  @Test
+  void aHostHasLinksOnlyToItsTrioAndTwoRouters() {
+    Set<Integer> peers = new TreeSet<>();
+    cluster
+        .network()
+        .watch(
+            frame -> {
+              if (frame.from() == HOST || frame.to() == HOST) {
+                peers.addAll(List.of(frame.from(), frame.to()));
+              }
+            });
+    assertAllReadsPrompt();
+    time.runFor(2000);
+    assertThat(peers).containsExactly(HOST, 10, 11, ITS_ROUTER, ITS_SPARE);
+  }
+
+  @Test
+  void everyLoopOfARouterHasLinks() {
+    Set<Integer> loops = new TreeSet<>();
+    cluster
+        .network()
+        .watch(
+            frame -> {
+              if (frame.from() < HOSTS && frame.to() == ITS_ROUTER) {
+                loops.add(cluster.node(ITS_ROUTER).host().workerFor(frame.bytes()));
+              }
+            });
+    time.runFor(200);
+    assertThat(loops).hasSize(Site.ROUTER_LOOPS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dies", "pauses", "crawls", "is cut off", "is deaf", "is mute"})
+  void theSpareTakesOverWhenARouter(String fault) {
+    Node router = cluster.node(ITS_ROUTER);
+    List<Integer> hosts = IntStream.range(0, HOSTS).boxed().toList();
+    switch (fault) {
+      case "dies" -> router.losePower();
+      case "pauses" -> router.pause();
+      case "crawls" -> router.setCosts(new Costs(0, 0, 100_000, 0));
+      case "is cut off" -> cluster.network().isolate(List.of(ITS_ROUTER));
+      case "is deaf" -> cluster.network().cut(hosts, List.of(ITS_ROUTER));
+      default -> cluster.network().cut(List.of(ITS_ROUTER), hosts);
+    }
+    time.runFor(600);
+
+    assertThat(chosenBy(HOST)).isEqualTo(ITS_SPARE);
+    assertReadsPromptThrough(HOST, FAR_HOST, OTHER_ROUTER);
+    assertThat(directLinks).isEmpty();
+  }
+
+  @Test
+  void aRouterThatReturnsGetsItsHostsBackOnceItHasBeenSteady() {
+    cluster.node(ITS_ROUTER).pause();
+    time.runFor(1000);
+    cluster.node(ITS_ROUTER).resume();
+    time.runFor(1000);
+    assertThat(chosenBy(HOST)).isEqualTo(ITS_SPARE);
+    time.runFor(1500);
+    assertThat(chosenBy(HOST)).isEqualTo(ITS_ROUTER);
+  }
+
+  @Test
+  void routersGoAroundACutBetweenThem() {
+    cluster.network().cut(List.of(OTHER_ROUTER), List.of(ITS_ROUTER));
+    time.runFor(600);
+    assertAllReadsPrompt();
+    assertThat(directLinks).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatHearsOnlyItsTrioCanBeReached() {
+    List<Integer> others =
+        IntStream.range(0, HOSTS + 3).filter(node -> node / 3 != HOST / 3).boxed().toList();
+    cluster.network().cut(List.of(HOST), others);
+    cluster.network().cut(others, List.of(HOST));
+    for (int second = 0; second < 6; second++) {
+      assertThat(millisToRead(OTHER_ROUTER, HOST)).isLessThan(1500);
+      assertThat(millisToRead(HOST, FAR_HOST)).isLessThan(1500);
+      time.runFor(1000);
+    }
+  }
+
+  @Test
+  void aSilentHostMakesNobodyOpenALink() {
+    cluster.node(HOST).pause();
+    for (int node = 0; node < HOSTS + 3; node++) {
+      cluster.node(node).submit(List.of(readAt(HOST)), answers -> {});
+    }
+    time.runFor(3000);
+    assertThat(millisToRead(FAR_HOST, HOST)).isLessThan(PROMPT_MILLIS);
+    assertThat(directLinks).isEmpty();
+  }
+
+  @Test
+  void everyNodeHearsAtOnceThatAHostsConnectionHasBroken() {
+    cluster.node(HOST).crash();
+    cluster.node(ITS_ROUTER).suspect(HOST);
+    time.runFor(30);
+
+    int shard = cluster.topology().shardOf(readAt(HOST).hash()).id();
+    assertThat(List.of(FAR_HOST, OTHER_ROUTER, ITS_SPARE))
+        .noneMatch(node -> cluster.node(node).host().leaderOf(shard) == HOST);
+  }
+
+  @Test
+  void aCallWithNoKeyNeverRunsTwiceWhileRoutersFail() {
+    String key = keyAt("customer", HOST);
+    Request call = Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
+    List<Response> answers = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      time.afterMillis(10 * i, () -> cluster.node(FAR_HOST).submit(List.of(call), answers::addAll));
+    }
+    for (int router : List.of(ITS_ROUTER, OTHER_ROUTER, ITS_SPARE, ITS_ROUTER)) {
+      time.runFor(700);
+      cluster.node(router).pause();
+      time.runFor(700);
+      cluster.node(router).resume();
+    }
+    time.runUntil(() -> answers.size() == 600, 10_000);
+
+    time.runFor(1000);
+    long done = answers.stream().filter(answer -> answer.status() == 200).count();
+    Response state = cluster.ask(cluster.node(FAR_HOST), Request.read("customer", key));
+    assertThat(done).isGreaterThan(500);
+    assertThat(Json.tree(state.body()).findValue("events").asLong()).isBetween(done, 600L);
+  }
+
+  @Test
+  void aRouterThatStopsLosesNoFrame() {
+    Node router = cluster.node(ITS_ROUTER);
+    router.host().retire();
+    time.afterMillis(1, () -> crashOnceUnused(router));
+    for (int i = 0; i < 60; i++) {
+      assertThat(millisToRead(HOST, FAR_HOST)).isLessThan(PROMPT_MILLIS);
+    }
+    assertThat(router.up()).isFalse();
+  }
+
+  private void crashOnceUnused(Node router) {
+    if (router.host().tier().unused()) {
+      router.crash();
+    } else {
+      time.afterMillis(1, () -> crashOnceUnused(router));
+    }
+  }
+
+  @Test
+  void hostsGoDirectOnlyWhileEveryRouterIsGone() {
+    IntStream.range(HOSTS, HOSTS + 3).forEach(router -> cluster.node(router).losePower());
+    time.runFor(2500);
+    assertThat(directLinks).isEmpty();
+    time.runFor(3000);
+    assertThat(millisToRead(HOST, FAR_HOST)).isLessThan(PROMPT_MILLIS);
+
+    cluster.node(OTHER_ROUTER).start();
+    time.runFor(1000);
+    directLinks.clear();
+    assertReadsPromptThrough(HOST, OTHER_ROUTER);
+    assertThat(directLinks).isEmpty();
+  }
+
+  @Test
+  void aRunningClusterGainsRoutersAndLosesThemWithNoPause() {
+    cluster = found(0);
+    time = cluster.time();
+    Reshaper operator = new Reshaper(cluster);
+    for (int added = 1; added <= 3; added++) {
+      operator.add(true);
+      readPromptlyFor(1500);
+    }
+    readPromptlyFor(3000);
+    directLinks.clear();
+    assertAllReadsPrompt();
+    assertThat(directLinks).isEmpty();
+
+    for (int router = HOSTS; router < HOSTS + 3; router++) {
+      operator.tell("remove", cluster.node(router));
+      readPromptlyFor(3000);
+      assertThat(cluster.node(router).removed()).isTrue();
+      cluster.node(router).crash();
+    }
+    Set<Frames.Kind> kinds = new TreeSet<>();
+    cluster.network().watch(frame -> kinds.add(frame.kind()));
+    readPromptlyFor(500);
+    assertThat(kinds).contains(Frames.Kind.REQUEST).doesNotContain(Frames.Kind.BUNDLE);
+  }
+
+  private void readPromptlyFor(long millis) {
+    for (long end = time.micros() + millis * 1000; time.micros() < end; ) {
+      assertThat(millisToRead(random.nextInt(HOSTS), random.nextInt(HOSTS))).isLessThan(PROMPT_MILLIS);
+    }
+  }
+
+  private void assertAllReadsPrompt() {
+    assertReadsPromptThrough(IntStream.range(0, cluster.nodes().size()).toArray());
+  }
+
+  private void assertReadsPromptThrough(int... nodes) {
+    for (int node : nodes) {
+      for (int leader = 0; leader < HOSTS; leader++) {
+        assertThat(millisToRead(node, leader)).as("%d from %d", leader, node).isLessThan(PROMPT_MILLIS);
+      }
+    }
+  }
+
+  private int chosenBy(int host) {
+    return cluster.node(host).host().tier().chosen();
+  }
+
+  private long millisToRead(int node, int leader) {
+    long began = time.micros();
+    assertThat(cluster.ask(cluster.node(node), readAt(leader)).status()).isEqualTo(200);
+    return (time.micros() - began) / 1000;
+  }
+
+  private Request readAt(int leader) {
+    return Request.read("wallet", keyAt("wallet", leader));
+  }
+
+  private String keyAt(String type, int leader) {
+    return Stream.generate(() -> "k" + random.nextInt(1_000_000))
+        .filter(key -> cluster.topology().shardOf(Request.read(type, key).hash()).nodes().getFirst() == leader)
+        .findFirst()
+        .orElseThrow();
+  }
+}
