@@ -1,21 +1,15 @@
 package dev.skald.simulation;
 
-import dev.skald.core.frame.Frames;
-import dev.skald.core.log.LogLimits;
-import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
-import dev.skald.testkit.cluster.Layout;
-import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Tidewell;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,6 @@ package dev.skald.simulation;
 
 import dev.skald.api.App;
 import dev.skald.api.Http;
-import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
@@ -11,7 +10,6 @@ import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.FakeResponse;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
-import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Checkout;

@@ -31,7 +31,7 @@ record Recipe(
     double hangChance,
     double providerTrouble) {
 
-  private static final int ROUTED_EVERY = Integer.getInteger("re", 6);
+  private static final int ROUTED_EVERY = 6;
 
   static Recipe of(long seed) {
     RandomGenerator random = new SplittableRandom(Bytes.mix(seed));

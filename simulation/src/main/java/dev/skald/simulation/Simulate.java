@@ -99,7 +99,8 @@ public final class Simulate implements Callable<Integer> {
   @Option(
       names = "--millis",
       paramLabel = "N",
-      description = "With --peak or --flat-out, how long it is measured. The latter settles for as long.")
+      description =
+          "With --peak or --flat-out, how long it is measured. The latter settles for as long.")
   int millis = 500;
 
   @Option(
@@ -129,7 +130,9 @@ public final class Simulate implements Callable<Integer> {
       description = "With --peak or --flat-out, how many routers of four loops take the clients.")
   int routers;
 
-  @Option(names = "--poor", description = "With --peak, gives machines uneven speeds, dear writes and stolen time.")
+  @Option(
+      names = "--poor",
+      description = "With --peak, gives machines uneven speeds, dear writes and stolen time.")
   boolean poor;
 
   @Option(

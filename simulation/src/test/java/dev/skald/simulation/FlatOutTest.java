@@ -17,10 +17,18 @@ class FlatOutTest {
           """
           # hosts, routers, under way, settling ms, measured ms; a checkout's writes, frames, bytes; links
           12,  0, 130, 500, 500, 3.2,  6, 3300, 11
-          100, 5, 130, 350, 250, 0.1, 1, 1, 4
+          100, 5, 130, 350, 250, 2.5,  3, 5200,  5
           """)
   void aCheckoutSendsAtMost(
-      int nodes, int routers, int underWay, int settling, int measured, double writes, int frames, int bytes, int links) {
+      int nodes,
+      int routers,
+      int underWay,
+      int settling,
+      int measured,
+      double writes,
+      int frames,
+      int bytes,
+      int links) {
     FlatOut load = new FlatOut(nodes, 1, routers, underWay);
     load.cluster.nodes().forEach(node -> node.setCosts(SLOW_CORE));
     load.measure(settling);

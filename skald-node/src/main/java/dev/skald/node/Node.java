@@ -182,7 +182,9 @@ final class Node {
     host.expectHistory(config.knownHistory());
     starts = new Starts(this, storage);
     NodeViews views = new NodeViews(this);
-    peerQueries = new PeerQueries(reactors.get(PeerQueries.LOOP), host.worker(PeerQueries.LOOP)::send, views::answer);
+    peerQueries =
+        new PeerQueries(
+            reactors.get(PeerQueries.LOOP), host.worker(PeerQueries.LOOP)::send, views::answer);
     Webhooks webhooks =
         new Webhooks(
             app, codeAndSettings(resultOf(catalog)), clusterMap::agreement, Webhooks.TIMEOUT);

@@ -62,11 +62,13 @@ final class Forwarder {
 
   private void passOn(Entry entry) {
     Routes routes = tier.routes();
-    int next = entry.has(Entry.LAST_HOP) ? entry.destination() : routes.nextHop(entry.destination());
+    int next =
+        entry.has(Entry.LAST_HOP) ? entry.destination() : routes.nextHop(entry.destination());
     int lane = routes.routers().laneBetween(self, next);
     int writer = Math.floorMod(lane, forLoops.length);
     if (writer == index) {
-      bundler.add(next, lane, entry, tier.forwarding() || entry.origin() != self ? Entry.LAST_HOP : 0);
+      bundler.add(
+          next, lane, entry, tier.forwarding() || entry.origin() != self ? Entry.LAST_HOP : 0);
     } else {
       handTo(writer, entry);
     }

@@ -57,7 +57,13 @@ public final class FrameRouter {
 
   /** {@code loop} is number {@code index} of the {@code loops} on node {@code self}. */
   public FrameRouter(
-      Loop loop, int index, int loops, int self, FailureDetector detector, RouterTier tier, Owner owner) {
+      Loop loop,
+      int index,
+      int loops,
+      int self,
+      FailureDetector detector,
+      RouterTier tier,
+      Owner owner) {
     this.loop = loop;
     this.index = index;
     this.self = self;
@@ -145,7 +151,10 @@ public final class FrameRouter {
     forwarder.flush();
   }
 
-  /** A router that is stopping is not {@code willing} to carry frames, and a cold one is a last resort. */
+  /**
+   * A router that is stopping is not {@code willing} to carry frames, and a cold one is a last
+   * resort.
+   */
   public void tick(boolean willing, boolean cold) {
     ticks++;
     replicatedAt.values().removeIf(at -> ticks - at[0] > REPLICATING_TICKS);

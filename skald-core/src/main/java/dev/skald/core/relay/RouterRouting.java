@@ -45,7 +45,9 @@ final class RouterRouting extends Routing {
             && (now >= JOINING_TICKS || clusterMap.nodes().stream().noneMatch(this::isJoining));
     Offer before = offer;
     offer =
-        !routers.contains(self) ? Offer.CLOSED : most == Offer.READY && !linked ? Offer.STARTING : most;
+        !routers.contains(self)
+            ? Offer.CLOSED
+            : most == Offer.READY && !linked ? Offer.STARTING : most;
     changed |= offer != before;
     usedAt = offer != Offer.CLOSED || !hosts.isEmpty() ? now : usedAt;
   }
@@ -108,7 +110,9 @@ final class RouterRouting extends Routing {
 
   /** The link to a router may be cut, while a third still reaches both. */
   private int wayToRouter(int router, Routers routers) {
-    for (int place = 0; place < routers.size() && !standingOf(router).atLeast(Standing.STARTING); place++) {
+    for (int place = 0;
+        place < routers.size() && !standingOf(router).atLeast(Standing.STARTING);
+        place++) {
       int third = routers.choiceOf(self, place);
       if (third != self && standingOf(third) == Standing.STEADY) {
         return third;

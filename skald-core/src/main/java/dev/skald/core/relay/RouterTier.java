@@ -114,7 +114,8 @@ public final class RouterTier {
     reroute();
     if (routing instanceof RouterRouting router) {
       boolean open = willing && knowsNodes.getAsBoolean();
-      router.makeOffer(!open ? Offer.CLOSED : cold ? Offer.STARTING : Offer.READY, routes.routers(), ticks);
+      router.makeOffer(
+          !open ? Offer.CLOSED : cold ? Offer.STARTING : Offer.READY, routes.routers(), ticks);
       linked = router.linked();
       unused = router.unused(ticks);
     }

@@ -114,7 +114,8 @@ public final class LoopTransport {
   /** What a connection that this loop dials to that node says in its preface. */
   int laneTo(int node) {
     int lane = transport.sink.laneTo(node);
-    boolean own = lane >= 0 && lane < PeerAcceptor.SOLE_LINK && lane % handOffs.length == loop.index();
+    boolean own =
+        lane >= 0 && lane < PeerAcceptor.SOLE_LINK && lane % handOffs.length == loop.index();
     return own ? PeerAcceptor.SOLE_LINK | lane : loop.index();
   }
 

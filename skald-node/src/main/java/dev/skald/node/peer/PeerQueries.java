@@ -36,7 +36,10 @@ public final class PeerQueries {
   private long nextId = ThreadLocalRandom.current().nextLong();
 
   /** {@code send} takes a node and a frame for it, on that loop. */
-  public PeerQueries(Reactor loop, BiConsumer<Integer, byte[]> send, Function<String, CompletableFuture<byte[]>> answers) {
+  public PeerQueries(
+      Reactor loop,
+      BiConsumer<Integer, byte[]> send,
+      Function<String, CompletableFuture<byte[]>> answers) {
     this.loop = loop;
     this.send = send;
     this.answers = answers;

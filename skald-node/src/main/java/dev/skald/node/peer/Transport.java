@@ -28,7 +28,11 @@ import org.slf4j.LoggerFactory;
 public final class Transport {
   /** Totals since the start, but for the connections, which are those that are open. */
   public record Counters(
-      LongAdder bytesSent, LongAdder writes, LongAdder framesDropped, LongAdder turnedAway, LongAdder connections) {}
+      LongAdder bytesSent,
+      LongAdder writes,
+      LongAdder framesDropped,
+      LongAdder turnedAway,
+      LongAdder connections) {}
 
   static final int TICK_MILLIS = 100;
 
@@ -46,7 +50,8 @@ public final class Transport {
   final AtomicLong backlog = new AtomicLong();
 
   final Counters counters =
-      new Counters(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+      new Counters(
+          new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
 
   private final ClusterMap clusterMap;
   private final Map<Integer, Long> lastWarning = new ConcurrentHashMap<>();

@@ -44,6 +44,7 @@ public final class Node {
 
   /** The exchanges that the process may yet act on, though their clients may have given up. */
   private int held;
+
   private @Nullable Settings settings;
   private App app;
   private int format = Format.newest();

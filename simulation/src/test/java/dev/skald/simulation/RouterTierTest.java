@@ -6,6 +6,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
+import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Network;
@@ -14,7 +15,6 @@ import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Tidewell;
-import dev.skald.simulation.load.Provider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Eighteen hosts in trios, and three routers. Host 9 sends through router 18, and then 20. */
-class RoutersTest {
+class RouterTierTest {
   private static final int HOSTS = 18;
   private static final int HOST = 9;
   private static final int ITS_ROUTER = 18;
@@ -166,7 +166,8 @@ class RoutersTest {
   @Test
   void aCallWithNoKeyNeverRunsTwiceWhileRoutersFail() {
     String key = keyAt("customer", HOST);
-    Request call = Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
+    Request call =
+        Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
     List<Response> answers = new ArrayList<>();
     for (int i = 0; i < 600; i++) {
       time.afterMillis(10 * i, () -> cluster.node(FAR_HOST).submit(List.of(call), answers::addAll));
@@ -248,7 +249,8 @@ class RoutersTest {
 
   private void readPromptlyFor(long millis) {
     for (long end = time.micros() + millis * 1000; time.micros() < end; ) {
-      assertThat(millisToRead(random.nextInt(HOSTS), random.nextInt(HOSTS))).isLessThan(PROMPT_MILLIS);
+      assertThat(millisToRead(random.nextInt(HOSTS), random.nextInt(HOSTS)))
+          .isLessThan(PROMPT_MILLIS);
     }
   }
 
@@ -259,7 +261,9 @@ class RoutersTest {
   private void assertReadsPromptThrough(int... nodes) {
     for (int node : nodes) {
       for (int leader = 0; leader < HOSTS; leader++) {
-        assertThat(millisToRead(node, leader)).as("%d from %d", leader, node).isLessThan(PROMPT_MILLIS);
+        assertThat(millisToRead(node, leader))
+            .as("%d from %d", leader, node)
+            .isLessThan(PROMPT_MILLIS);
       }
     }
   }
@@ -280,7 +284,10 @@ class RoutersTest {
 
   private String keyAt(String type, int leader) {
     return Stream.generate(() -> "k" + random.nextInt(1_000_000))
-        .filter(key -> cluster.topology().shardOf(Request.read(type, key).hash()).nodes().getFirst() == leader)
+        .filter(
+            key ->
+                cluster.topology().shardOf(Request.read(type, key).hash()).nodes().getFirst()
+                    == leader)
         .findFirst()
         .orElseThrow();
   }
