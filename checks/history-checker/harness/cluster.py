@@ -28,7 +28,7 @@ def until(condition, seconds, pause=0.2):
 class Node:
     def __init__(self, cluster, entry):
         self.cluster, self.name, self.command = cluster, entry["name"], entry["command"]
-        self.number = int(self.name[1:])
+        self.number, self.router = int(self.name[1:]), entry.get("router", False)
         self.address = f"{host(self.number)}:{http_port(self.number)}"
         self.folder = cluster.dir / self.name
         self.process, self.leaving = None, False
@@ -135,13 +135,14 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder, size, settings, bugs):
+    def __init__(self, folder, size, settings, bugs, routers=0):
         self.folder, self.dir, self.began = folder, folder / "cluster", mono()
         self.events = open(folder / "events.jsonl", "w", buffering=1)
         self.network, self.nodes = Network(self.note), []
         self.step, self.stepping = 0, threading.Lock()
         threading.Thread(target=self.watch_clock, daemon=True).start()
         options = [word for key, value in settings.items() for word in ("--set", f"{key}={value}")]
+        options += ["--routers", ",".join(host(size + n + 1) for n in range(routers))] if routers else []
         if self.skald("init", "--hosts", ",".join(host(n + 1) for n in range(size)), "--tls-by-proxy", "--port", str(BASE_PORT),
                       "--main", "lab.Lab", "--classpath", CLASSES, "--memory", "768MiB", *options,
                       "--app", f"service=http://{ROUTER}:{BASE_PORT}", "--app", f"bugs={bugs}").wait():

@@ -1,4 +1,5 @@
 """Faults and operators' commands. Only the documents' assumptions are kept: one bad disk and one wrong clock."""
+import copy
 import itertools
 import math
 import random
@@ -16,6 +17,13 @@ class Nemesis:
     def __init__(self, cluster, seed):
         self.cluster, self.network, self.random = cluster, cluster.network, random.Random(seed)
         self.stop, self.bad_disk, self.hold = threading.Event(), None, (0.5, 6)
+        self.targets = lambda: cluster.nodes
+
+    def at_routers(self):
+        """A nemesis whose victims are all routers, as is the first node of each cut."""
+        aimed = copy.copy(self)
+        aimed.targets = lambda: [node for node in self.cluster.nodes if node.router]
+        return aimed
 
     def in_turn(self, faults, rest):
         """Runs each fault once in a shuffled order, again and again, until told to stop."""
@@ -50,7 +58,8 @@ class Nemesis:
     def victims(self, name, count=1):
         with ExitStack() as stack:
             chosen = []
-            for node in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
+            targets = self.targets()
+            for node in self.random.sample(targets, len(targets)):
                 if len(chosen) < count and node.busy.acquire(blocking=False):
                     stack.callback(node.busy.release)
                     chosen += [node] if node in self.cluster.nodes else []
@@ -315,7 +324,8 @@ class Nemesis:
     # The network.
 
     def shuffled(self):
-        return self.random.sample([node.number for node in self.cluster.nodes], len(self.cluster.nodes))
+        nodes, targets = self.random.sample(self.cluster.nodes, len(self.cluster.nodes)), self.targets()
+        return [node.number for node in sorted(nodes, key=lambda node: node not in targets)]
 
     def during(self, name, what, begin):
         with self.fault(name, what=what):
@@ -355,6 +365,15 @@ class Nemesis:
     def halves(self):
         nodes = self.shuffled()
         self.between("halves", nodes[:len(nodes) // 2], nodes[len(nodes) // 2:])
+
+    def from_some(self):
+        """One node loses about half of its peers."""
+        one, *rest = self.shuffled()
+        self.between("from_some", [one], self.random.sample(rest, len(rest) // 2), both=self.random.random() < 0.5)
+
+    def targets_apart(self):
+        links = list(itertools.permutations([node.number for node in self.targets()], 2))
+        self.during("targets_apart", links, lambda: self.network.cut(links))
 
     def shatter(self):
         links = list(itertools.permutations(self.shuffled(), 2))
@@ -407,10 +426,13 @@ class Nemesis:
             time.sleep(1)
         return False
 
-    def add_node(self):
+    def add_node(self, *options):
         number = len(list(self.cluster.folder.glob("n*.log"))) + 1
-        self.command("add-node", "--host", host(number), tries=30)
+        self.command("add-node", "--host", host(number), *options, tries=30)
         self.cluster.start_new_nodes()
+
+    def add_router(self):
+        self.add_node("--router")
 
     def split(self):
         shards = (self.cluster.ask("/v1/admin/node") or {}).get("shards", [])
@@ -427,13 +449,13 @@ class Nemesis:
                 return self.cluster.note("command", name="split", status=0)
 
     def drain(self):
-        node = self.random.choice(self.cluster.nodes)
+        node = self.random.choice(self.targets())
         if self.command("drain", node.name):
             time.sleep(self.random.uniform(3, 12))
             self.command("drain", node.name, "--undo", tries=30)
 
     def remove_node(self):
-        node = self.random.choice(self.cluster.nodes)
+        node = self.random.choice(self.targets())
         node.leaving = True
         if self.command("remove-node", node.name, tries=12):
             time.sleep(3)  # Clients go on asking it, which must not give them stale answers.

@@ -27,6 +27,7 @@ class Plan:
     cold: bool = False  # Most work goes to 2,500 large objects, and every read of a file takes a millisecond.
     one_fault_at_a_time: bool = False  # Then the promise of a new leader within 2 s is checked.
     must_break: tuple = ()
+    routers: int = 0
 
 
 def lasts(seconds):
@@ -45,6 +46,11 @@ def script(*steps, rest=2):
     return job
 
 
+def at_routers(job):
+    return lambda nemesis: job(nemesis.at_routers())
+
+
+ROUTERS_NETWORK = [fault for fault in NETWORK if fault != "pair"] + ["from_some", "targets_apart"]
 PARTS = ["lost_store", "lost_store_running", "lost_store_all_crash", "lost_stores", "lost_log", "lost_log_all_crash", "lost_map_and_store",
          "old_stores", "old_log", "damaged_store", "folder_away", "empty_disk", "old_disk"]
 LIGHT = ["pause", "isolate", "pair", "mute", "kill"]
@@ -122,6 +128,14 @@ SCENARIOS = {
     "chaos16": Plan(16, [lasts(100), loop(PROCESS + ["stay_dead", "kill_two", "pause_two"], (1, 5)),
                          loop(NETWORK + WIDE_NETWORK * 2 + ["row_and_column"], (1, 4)), loop(["split", "drain"], (3, 6))],
                     MOVING | {"shardsPerNode": 0}, 200, 300),
+    "routersingle6": Plan(6, [at_routers(lambda nemesis: nemesis.one_at_a_time(["kill", "pause", "term", "empty_disk", *ROUTERS_NETWORK]))],
+                          {"loops": 1}, 150, 200, one_fault_at_a_time=True, routers=3),
+    "routerchaos6": Plan(6, [lasts(90), at_routers(loop(["kill", "pause", "term", "stutter", "kill_two", "kill_all", "pause_all"], (2, 6))),
+                             at_routers(loop(ROUTERS_NETWORK + ["flap", "random_links"], (2, 6))), loop(PROCESS, (6, 12)), loop(["quick_split"], (5, 10))],
+                         {"loops": 1}, 120, 120, newer_rate=15, routers=3),
+    # It gets its first routers under load, and loses its last.
+    "routerchurn5": Plan(5, [at_routers(script("add_router", "add_router", "drain", "rolling_restart", "remove_node", "add_router", "remove_node", "remove_node", rest=4)),
+                             loop(LIGHT, (12, 20)), loop(["quick_split", "backup"], (8, 14))], MOVING, 120, 120),
     # These two pass only if the checker objects.
     "planted": Plan(3, [script("kill")], bugs="planted", newer_rate=30, must_break=(
         "2 a tree is all applied or all undone", "5 no round is early", "5 no deadline is early after a wait or a round", "5 no step's limit or wait is cut short",
