@@ -5,9 +5,12 @@ import dev.skald.verify.http.Answer;
 import dev.skald.verify.http.Call;
 import dev.skald.verify.http.Reader;
 import dev.skald.verify.trial.Trial;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** What scenarios ask a running cluster, through the operator's routes. */
 final class Insight {
@@ -48,9 +51,14 @@ final class Insight {
   }
 
   static double abandonedThreads(Trial trial) {
-    return metrics(trial).stream()
+    return total(metrics(trial), "skald_abandoned_threads_total");
+  }
+
+  /** The sum over these nodes' metrics of all that start with that name. */
+  static double total(List<String> metrics, String name) {
+    return metrics.stream()
         .flatMap(String::lines)
-        .filter(line -> line.startsWith("skald_abandoned_threads_total"))
+        .filter(line -> line.startsWith(name))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
   }
@@ -85,6 +93,38 @@ final class Insight {
         .allMatch(place -> place.path("leader").asString("").equals(name));
   }
 
+  /** For each of {@code count} numbered keys, the number of the node that is meant to lead it. */
+  static int[] leaders(Trial trial, String type, IntFunction<String> keys, int from, int count) {
+    return locate(trial, type, keys, from, count).stream()
+        .mapToInt(place -> numberOf(place.json().at("/nodes/0")))
+        .toArray();
+  }
+
+  /** By node, the nodes with which it shares a shard, itself included. */
+  static List<BitSet> neighbours(Trial trial) {
+    List<BitSet> all = Stream.generate(BitSet::new).limit(trial.cluster().size()).toList();
+    Answer view = trial.cluster().admin().send(0, Call.get("/v1/admin/cluster"));
+    for (JsonNode shard : view.json().path("shards")) {
+      for (JsonNode one : shard.path("nodes")) {
+        shard.path("nodes").forEach(other -> all.get(numberOf(one)).set(numberOf(other)));
+      }
+    }
+    return all;
+  }
+
+  private static int numberOf(JsonNode name) {
+    return Integer.parseInt(name.asString().substring(1)) - 1;
+  }
+
+  private static List<Answer> locate(
+      Trial trial, String type, IntFunction<String> keys, int from, int count) {
+    List<String> paths =
+        IntStream.range(from, from + count)
+            .mapToObj(number -> "/v1/admin/locate/" + type + "/" + keys.apply(number))
+            .toList();
+    return trial.cluster().admin().get(paths);
+  }
+
   /** Those of {@code count} numbered keys whose shard's leader is, or is not, that node. */
   static int[] ledBy(
       Trial trial,
@@ -95,11 +135,7 @@ final class Insight {
       int from,
       int count) {
     String name = trial.cluster().node(node).name();
-    List<String> paths =
-        IntStream.range(from, from + count)
-            .mapToObj(number -> "/v1/admin/locate/" + type + "/" + keys.apply(number))
-            .toList();
-    List<Answer> answers = trial.cluster().admin().get(paths);
+    List<Answer> answers = locate(trial, type, keys, from, count);
     int[] found =
         IntStream.range(0, count)
             .filter(i -> answers.get(i).json().path("leader").asString("").equals(name) == led)

@@ -13,6 +13,7 @@ import dev.skald.verify.bench.NineOClock;
 import dev.skald.verify.bench.Overload;
 import dev.skald.verify.bench.Rebuild;
 import dev.skald.verify.bench.RollingRestart;
+import dev.skald.verify.bench.Share;
 import dev.skald.verify.bench.Trouble;
 import dev.skald.verify.bench.Wide;
 import dev.skald.verify.trial.Checking;
@@ -40,7 +41,8 @@ import picocli.CommandLine.Command;
       Trouble.class,
       Cold.class,
       Day.class,
-      Wide.class
+      Wide.class,
+      Share.class
     })
 public final class BenchCommand extends Checking {
   @Override

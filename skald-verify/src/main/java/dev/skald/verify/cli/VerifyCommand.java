@@ -5,6 +5,7 @@ import dev.skald.verify.cluster.Fault;
 import dev.skald.verify.trial.Checking;
 import dev.skald.verify.trial.FaultRun;
 import dev.skald.verify.trial.LocalOptions;
+import dev.skald.verify.trial.MixedLoad;
 import dev.skald.verify.trial.Trial;
 import dev.skald.verify.trial.Verdict;
 import java.io.IOException;
@@ -49,6 +50,12 @@ public final class VerifyCommand extends Checking {
   @Option(names = "--nodes", description = "Three or more (default: 3).")
   private int nodes = 3;
 
+  @Option(names = "--routers", description = "Besides those. They meet faults too (default: 0).")
+  private int routers;
+
+  @Option(names = "--prefixed-ids", description = "Places each checkout beside its wallet.")
+  private boolean prefixedIds;
+
   @Option(names = "--memory", description = "For each node (default: 1GiB).")
   private String memory = "1GiB";
 
@@ -59,7 +66,7 @@ public final class VerifyCommand extends Checking {
 
   @Override
   protected Verdict run(PrintStream out) throws IOException {
-    require(nodes >= 3, "--nodes must be at least 3");
+    require(nodes >= 3 && routers >= 0, "--nodes must be at least 3, and --routers at least 0");
     require(rate > 0 && rate <= 1e6, "--rate must be above 0, and at most 1000000");
     require(rounds > 0 && faultSeconds > 0, "--rounds and --fault-seconds must be above 0");
     List<Fault> plan = new ArrayList<>();
@@ -82,7 +89,9 @@ public final class VerifyCommand extends Checking {
     ClusterSpec spec =
         local
             .spec(nodes, List.of(), true, init)
+            .withRouters(routers)
             .withJavaOptions(List.of("-XX:ActiveProcessorCount=" + cores));
-    return Trial.run(spec, local.seed(), out, trial -> run.run(trial, out));
+    int wallets = prefixedIds ? MixedLoad.CUSTOMERS : 0;
+    return Trial.run(spec, wallets, local.seed(), out, trial -> run.run(trial, out));
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A process that can be started, killed and paused any number of times. */
@@ -122,6 +123,29 @@ public final class Child {
     return current == null
         ? Double.NaN
         : current.info().totalCpuDuration().map(d -> d.toMillis() / 1e3).orElse(Double.NaN);
+  }
+
+  /** The part of that which its JVM's present compiler threads have used. It needs Linux. */
+  public double compilerSeconds() {
+    Process current = process;
+    if (current == null) {
+      return Double.NaN;
+    }
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + current.pid() + "/task"))) {
+      return threads.mapToLong(Child::nanosIfCompiler).sum() / 1e9;
+    } catch (IOException e) {
+      return Double.NaN;
+    }
+  }
+
+  private static long nanosIfCompiler(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).matches("(?s)C[12] Compiler.*")
+          ? Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
+          : 0;
+    } catch (IOException ended) {
+      return 0;
+    }
   }
 
   /** Resident memory. NaN unless it is running on Linux. */

@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * The cluster to start.
@@ -53,6 +54,23 @@ public record ClusterSpec(
 
   public ClusterSpec withJavaOptions(List<String> java) {
     return new ClusterSpec(launcher, parent, nodes, port, cpus, relayed, keep, initOptions, java);
+  }
+
+  /** So many nodes on any cores, which reach each other through a {@link Network}. */
+  public ClusterSpec relayed(int count) {
+    return new ClusterSpec(
+        launcher, parent, count, port, List.of(), true, keep, initOptions, javaOptions);
+  }
+
+  /** With so many routers, which are numbered after the other nodes. */
+  public ClusterSpec withRouters(int count) {
+    return count == 0 ? this : withOption("--routers=" + count).withRoomFor(nodes + count);
+  }
+
+  /** With one more option for {@code skald init}. */
+  public ClusterSpec withOption(String option) {
+    List<String> init = Stream.concat(initOptions.stream(), Stream.of(option)).toList();
+    return new ClusterSpec(launcher, parent, nodes, port, cpus, relayed, keep, init, javaOptions);
   }
 
   /** Picks its ports now, with room after them for {@code most} nodes. */

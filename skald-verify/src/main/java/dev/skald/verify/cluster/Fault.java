@@ -54,10 +54,15 @@ public enum Fault {
     return this != KILL_ALL && this != SHORT_HISTORY;
   }
 
+  /** Whether it makes sense on a node with no replicas. */
+  public boolean suitsRouters() {
+    return this != SHORT_HISTORY && this != ZONE;
+  }
+
   /** Brings the fault about, and returns when it is time to {@link #mend}. */
   public void inflict(LocalCluster cluster, int node, double seconds) {
     Child victim = cluster.node(node);
-    int next = (node + 1) % cluster.size();
+    int next = (node + 1) % cluster.founders();
     switch (this) {
       case KILL, RESTART -> victim.kill();
       case PAUSE -> victim.pause();
@@ -80,7 +85,7 @@ public enum Fault {
       }
       case KILL_ALL -> cluster.nodes().parallelStream().forEach(Child::kill);
       case SHORT_HISTORY -> {
-        isolate(cluster, (node + 2) % cluster.size(), true, true);
+        isolate(cluster, (node + 2) % cluster.founders(), true, true);
         Pause.seconds(seconds);
         cluster.node(next).kill();
         victim.kill();

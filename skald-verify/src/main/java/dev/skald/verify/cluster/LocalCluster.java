@@ -207,6 +207,11 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.size();
   }
 
+  /** How many nodes it was founded with. Any routers that it began with follow those. */
+  public int founders() {
+    return spec.nodes();
+  }
+
   public Child node(int node) {
     return nodes.get(node);
   }

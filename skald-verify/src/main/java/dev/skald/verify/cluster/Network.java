@@ -8,8 +8,13 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -20,6 +25,10 @@ public final class Network implements AutoCloseable {
   private final Set<Direction> cut = ConcurrentHashMap.newKeySet();
   private final Set<Closeable> open = ConcurrentHashMap.newKeySet();
   private final LongAdder relayed = new LongAdder();
+
+  private final ScheduledExecutorService delayLine =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+  private volatile long delayNanos;
 
   private record Direction(int from, int to) {}
 
@@ -65,7 +74,12 @@ public final class Network implements AutoCloseable {
       for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
         awaitOpen(direction);
         relayed.add(length);
-        sink.getOutputStream().write(buffer, 0, length);
+        if (delayNanos == 0) {
+          sink.getOutputStream().write(buffer, 0, length);
+        } else {
+          byte[] bytes = Arrays.copyOf(buffer, length);
+          delayLine.schedule(() -> deliver(bytes, sink), delayNanos, TimeUnit.NANOSECONDS);
+        }
       }
     } catch (IOException e) {
       shut(source);
@@ -73,6 +87,14 @@ public final class Network implements AutoCloseable {
     awaitOpen(direction);
     shut(source);
     shut(sink);
+  }
+
+  private void deliver(byte[] bytes, Socket sink) {
+    try {
+      sink.getOutputStream().write(bytes);
+    } catch (IOException e) {
+      shut(sink);
+    }
   }
 
   private void awaitOpen(Direction direction) {
@@ -98,6 +120,11 @@ public final class Network implements AutoCloseable {
     cut.add(new Direction(from, to));
   }
 
+  /** Holds all bytes for half that time. Call it once: a shorter time would reorder them. */
+  public void addRoundTrip(Duration time) {
+    delayNanos = time.toNanos() / 2;
+  }
+
   public void heal() {
     cut.clear();
   }
@@ -106,5 +133,6 @@ public final class Network implements AutoCloseable {
   public void close() {
     heal();
     open.forEach(this::shut);
+    delayLine.shutdownNow();
   }
 }

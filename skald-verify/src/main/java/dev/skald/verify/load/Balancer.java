@@ -7,9 +7,9 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps the main load on the nodes whose health check passes, as a load balancer would. A host that
- * loses power closes no connection, so the requests that are open at a silent node are given up,
- * and their senders repeat them elsewhere.
+ * Keeps the main load on the nodes whose health check passes, as a load balancer would, and on
+ * routers if any of those does. A host that loses power closes no connection, so the requests that
+ * are open at a silent node are given up, and their senders repeat them elsewhere.
  */
 final class Balancer {
   private static final long TICK_MICROS = 50_000;
@@ -25,6 +25,7 @@ final class Balancer {
 
   private static final class Node {
     volatile boolean healthy;
+    volatile boolean behindRouters;
     volatile boolean heard;
 
     // Only the checking lane uses these.
@@ -34,6 +35,7 @@ final class Balancer {
 
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final IntConsumer abandon;
+  private volatile boolean anyInFront;
 
   /** {@code abandon} gives up the requests that are open at a node. */
   Balancer(IntConsumer abandon) {
@@ -58,6 +60,7 @@ final class Balancer {
         Call.get("/health").timeout(CHECK_TIMEOUT_MILLIS),
         answer -> {
           node.healthy = answer.status() == 200;
+          node.behindRouters = node.healthy && answer.json().has("behindRouters");
           node.beingChecked = answer.status() <= 0;
           long period = Math.max(LEAST_PERIOD_MICROS, PERIOD_MICROS_A_NODE * nodes());
           lane.after(period, () -> check(lane, index));
@@ -67,6 +70,7 @@ final class Balancer {
   /** Time is counted in ticks, so that a driver that was paused itself blames nobody. */
   private void tick(Lane lane) {
     lane.after(TICK_MICROS, () -> tick(lane));
+    anyInFront = nodes.stream().anyMatch(node -> node.healthy && !node.behindRouters);
     for (Node node : nodes) {
       node.silentTicks = node.heard || !node.beingChecked ? 0 : node.silentTicks + 1;
       node.heard = false;
@@ -103,9 +107,13 @@ final class Balancer {
   /** A healthy node at random, or any node if none seems to be. */
   int pick(RandomGenerator random) {
     int node = random.nextInt(nodes());
-    for (int tries = 8 * nodes(); tries > 0 && !nodes.get(node).healthy; tries--) {
+    for (int tries = 8 * nodes(); tries > 0 && !suits(nodes.get(node)); tries--) {
       node = random.nextInt(nodes());
     }
     return node;
+  }
+
+  private boolean suits(Node node) {
+    return node.healthy && !(node.behindRouters && anyInFront);
   }
 }

@@ -30,13 +30,18 @@ final class CallsRun {
   }
 
   void start() {
-    attempt(IntStream.range(0, outcomes.length).toArray());
+    startAt(lane.engine.balancer.pick(lane.random));
   }
 
-  private void attempt(int[] pending) {
+  /** Only the first attempt goes through that node. */
+  void startAt(int node) {
+    attempt(node, IntStream.range(0, outcomes.length).toArray());
+  }
+
+  private void attempt(int node, int[] pending) {
     List<Invocation> calls = Arrays.stream(pending).mapToObj(this::invocation).toList();
     Call request = Invocation.request(calls);
-    lane.send(request, answer -> answered(request, pending, answer));
+    lane.send(node, request, answer -> answered(request, pending, answer));
   }
 
   private void answered(Call request, int[] pending, Answer answer) {
@@ -64,7 +69,8 @@ final class CallsRun {
     }
     int[] next = again.build().toArray();
     if (next.length > 0 && !lane.engine.givingUp()) {
-      lane.retry(failures++, retryAfter, () -> attempt(next));
+      lane.retry(
+          failures++, retryAfter, () -> attempt(lane.engine.balancer.pick(lane.random), next));
       return;
     }
     lane.record(

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One checkout, from its first attempt until it is recorded. */
@@ -90,9 +91,8 @@ final class CheckoutRun {
     }
   }
 
-  private void startAvoiding(int avoided) {
-    int picked = lane.engine.balancer.pick(lane.random);
-    int node = picked == avoided ? (picked + 1) % lane.nodes() : picked;
+  private void startAvoiding(IntPredicate avoided) {
+    int node = lane.pickBut(avoided);
     sendStart(node, answer -> started(node, answer));
   }
 
@@ -105,7 +105,7 @@ final class CheckoutRun {
       endStrand();
     } else {
       // Even if no node seems healthy, any other is a better bet than one that gave no answer.
-      int avoided = answer.status() <= 0 ? node : -1;
+      IntPredicate avoided = other -> other == node && answer.status() <= 0;
       lane.retry(failures++, answer.retryAfterSeconds(), () -> startAvoiding(avoided));
     }
   }

@@ -1,6 +1,7 @@
 package dev.skald.verify.load;
 
 import dev.skald.verify.history.Cart;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,7 +15,7 @@ public final class Checkouts implements Job {
   public static final int ITEMS = 10_000;
 
   String label = "checkout";
-  int avoided = -1;
+  IntPredicate avoided = node -> false;
   int noteBytes;
   double duplicateShare = 0.02;
   int duplicates = 1;
@@ -113,7 +114,12 @@ public final class Checkouts implements Job {
 
   /** First attempts go through the other nodes. */
   public Checkouts avoiding(int node) {
-    avoided = node;
+    return avoiding(other -> other == node);
+  }
+
+  /** Likewise, for some nodes but not all. */
+  Checkouts avoiding(IntPredicate nodes) {
+    avoided = nodes;
     return this;
   }
 

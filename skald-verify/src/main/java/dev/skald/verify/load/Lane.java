@@ -15,9 +15,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** One thread's share of the load: its connections, its history file and its random numbers. */
 public final class Lane {
+  private static final int PICKS = 8;
+
   final Engine engine;
   final Names names;
   final SplittableRandom random;
@@ -40,6 +43,15 @@ public final class Lane {
   /** Sends through a node that a load balancer would choose. */
   void send(Call call, Consumer<Answer> then) {
     send(engine.balancer.pick(random), call, then);
+  }
+
+  /** A node that a load balancer would choose, or failing that the next, but none of these. */
+  int pickBut(IntPredicate avoided) {
+    int node = engine.balancer.pick(random);
+    for (int tries = 1; tries < PICKS && avoided.test(node); tries++) {
+      node = engine.balancer.pick(random);
+    }
+    return avoided.test(node) ? (node + 1) % nodes() : node;
   }
 
   void send(int node, Call call, Consumer<Answer> then) {

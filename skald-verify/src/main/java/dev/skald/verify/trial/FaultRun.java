@@ -46,7 +46,7 @@ public record FaultRun(
     Pause.seconds(2 * CALM_SECONDS);
     List<Episode> episodes = new ArrayList<>();
     for (Fault fault : faults) {
-      int node = random.nextInt(cluster.size());
+      int node = random.nextInt(fault.suitsRouters() ? cluster.size() : cluster.founders());
       String name = fault + (fault == Fault.KILL_ALL ? "" : " " + cluster.node(node).name());
       long began = engine.now();
       out.printf("%6.1f s  %-18s", began / 1e6, name);

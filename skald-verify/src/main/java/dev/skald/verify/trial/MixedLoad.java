@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Every kind of traffic at once, on uneven keys, some of which run out of stock or money. */
 public final class MixedLoad {
-  private static final int CUSTOMERS = 5000;
+  public static final int CUSTOMERS = 5000;
   private static final int ITEMS = 500;
   private static final int SCARCE = 20;
   private static final int BATCH = 20;

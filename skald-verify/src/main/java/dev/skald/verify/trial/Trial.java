@@ -48,13 +48,21 @@ public final class Trial implements AutoCloseable {
   /** Runs the script on a new cluster. Keeps the cluster's folder if it holds evidence. */
   public static Verdict run(ClusterSpec spec, long seed, PrintStream out, Script script)
       throws IOException {
+    return run(spec, 0, seed, out, script);
+  }
+
+  /** Likewise, with {@link Names#prefixWallets}. If that is above 0, Tidewell places by prefix. */
+  public static Verdict run(
+      ClusterSpec plain, int prefixWallets, long seed, PrintStream out, Script script)
+      throws IOException {
+    ClusterSpec spec = prefixWallets == 0 ? plain : plain.withOption("--app=placeByPrefix=true");
     try (LocalCluster cluster = new LocalCluster(spec)) {
       Verdict verdict = Verdict.COULD_NOT_RUN;
       try {
         if (!cluster.awaitHealthy(120)) {
           throw new IllegalStateException("The cluster didn't become healthy");
         }
-        try (Trial trial = new Trial(cluster, seed)) {
+        try (Trial trial = new Trial(cluster, new Names("t", "c", prefixWallets), seed)) {
           verdict = script.run(trial);
         }
       } catch (RuntimeException e) {
@@ -72,10 +80,10 @@ public final class Trial implements AutoCloseable {
     }
   }
 
-  private Trial(LocalCluster cluster, long seed) {
+  private Trial(LocalCluster cluster, Names names, long seed) {
     this.cluster = cluster;
     cluster.provider().set(ProviderControl.USUAL);
-    engine = new Engine(cluster.target(), new Names("t", "c"), seed, threads(), history());
+    engine = new Engine(cluster.target(), names, seed, threads(), history());
     usage = new Usage(cluster, engine);
   }
 
