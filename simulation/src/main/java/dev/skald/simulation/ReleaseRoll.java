@@ -50,7 +50,7 @@ final class ReleaseRoll {
   }
 
   /** A node that a fault has stopped stays down, and has the release from its next start. */
-  private static void restartOn(int format, Node node) {
+  static void restartOn(int format, Node node) {
     node.knowFormat(format);
     if (node.up()) {
       node.crash();

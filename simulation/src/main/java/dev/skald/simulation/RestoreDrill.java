@@ -6,6 +6,7 @@ import dev.skald.simulation.load.CheckoutLoad;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.IndexLoad;
 import dev.skald.simulation.load.Reconciler;
+import dev.skald.simulation.load.WritesInTurn;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Layout;
@@ -17,9 +18,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,9 @@ final class RestoreDrill {
 
   /** The sagas that clients knew of before the backup began. */
   private List<String> known = List.of();
+
+  /** Clients that were writing while it was taken. */
+  private List<WritesInTurn> writers = List.of();
 
   RestoreDrill(World world, CheckoutLoad checkouts, Set<Fault> faults) {
     this.world = world;
@@ -76,11 +82,18 @@ final class RestoreDrill {
     }
     world.time().runFor(random.nextInt(20));
     List<String> knownNow = checkouts.known();
+    List<WritesInTurn> writing =
+        Stream.generate(() -> new WritesInTurn(world.client(), 8)).limit(3).toList();
     try {
       backup = fromCopy ? stopAndCopy() : taker.take();
       known = knownNow;
+      writers = writing;
+      Invariant.BACKUPS_SHOW_ONE_MOMENT.requireEqual(
+          "What is amiss", backup.disagreement(), Optional.empty());
     } catch (IOException spoiled) {
       world.cluster().trace().note(() -> "the backup fails: " + spoiled.getMessage());
+    } finally {
+      writing.forEach(WritesInTurn::stop);
     }
   }
 
@@ -117,6 +130,7 @@ final class RestoreDrill {
         new World(cluster, client, world.provider().continuedIn(cluster), world.post());
     restored.awaitHealth();
     checkouts.requireStarted(client, known);
+    writers.forEach(writer -> writer.auditIn(client));
 
     Nemesis nemesis = new Nemesis(cluster, FAULTS_AFTER_RESTORE, 1000);
     nemesis.start();

@@ -1,75 +1,219 @@
 package dev.skald.simulation;
 
+import static java.util.Collections.disjoint;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.backup.Backup;
-import dev.skald.core.backup.ShardCut;
+import dev.skald.core.frame.Frames;
+import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.lab.Trip;
 import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.SpreadLoad;
+import dev.skald.simulation.load.WritesInTurn;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A backup shows one moment to clients too, whose causes pass outside the cluster. */
 class BackupMomentTest {
   private static final int SHARDS = 6;
 
+  /** Some of its shards share no node. */
+  private static final Layout WIDE = new Layout(9, 1, 9, Settings.DEFAULT);
+
   @Test
   void aClientsWritesAreKeptOnlyInTheirOrder() {
+    Stage.play(SHARDS, stage -> assertKeepsOrder(stage, new Snapshot.Taker(stage.cluster)));
+  }
+
+  @Test
+  void soTheyAreWhenRightClocksDifferAsFarAsTheyMay() {
+    Stage.play(
+        WIDE,
+        stage -> {
+          List<Integer> slow = stage.cluster.topology().shardOf(0).nodes();
+          stage.cluster.nodes().forEach(n -> n.setClockError(slow.contains(n.index()) ? -10 : 10));
+          assertKeepsOrder(stage, new Snapshot.Taker(stage.cluster));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, -700, 700, 3_600_000})
+  void soTheyAreWithOneWrongClockEvenIfANodeIsDown(long error) {
+    for (boolean down : List.of(false, true)) {
+      Stage.play(
+          SHARDS,
+          stage -> {
+            stage.cluster.node(0).setClockError(error);
+            if (down) {
+              stage.cluster.node(1).crash();
+            }
+            stage.time.runFor(5000);
+            assertKeepsOrder(stage, new Snapshot.Taker(stage.cluster));
+          });
+    }
+  }
+
+  @Test
+  void soTheyAreIfAShardIsArmedTooLate() {
     Stage.play(
         SHARDS,
+        stage ->
+            assertKeepsOrder(
+                stage,
+                new Snapshot.Taker(stage.cluster) {
+                  private boolean late = true;
+
+                  @Override
+                  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+                    if (late && requests.getFirst() instanceof Request.Arm) {
+                      late = false;
+                      for (Request.OfCut request : requests) {
+                        stage.time.runFor(200);
+                        stage.client.ask(request);
+                      }
+                    }
+                    return super.ask(requests);
+                  }
+                }));
+  }
+
+  @Test
+  void aShardThatStandsStillAtTheCutDelaysOnlyTheBackup() {
+    Stage.play(
+        WIDE,
         stage -> {
-          List<String> tapes =
-              IntStream.range(0, SHARDS).mapToObj(i -> stage.keyOn(i, "tape")).toList();
-          writeInTurn(stage, tapes, 1);
-          stage.time.runFor(300);
+          List<Integer> frozen = stage.cluster.topology().shardOf(0).nodes();
+          List<String> elsewhere =
+              IntStream.range(0, WIDE.shards())
+                  .filter(i -> disjoint(stage.cluster.topology().shards().get(i).nodes(), frozen))
+                  .mapToObj(i -> stage.keyOn(i, "tape"))
+                  .toList();
+          WritesInTurn others = new WritesInTurn(stage.client, elsewhere);
+          WritesInTurn all = new WritesInTurn(stage.client, tapeOnEachShard(stage));
 
-          Snapshot backup = stage.backUp();
+          Snapshot backup =
+              take(
+                  onceArmed(
+                      stage,
+                      cut -> {
+                        frozen.forEach(node -> stage.cluster.node(node).pause());
+                        stage.time.runFor(cut - stage.time.trueMillis() + 40);
+                        Node gateway =
+                            stage.leader(
+                                stage
+                                    .cluster
+                                    .topology()
+                                    .ordinalOf(new Address("tape", elsewhere.getFirst()).hash()));
+                        for (String tape : elsewhere) {
+                          long began = stage.time.micros();
+                          stage.cluster.ask(
+                              gateway, stage.client.call("tape", tape, new Tape.Peek()));
+                          assertThat(stage.time.micros() - began).isLessThan(50_000);
+                        }
+                        stage.time.afterMillis(
+                            12_000, () -> stage.cluster.nodes().forEach(Node::resume));
+                      }));
 
-          Cluster restored = restore(stage, backup);
-          List<Integer> marks =
-              new Client(restored)
-                  .states("tape", tapes, Tape.class).stream()
-                      .flatMap(tape -> tape.marks().stream())
-                      .sorted()
-                      .toList();
-          assertThat(marks).isNotEmpty().isEqualTo(Stage.upTo(marks.size()));
+          Client restored = new Client(restore(stage, backup));
+          others.auditIn(restored);
+          all.auditIn(restored);
         });
   }
 
   @Test
-  void aShardGoesOnByItselfIfTheBackupIsSlowAndThatAttemptFails() {
-    Stage.play(2, stage -> assertSpoiltAfterTheFirstCut(stage, tape -> stage.append(tape, 1, 1)));
+  void theNextLeaderTakesTheCutThatTheLastWasArmedWith() {
+    Stage.play(
+        SHARDS,
+        stage -> assertKeepsOrder(stage, onceArmed(stage, cut -> stage.leader(2).losePower())));
   }
 
   @Test
-  void anAttemptFailsIfANewLeaderMayHaveAnsweredClients() {
+  void bothHalvesTakeTheCutThatTheirWholeWasArmedWith() {
+    Stage.play(
+        SHARDS,
+        stage ->
+            assertKeepsOrder(
+                stage,
+                onceArmed(
+                    stage,
+                    cut -> {
+                      split(stage, 1);
+                      assertThat(stage.time.trueMillis()).isLessThan(cut);
+                    })));
+  }
+
+  @Test
+  void noShardsCutHasAChannelToAHalfThatSplitOffLater() {
     Stage.play(
         2,
-        stage ->
-            assertSpoiltAfterTheFirstCut(
-                stage,
-                tape -> {
-                  stage.leader(0).pause();
-                  stage.append(tape, 1, 1);
-                  stage.cluster.nodes().forEach(Node::resume);
-                }));
+        stage -> {
+          List<String> accounts = new ArrayList<>();
+          String trip = stage.keyOn(0, Trip.DIRECT.name());
+          Snapshot backup =
+              take(
+                  onceArmed(
+                      stage,
+                      cut -> {
+                        // As if the clocks of this shard alone were fast.
+                        stage.client.askOk(new Request.Cut(stage.id(1), cut));
+                        stage.network.trap(frame -> frame.kind() == Frames.Kind.PARCEL);
+                        split(stage, 1);
+                        accounts.add(stage.keyOn(2, "account"));
+                        stage.startTrip(trip, accounts.getFirst());
+                        assertThat(stage.time.trueMillis()).isLessThan(cut);
+                      }));
+
+          Cluster restored = restore(stage, backup);
+          Client client = new Client(restored);
+          Trip again =
+              Stage.trip(Trip.Leg.to(accounts.getFirst()), Trip.Leg.to(accounts.getFirst()));
+          JsonNode end =
+              client.askOk(Request.start(Trip.DIRECT.name(), trip, Json.write(again), 5000));
+          assertThat(restored.topology().shards()).hasSize(2);
+          assertThat(end.path("step").asString()).as("its call, which is held").isEqualTo("letter");
+        });
+  }
+
+  @Test
+  void sagasStayWholeUnderAnyClocks() {
+    Stage.play(
+        WIDE,
+        stage -> {
+          RandomGenerator random = stage.cluster.newRandom();
+          SpreadLoad shop = new SpreadLoad(stage.client, stage.time, random, 40);
+          stage.cluster.nodes().forEach(node -> node.setClockError(random.nextLong(-400, 400)));
+          stage.time.runFor(3000);
+          for (int backups = 0; backups < 2; backups++) {
+            IntStream.range(0, 300).forEach(i -> stage.time.afterMillis(2L * i, shop::act));
+
+            assertThat(stage.backUp().disagreement()).isEmpty();
+            stage.time.runFor(2000);
+          }
+        });
   }
 
   @Test
@@ -78,33 +222,16 @@ class BackupMomentTest {
         60,
         stage -> {
           List<Request> rounds = new ArrayList<>();
-          Backup backup = backupThatTells(stage, rounds::add);
+          take(
+              new Snapshot.Taker(stage.cluster) {
+                @Override
+                public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+                  rounds.add(requests.getFirst());
+                  return super.ask(requests);
+                }
+              });
 
-          assertThatCode(() -> assertThat(backup.cut()).hasSize(60)).doesNotThrowAnyException();
           assertThat(rounds).hasSizeLessThan(12);
-        });
-  }
-
-  @Test
-  void aLeaderPutsOffAHandOverUntilTheCutThatItExpects() {
-    Stage.play(
-        2,
-        stage -> {
-          Node leader = stage.leader(1);
-          Backup backup =
-              backupThatTells(
-                  stage,
-                  first -> {
-                    if (first instanceof Request.Cut && first.number() > 0) {
-                      stage.client.askOk(
-                          new Request.Cluster("lead-nothing", leader.toString(), new byte[0]));
-                      stage.time.runFor(3000);
-                    }
-                  });
-
-          assertThatCode(backup::cut).doesNotThrowAnyException();
-          stage.time.runFor(1000);
-          assertThat(stage.leader(1)).isNotSameAs(leader);
         });
   }
 
@@ -133,49 +260,68 @@ class BackupMomentTest {
     return restored;
   }
 
-  /** {@code meanwhile} is given a tape on the shard that has cut. */
-  private static void assertSpoiltAfterTheFirstCut(Stage stage, Consumer<String> meanwhile) {
-    Backup interrupted =
-        backupThatTells(
-            stage,
-            first -> {
-              if (first instanceof Request.Cut && first.number() > 0) {
-                stage.client.askOk(first);
-                meanwhile.accept(stage.keyOn(0, "tape"));
-              }
-            });
-    assertThatThrownBy(interrupted::cut).hasMessageContaining("Shard 0 went on before");
-    stage.finish();
+  private static void assertKeepsOrder(Stage stage, Snapshot.Taker taker) {
+    List<WritesInTurn> writers =
+        Stream.generate(() -> new WritesInTurn(stage.client, tapeOnEachShard(stage)))
+            .limit(4)
+            .toList();
+    stage.await(() -> writers.getFirst().answered() > 0);
+    int before = writers.getFirst().answered();
+
+    Client restored = new Client(restore(stage, take(taker)));
+
+    assertThat(writers.stream().map(writer -> writer.auditIn(restored)).toList().getFirst())
+        .isGreaterThanOrEqualTo(before);
   }
 
-  /** {@code before} is given the first request of each round. */
-  private static Backup backupThatTells(Stage stage, Consumer<Request.OfCut> before) {
-    Snapshot.Taker taker = new Snapshot.Taker(stage.cluster);
-    return new Backup(
-        new Backup.Cluster() {
-          @Override
-          public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
-            before.accept(requests.getFirst());
-            return taker.ask(requests);
-          }
-
-          @Override
-          public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
-            return taker.describe(node, shard, number);
-          }
-
-          @Override
-          public void sleep(long millis) {
-            taker.sleep(millis);
-          }
-        });
+  private static List<String> tapeOnEachShard(Stage stage) {
+    return IntStream.range(0, stage.cluster.topology().shards().size())
+        .mapToObj(i -> stage.keyOn(i, "tape"))
+        .toList();
   }
 
-  /** Each mark is sent once the one before has been answered, and to the shard before. */
-  private static void writeInTurn(Stage stage, List<String> tapes, int mark) {
-    String tape = tapes.get(Math.floorMod(-mark, tapes.size()));
-    stage.client.persist(
-        stage.client.call("tape", tape, new Tape.Append(mark, false, Flaw.NONE, "")),
-        answer -> writeInTurn(stage, tapes, mark + 1));
+  private static Snapshot take(Snapshot.Taker taker) {
+    try {
+      return taker.take();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A slow first round makes the backup give some seconds' notice. {@code then} gets the cut. */
+  private static Snapshot.Taker onceArmed(Stage stage, LongConsumer then) {
+    return new Snapshot.Taker(stage.cluster) {
+      private boolean first = true;
+
+      @Override
+      public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+        stage.time.runFor(first ? 2000 : 0);
+        first = false;
+        List<Backup.Reached> answers = super.ask(requests);
+        if (requests.getFirst() instanceof Request.Arm arm) {
+          armedWith = arm.cut();
+        }
+        return answers;
+      }
+
+      private long armedWith;
+
+      @Override
+      public void sleep(long millis) {
+        long end = millis() + millis;
+        if (armedWith != 0) {
+          then.accept(armedWith);
+          armedWith = 0;
+        }
+        super.sleep(Math.max(0, end - millis()));
+      }
+    };
+  }
+
+  private static void split(Stage stage, int shard) {
+    int before = stage.cluster.topology().shards().size();
+    new Reshaper(stage.cluster).split(stage.cluster.topology().shards().get(shard));
+    stage.await(() -> stage.cluster.topology().shards().size() > before);
+    stage.time.runFor(500);
   }
 }

@@ -14,6 +14,7 @@ import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.lab.Flaw;
@@ -61,8 +62,12 @@ final class Stage {
   final Provider provider;
   final List<String> trace = new ArrayList<>();
 
-  private Stage(Layout layout, long seed) {
-    world = World.start(layout, seed, 0, trace::add);
+  private Stage(Layout layout, long seed, int format) {
+    world = World.found(layout, seed, 0, app -> app, trace::add);
+    if (format < Format.newest()) {
+      world.cluster().nodes().forEach(node -> ReleaseRoll.restartOn(format, node));
+    }
+    world.awaitHealth();
     cluster = world.cluster();
     client = world.client();
     time = world.time();
@@ -72,7 +77,7 @@ final class Stage {
 
   /** Plays the script under a few seeds, which vary all that it leaves open. */
   static void play(int shards, Consumer<Stage> script) {
-    play(new Layout(3, 2, shards, new Settings(RETENTION, 4 << 10, 8)), script);
+    play(threeNodes(shards), script);
   }
 
   static void play(Layout layout, Consumer<Stage> script) {
@@ -82,7 +87,21 @@ final class Stage {
   }
 
   static void play(Layout layout, long seed, Consumer<Stage> script) {
-    Stage stage = new Stage(layout, seed);
+    play(new Stage(layout, seed, Format.newest()), seed, script);
+  }
+
+  /** As {@link #play}, on nodes that know no later format. */
+  static void playInFormat(int format, int shards, Consumer<Stage> script) {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      play(new Stage(threeNodes(shards), seed, format), seed, script);
+    }
+  }
+
+  private static Layout threeNodes(int shards) {
+    return new Layout(3, 2, shards, new Settings(RETENTION, 4 << 10, 8));
+  }
+
+  private static void play(Stage stage, long seed, Consumer<Stage> script) {
     try {
       script.accept(stage);
     } catch (RuntimeException | AssertionError e) {

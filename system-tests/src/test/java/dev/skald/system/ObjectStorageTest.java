@@ -103,7 +103,7 @@ class ObjectStorageTest {
       cluster.call("stock/pen/restock", "{'quantity':5}");
       succeed(backup("one", old));
       cluster.call("stock/pen/restock", "{'quantity':4}");
-      assertThat(succeed(backup("one", old, "--keep=1"))).contains("2 shards", "paused");
+      assertThat(succeed(backup("one", old, "--keep=1"))).contains("2 shards", "were copied");
       mistakesGetClearErrors(old);
     }
     assertThat(old.resolve("n1/node.log"))

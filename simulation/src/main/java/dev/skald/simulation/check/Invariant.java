@@ -22,6 +22,8 @@ public enum Invariant {
   REFUSALS_HAVE_NO_EFFECT,
   /** A repeat under one key has no effect, and gets the first answer. */
   REPEATS_ARE_HARMLESS,
+  /** A backup holds no write, message or receipt without all that came before it. */
+  BACKUPS_SHOW_ONE_MOMENT,
   /** What was lost with a node that was given up never returns, nor undoes what came after. */
   HISTORIES_NEVER_MIX,
   /**

@@ -14,9 +14,9 @@ import dev.skald.node.backup.Attempts;
 import dev.skald.node.backup.BackupOrder;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.CutFiles;
+import dev.skald.node.backup.KeptCut;
 import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
-import dev.skald.node.backup.TimedCut;
 import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
@@ -173,19 +173,19 @@ public final class BackupCommand extends FolderCommand {
     return nodes;
   }
 
-  private record Copied(TimedCut cut, BackupStore.Contents contents) {}
+  private record Copied(KeptCut cut, BackupStore.Contents contents) {}
 
   private Copied attempt(DirectoryClient directory, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     Trial.awaitEnd(ClusterFile.read(dir));
     String founding = Lineage.requireContinued(folder, directory);
-    try (TimedCut cut = TimedCut.take(client)) {
+    try (KeptCut cut = KeptCut.take(client)) {
       return save(cut, founding, directory, client, folder);
     }
   }
 
   private Copied save(
-      TimedCut cut,
+      KeptCut cut,
       String founding,
       DirectoryClient directory,
       CutClient client,
@@ -217,7 +217,7 @@ public final class BackupCommand extends FolderCommand {
 
   /** The builds of the nodes that lead shards, and any other that the directory has heard of. */
   private static Set<RunningCode.Reported> running(
-      ClusterFile cluster, TimedCut cut, BuildsView builds, CutClient client) throws IOException {
+      ClusterFile cluster, KeptCut cut, BuildsView builds, CutClient client) throws IOException {
     Map<Integer, String> manifests = new TreeMap<>();
     builds.nodes().forEach(node -> manifests.put(node.id(), node.build()));
     Set<RunningCode.Reported> running = new HashSet<>();
@@ -237,7 +237,7 @@ public final class BackupCommand extends FolderCommand {
     return running;
   }
 
-  private List<BackupStore.Shard> copy(TimedCut cut, CutClient client, BackupFolder folder)
+  private List<BackupStore.Shard> copy(KeptCut cut, CutClient client, BackupFolder folder)
       throws IOException {
     try (StoreCheck check = new StoreCheck(folder.root())) {
       List<CutCopier> copiers =

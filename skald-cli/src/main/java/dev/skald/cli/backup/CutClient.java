@@ -90,6 +90,11 @@ final class CutClient implements Backup.Cluster, CutFiles.Source, AutoCloseable 
     Attempts.sleep(millis);
   }
 
+  @Override
+  public long millis() {
+    return Attempts.millis();
+  }
+
   private HttpResponse<byte[]> send(String method, int node, String path) throws IOException {
     return sendTo(method, node, "/v1/admin/cuts/" + path);
   }

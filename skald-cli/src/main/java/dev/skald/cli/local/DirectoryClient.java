@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -139,14 +140,14 @@ public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
   }
 
   private static HttpCall callFor(Request.OfCut request) {
-    String kind = request instanceof Request.Hold ? "holds" : "cuts";
-    return HttpCall.of(
-        "POST",
-        "v1",
-        "admin",
-        kind,
-        Long.toString(request.number()),
-        Integer.toString(request.hash()));
+    String number = Long.toString(request.number());
+    Function<String, HttpCall> call =
+        kind -> HttpCall.of("POST", "v1", "admin", kind, number, Integer.toString(request.hash()));
+    return switch (request) {
+      case Request.Cut unused -> call.apply("cuts");
+      case Request.Hold unused -> call.apply("holds");
+      case Request.Arm arm -> call.apply("arms").query("cut", Long.toString(arm.cut()));
+    };
   }
 
   private BuildsView view(HttpCall call) throws IOException {

@@ -10,26 +10,50 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.model.wire.Sha256;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Has every shard take the same cut. {@code skald backup} and the simulation both run this. */
+/**
+ * Has every shard keep the same cut. It arms each with a time that is a little way off, and they
+ * then cut by their own clocks, so none waits for another. {@code skald backup}, the nodes and the
+ * simulation all run this.
+ */
 public final class Backup {
   private static final long POLL_MILLIS = 50;
   private static final long CHECKPOINT_TIMEOUT_MILLIS = 120_000;
 
+  /** How long the others keep their cuts for a shard that has no leader. */
+  private static final long PATIENCE_MILLIS = 30_000;
+
+  private static final long LEAST_NOTICE_MILLIS = 20;
+  private static final int MOST_ARMINGS = 6;
+
   /**
    * What a shard's leader answers.
    *
-   * @param number its latest cut, or at the end of a hold, the latest that it held throughout
-   * @param end where its range ends now
+   * @param number that of the latest backup that it knows of, or at the end of a hold, of the
+   *     latest that it held throughout
+   * @param end where its range ends now. If it was asked for the cut that it was armed with, the
+   *     range and the node are those of that cut.
+   * @param times null while the shard writes format 5
    */
-  public record Reached(long number, int shard, int end, int node) {}
+  public record Reached(long number, int shard, int end, int node, @Nullable Times times) {}
+
+  /**
+   * In epoch milliseconds.
+   *
+   * @param cut the latest that the shard has reached
+   * @param armed the cut of its {@link Appointment}, or 0
+   */
+  public record Times(long now, long cut, long armed) {}
 
   /** The directory's answer that tells apart two foundings of one cluster. */
   public record Founding(String id, long lastUnnamedCut) {
@@ -57,6 +81,9 @@ public final class Backup {
 
     void sleep(long millis) throws IOException;
 
+    /** Monotonic time. */
+    long millis();
+
     /** Gives each leader's cut, in order. It may wait for all of them at once. */
     default List<ShardCut> awaitEach(List<Reached> leaders, Wait wait) throws IOException {
       List<ShardCut> cuts = new ArrayList<>();
@@ -74,6 +101,13 @@ public final class Backup {
 
   private final Cluster cluster;
 
+  /**
+   * For each answer of this attempt, the most that its shard's time was ahead of {@code millis}.
+   */
+  private final List<Long> clockLeads = new ArrayList<>();
+
+  private long slowestRoundMillis;
+
   public Backup(Cluster cluster) {
     this.cluster = cluster;
   }
@@ -82,64 +116,113 @@ public final class Backup {
    * Makes one attempt, and gives the shards' parts in hash order. It holds all that was answered
    * before this was called.
    *
-   * @throws IOException if a leader changed or a shard split meanwhile; another attempt may succeed
+   * @throws IOException if a shard could not be reached or has not kept its cut; another attempt
+   *     may succeed
    */
   public List<ShardCut> cut() throws IOException {
-    List<Reached> shards = findShards();
-    long number = shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
-    askEach(shards, shard -> new Request.Hold(shard, 0));
-    List<Reached> leaders = askEach(shards, shard -> new Request.Cut(shard, number));
+    clockLeads.clear();
+    slowestRoundMillis = 0;
+    List<Reached> shards = askAll(List.of(), hash -> new Request.Cut(hash, 0));
+    if (shards.stream().anyMatch(shard -> shard.times() == null)) {
+      return new HeldCut(cluster, shards).take(nextNumber(shards), this::awaitSaved);
+    }
+    for (int arming = 1; arming <= MOST_ARMINGS; arming++) {
+      long number = nextNumber(shards);
+      long dueAt = cluster.millis() + ((LEAST_NOTICE_MILLIS + slowestRoundMillis) << arming);
+      long reached = shards.stream().mapToLong(shard -> timesOf(shard).cut()).max().orElseThrow();
+      long cut = Math.max(reached + 1, dueAt + usualClockLead());
+      shards = askAll(shards, hash -> new Request.Arm(hash, number, cut));
+      // A shard that was armed after the time may have run turns that should follow the cut.
+      if (cluster.millis() <= dueAt && areArmed(shards, number, cut)) {
+        // The clocks may have been read at the end of a round, and an early cut would have to wait.
+        cluster.sleep(Math.max(0, dueAt + slowestRoundMillis - cluster.millis()));
+        List<Reached> keepers = awaitCut(shards, cut);
+        requireWhole(keepers, number);
+        return cluster.awaitEach(keepers, this::awaitSaved);
+      }
+    }
+    throw new IOException("Another backup has come between, or a shard is ever slower to answer");
+  }
+
+  private static long nextNumber(List<Reached> shards) {
+    return shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
+  }
+
+  /** The median, so that a few shards with wrong clocks don't set the time. */
+  private long usualClockLead() {
+    return clockLeads.stream().sorted().toList().get(clockLeads.size() / 2);
+  }
+
+  /** A leader whose node has yet to hear of format 6 has no times. */
+  private static Times timesOf(Reached shard) {
+    return Objects.requireNonNullElse(shard.times(), new Times(0, 0, 0));
+  }
+
+  private static boolean areArmed(List<Reached> shards, long number, long cut) {
+    return shards.stream()
+        .allMatch(each -> each.number() == number && timesOf(each).armed() == cut);
+  }
+
+  /** Asking also brings the cut to a shard whose clocks are behind. */
+  private List<Reached> awaitCut(List<Reached> shards, long cut) throws IOException {
+    long end = cluster.millis() + PATIENCE_MILLIS;
+    while (true) {
+      try {
+        return askAll(shards, hash -> new Request.Cut(hash, cut));
+      } catch (IOException silence) {
+        if (silence instanceof InterruptedIOException || cluster.millis() >= end) {
+          throw silence;
+        }
+        cluster.sleep(10 * POLL_MILLIS);
+      }
+    }
+  }
+
+  static void requireWhole(List<Reached> shards, long number) throws IOException {
     int end = 0;
-    for (Reached leader : leaders) {
-      if (leader.number() != number || leader.shard() != end) {
+    for (Reached shard : shards) {
+      if (shard.number() != number || shard.shard() != end) {
         throw new IOException("Another backup or a split has come between");
       }
-      end = leader.end();
+      end = shard.end();
     }
     if (end != Topology.HASHES) {
       throw new IOException("The last shard has split meanwhile");
     }
-    // After a failure the holds are left to run out, since another backup may count on them.
-    for (Reached leader : askEach(shards, shard -> new Request.Hold(shard, number))) {
-      if (leader.number() != number) {
-        throw new IOException("Shard " + leader.shard() + " went on before all the others had cut");
-      }
-    }
-    List<ShardCut> cuts = cluster.awaitEach(leaders, this::awaitSaved);
-    // News of a split carries no stamp, so another shard's cut may know of one that follows this.
-    List<Reached> later = askEach(leaders, shard -> new Request.Cut(shard, 0));
-    for (int i = 0; i < cuts.size(); i++) {
-      ShardCut cut = cuts.get(i);
-      if (cut.end() != leaders.get(i).end() || cut.end() != later.get(i).end()) {
-        throw new IOException("Shard " + cut.shard() + " has split meanwhile");
-      }
-    }
-    return cuts;
   }
 
-  /** Each round asks about the middle of every gap, so a thousand shards take about ten. */
-  private List<Reached> findShards() throws IOException {
-    NavigableMap<Integer, Reached> found = new TreeMap<>();
-    while (true) {
-      List<Request.OfCut> middles = new ArrayList<>();
-      for (int from = 0; from < Topology.HASHES; ) {
-        var next = found.ceilingEntry(from);
-        int to = next == null ? Topology.HASHES : next.getKey();
-        if (from < to) {
-          middles.add(new Request.Cut(from + (to - from) / 2, 0));
-        }
-        from = next == null ? to : next.getValue().end();
-      }
-      if (middles.isEmpty()) {
-        return List.copyOf(found.values());
-      }
-      cluster.ask(middles).forEach(shard -> found.put(shard.shard(), shard));
-    }
-  }
-
-  private List<Reached> askEach(List<Reached> shards, IntFunction<Request.OfCut> request)
+  /**
+   * Asks the {@code known} shards, and then whichever hold the hashes that no answer covers. Each
+   * round asks about the middle of every gap, so a thousand unknown shards take about ten.
+   */
+  private List<Reached> askAll(List<Reached> known, IntFunction<Request.OfCut> request)
       throws IOException {
-    return cluster.ask(shards.stream().map(each -> request.apply(each.shard())).toList());
+    NavigableMap<Integer, Reached> found = new TreeMap<>();
+    List<Integer> hashes =
+        known.isEmpty() ? gapsIn(found) : known.stream().map(Reached::shard).toList();
+    for (; !hashes.isEmpty(); hashes = gapsIn(found)) {
+      long askedAt = cluster.millis();
+      for (Reached shard : cluster.ask(hashes.stream().map(request::apply).toList())) {
+        found.put(shard.shard(), shard);
+        clockLeads.add(timesOf(shard).now() - askedAt);
+      }
+      slowestRoundMillis = Math.max(slowestRoundMillis, cluster.millis() - askedAt);
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** Gives the middle of each. */
+  private static List<Integer> gapsIn(NavigableMap<Integer, Reached> found) {
+    List<Integer> middles = new ArrayList<>();
+    for (int from = 0; from < Topology.HASHES; ) {
+      var next = found.ceilingEntry(from);
+      int to = next == null ? Topology.HASHES : next.getKey();
+      if (from < to) {
+        middles.add(from + (to - from) / 2);
+      }
+      from = next == null ? to : next.getValue().end();
+    }
+    return middles;
   }
 
   private ShardCut awaitSaved(Reached leader) throws IOException {

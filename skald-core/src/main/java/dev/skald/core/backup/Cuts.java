@@ -9,15 +9,16 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /**
  * A leader's part in cutting all shards consistently, by Lai and Yang's algorithm.
  *
- * <p>Cuts are numbered. A shard's cut is its state after the batch that records the number. Every
- * parcel and receipt carries the number of its sender's last cut, and a shard that has not reached
- * that number ends a batch with it before it takes the frame in. So no shard's cut holds an effect
- * of anything that another did after its own: no message is lost, and none is handled twice.
+ * <p>A cut is named by the time at which it is due, in epoch milliseconds; format 5 counts them
+ * instead. A shard's cut is its state after the first batch that records that name or a later one.
+ * Every parcel and receipt is stamped with the last cut before what it tells of, and a shard that
+ * has not reached that cut ends a batch with it before it takes the frame in. So no shard's cut
+ * holds an effect of anything that another did after its own, whatever the clocks say: no message
+ * is lost, and none is handled twice.
  */
 public final class Cuts {
   static final Key KEY = Key.of(Table.BACKUP.key().u8(0));
@@ -32,7 +33,6 @@ public final class Cuts {
   private final Runnable onBegin;
   private final Budget.Account memory;
   private long heldBytes;
-  private LongConsumer onCommit = number -> {};
   private List<Runnable> held = new ArrayList<>();
 
   // The latest cut that is in the open batch or before it, in a sealed one, and in a committed one.
@@ -40,22 +40,32 @@ public final class Cuts {
   private long sealed;
   private long committed;
 
+  /** The latest cut before the last committed batch. */
+  private long stamp;
+
   /** {@code onBegin} runs when the open batch becomes the last before a cut. */
   public Cuts(Rows rows, Runnable onBegin, Budget.Account memory) {
     this.memory = memory;
     this.rows = rows;
     this.onBegin = onBegin;
     Row.Raw stored = rows.get(KEY, Row.Raw::read);
-    begun = sealed = committed = stored == null ? 0 : new Input(stored.bytes()).varlong();
+    begun = sealed = committed = stamp = stored == null ? 0 : new Input(stored.bytes()).varlong();
   }
 
-  /** {@code listener} runs while the committed state is exactly that of a cut. */
-  public void onCommit(LongConsumer listener) {
-    onCommit = listener;
-  }
-
-  /** The number for outgoing parcels and receipts. */
+  /**
+   * The stamp for outgoing parcels and receipts. A cut's own batch still bears the one before, so a
+   * shard that cuts early makes no other do so.
+   */
   public long stamp() {
+    return stamp;
+  }
+
+  /** The latest cut that is in the open batch or before it. */
+  public long latest() {
+    return begun;
+  }
+
+  public long latestCommitted() {
     return committed;
   }
 
@@ -64,15 +74,14 @@ public final class Cuts {
     return sealed;
   }
 
-  /** Makes the open batch the last before that cut, unless it is past. Gives the latest cut. */
-  public long reach(long number) {
+  /** Makes the open batch the last before that cut, unless it is past. */
+  public void reach(long number) {
     if (number > begun) {
       begun = number;
       Output row = new Output(20).varint(number).varint(lastUnnamed(rows));
       rows.put(KEY, new Row.Raw(row.toBytes()));
       onBegin.run();
     }
-    return begun;
   }
 
   /** The latest cut from before {@link #FOUNDING_FORMAT}, or 0. */
@@ -115,9 +124,7 @@ public final class Cuts {
 
   /** The sealed batch has been applied. */
   public void committed() {
-    if (committed < sealed) {
-      committed = sealed;
-      onCommit.accept(committed);
-    }
+    stamp = committed;
+    committed = sealed;
   }
 }

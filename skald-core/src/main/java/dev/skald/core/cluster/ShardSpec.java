@@ -1,5 +1,7 @@
 package dev.skald.core.cluster;
 
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -16,13 +18,20 @@ import java.util.List;
  *     and only that map's counts.
  * @param epoch grows with every change, from 0. Both halves of a split go on from the whole's.
  * @param generation grows whenever the set of nodes changes, and names the Raft group
+ * @param cut the stamp on the news of its bounds: the cut before the split that made them
  */
-public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoch, int generation) {
+public record ShardSpec(
+    int id, int end, List<Integer> nodes, int slot, int epoch, int generation, long cut) {
   /** The epoch of a shard that is only known to exist, because the one below it has shrunk. */
   public static final int GUESS = -1;
 
   public ShardSpec {
     nodes = List.copyOf(nodes);
+  }
+
+  /** A shard whose bounds are older than any cut. */
+  public ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoch, int generation) {
+    this(id, end, nodes, slot, epoch, generation, 0);
   }
 
   /** A shard as its cluster is founded. */
@@ -37,12 +46,14 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
     if (id < 0 || id >= end || end > Topology.HASHES || nodes.isEmpty()) {
       throw new MalformedException("a shard has no range or no replica");
     }
-    return new ShardSpec(id, end, nodes, in.varint(), in.varint() + GUESS, in.varint());
+    long cut = in.fields().number(Field.SPLIT_CUT);
+    return new ShardSpec(id, end, nodes, in.varint(), in.varint() + GUESS, in.varint(), cut);
   }
 
   public void writeTo(Output out) {
     out.i32(id).i32(end).varint(nodes.size());
     nodes.forEach(out::varint);
+    out.fields(Fields.NONE.with(Field.SPLIT_CUT, cut));
     out.varint(slot).varint((long) epoch - GUESS).varint(generation);
   }
 
@@ -73,7 +84,7 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
   /** The next epoch, on these nodes. Merely reordering them keeps the generation. */
   public ShardSpec movedTo(List<Integer> next) {
     boolean reordered = next.size() == nodes.size() && nodes.containsAll(next);
-    return new ShardSpec(id, end, next, slot, epoch + 1, reordered ? generation : generation + 1);
+    return new ShardSpec(id, end, next, slot, epoch + 1, reordered ? generation : generation + 1, cut);
   }
 
   /** Whether {@code hash} is in the range. */
@@ -83,12 +94,12 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
 
   /** What is left of it after a split. */
   public ShardSpec lowerHalf() {
-    return new ShardSpec(id, middle(), nodes, slot, epoch + 1, generation);
+    return new ShardSpec(id, middle(), nodes, slot, epoch + 1, generation, cut);
   }
 
   /** The new shard of a split. It has the same replicas, each on the next loop. */
   public ShardSpec upperHalf() {
-    return new ShardSpec(middle(), end, nodes, slot + 1, epoch + 1, generation);
+    return new ShardSpec(middle(), end, nodes, slot + 1, epoch + 1, generation, cut);
   }
 
   private int middle() {
@@ -96,10 +107,15 @@ public record ShardSpec(int id, int end, List<Integer> nodes, int slot, int epoc
   }
 
   ShardSpec inSlot(int newSlot) {
-    return new ShardSpec(id, end, nodes, newSlot, epoch, generation);
+    return new ShardSpec(id, end, nodes, newSlot, epoch, generation, cut);
   }
 
   public ShardSpec endingAt(int newEnd) {
-    return new ShardSpec(id, newEnd, nodes, slot, epoch, generation);
+    return new ShardSpec(id, newEnd, nodes, slot, epoch, generation, cut);
+  }
+
+  /** The same, with a stamp that is no earlier than that cut. */
+  public ShardSpec after(long aCut) {
+    return new ShardSpec(id, end, nodes, slot, epoch, generation, Math.max(cut, aCut));
   }
 }

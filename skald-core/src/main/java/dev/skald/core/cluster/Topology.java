@@ -19,10 +19,12 @@ public final class Topology {
 
   private final List<ShardSpec> shards;
   private final int[] starts;
+  private final long latestCut;
 
   private Topology(List<ShardSpec> shards) {
     this.shards = List.copyOf(shards);
     this.starts = shards.stream().mapToInt(ShardSpec::id).toArray();
+    latestCut = shards.stream().mapToLong(ShardSpec::cut).max().orElse(0);
   }
 
   /**
@@ -79,15 +81,17 @@ public final class Topology {
       if (isLater(account, held)) {
         int end = Math.min(account.end(), held.end());
         if (held.id() < account.id()) {
-          byId.put(held.id(), held.endingAt(account.id()));
+          byId.put(held.id(), held.endingAt(account.id()).after(account.cut()));
         }
         // A replica may be open on the loop of the slot that is held.
         boolean known = held.id() == account.id() && held.epoch() != ShardSpec.GUESS;
-        byId.put(account.id(), account.endingAt(end).inSlot(known ? held.slot() : account.slot()));
+        ShardSpec narrowed =
+            end < account.end() ? account.endingAt(end).after(held.cut()) : account;
+        byId.put(account.id(), narrowed.inSlot(known ? held.slot() : account.slot()));
         if (end < held.end()) {
-          byId.put(
-              end,
-              new ShardSpec(end, held.end(), account.nodes(), held.slot(), ShardSpec.GUESS, 0));
+          ShardSpec guess =
+              new ShardSpec(end, held.end(), account.nodes(), held.slot(), ShardSpec.GUESS, 0);
+          byId.put(end, guess.after(Math.max(account.cut(), held.cut())));
         }
       }
     }
@@ -96,6 +100,11 @@ public final class Topology {
 
   private static boolean isLater(ShardSpec account, ShardSpec held) {
     return held.id() != account.id() || account.epoch() > held.epoch();
+  }
+
+  /** The latest of the shards' {@linkplain ShardSpec#cut stamps}. */
+  public long latestCut() {
+    return latestCut;
   }
 
   /** In hash order. */

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ public final class Leader {
   private final Dispatcher dispatcher;
   private final Consumer<Envelope> handler;
   private final Admission admission;
-  private final CutRequests cutRequests;
+  private final Cutter cutter;
   private final StalledCensus census;
   private final SplitCleanup cleanup;
   private final List<Task> tasks;
@@ -80,8 +81,9 @@ public final class Leader {
     this.context = context;
     this.stoppages = stoppages;
     StoredPlacements.admit(context.catalog, context.rows);
+    cutter = new Cutter(context);
     journal = new Journal(context);
-    outbox = new Outbox(context, context.env.leaders(), context.env::topology);
+    outbox = new Outbox(context, context.env.leaders(), cutter::topology);
     inbox = new Inbox(context, outbox::receive);
     lost = new LostChanges(context);
     inbox.closeWhile(lost::includeSplit);
@@ -112,7 +114,6 @@ public final class Leader {
             stoppages);
     inbox.warmWith(dispatcher::warm);
     admission = new Admission(context, dispatcher, objects, stoppages);
-    cutRequests = new CutRequests(context);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);
     handler = this::handle;
@@ -229,7 +230,7 @@ public final class Leader {
     int bytes = frame.remaining();
     List<Request> requests = RequestFrames.readRequests(frame);
     if (requests.size() == 1 && requests.getFirst() instanceof Request.OfCut request) {
-      cutRequests.take(caller, request);
+      cutter.take(caller, request);
     } else if (!requests.isEmpty()) {
       admission.add(caller, requests, bytes);
     }
@@ -281,7 +282,7 @@ public final class Leader {
     if (!hasChanges()) {
       context.time.batchIsEmpty();
     }
-    return context.time.awaitsPeers() ? List.of() : tasks;
+    return !cutter.beginRound() || context.time.awaitsPeers() ? List.of() : tasks;
   }
 
   /**
@@ -320,12 +321,17 @@ public final class Leader {
 
   /** Whether a hand-over now would spoil a backup's attempt. */
   public boolean expectsCut() {
-    return cutRequests.expecting();
+    return cutter.expectsHold();
   }
 
-  /** Whether nothing may be committed or answered, until other shards have taken a backup's cut. */
-  public boolean holdsForBackup() {
-    return cutRequests.holding();
+  /** See {@link Cutter#onCutToKeep}. */
+  public void onCutToKeep(LongConsumer listener) {
+    cutter.onCutToKeep(listener);
+  }
+
+  /** Whether nothing more may be committed or answered yet, because of a cut. */
+  public boolean waitsAfterCut() {
+    return cutter.holding();
   }
 
   /** Whether to {@link #seal} the open batch. {@code turnsWait} is what {@link #endRound} gave. */
@@ -337,10 +343,7 @@ public final class Leader {
   public byte[] seal() {
     context.endBatch();
     holdOutputs();
-    byte[] batch = context.rows.seal(context.passed());
-    context.cuts.sealed();
-    cutRequests.sealed(context.cuts.latestSealed());
-    return batch;
+    return cutter.seal(() -> context.rows.seal(context.passed()));
   }
 
   /** What a round trip must show before the open batch may take effect, if anything. */
@@ -369,15 +372,14 @@ public final class Leader {
 
   public void committed() {
     context.committed();
-    context.cuts.committed();
-    cutRequests.committed();
+    cutter.committed();
     committedOutputs = awaitingCommit;
   }
 
   public void tick() {
     context.batch.tick();
     context.rows.resizeCache(context.env.shares().cacheBytes());
-    cutRequests.tick();
+    cutter.tick();
     context.noteRetention();
     context.noteRunning();
     context.noteResidentWork();
@@ -476,7 +478,7 @@ public final class Leader {
     context.user.close();
     calls.close();
     admission.close(nextLeader);
-    cutRequests.close();
+    cutter.close();
     context.closeAccounts();
   }
 }

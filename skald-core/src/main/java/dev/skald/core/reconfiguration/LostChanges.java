@@ -66,7 +66,13 @@ public final class LostChanges {
 
   private static ShardSpec placed(ShardSpec range, ShardSpec group, int epoch) {
     return new ShardSpec(
-        range.id(), range.end(), group.nodes(), range.slot(), epoch, group.generation());
+        range.id(),
+        range.end(),
+        group.nodes(),
+        range.slot(),
+        epoch,
+        group.generation(),
+        range.cut());
   }
 
   /** Records any lost move into {@code group}, since orders name the map's epoch. */

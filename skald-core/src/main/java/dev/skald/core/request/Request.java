@@ -560,8 +560,8 @@ public sealed interface Request {
   record ListStalled(int hash, String cursor, int limit) implements ShardListing {}
 
   /**
-   * A backup's request to the shard that holds the hash, which gives {@code {"number", "shard",
-   * "end", "node"}}. It must be sent alone.
+   * A backup's request to the shard that holds the hash, which gives a {@code Backup.Reached}. It
+   * must be sent alone.
    */
   sealed interface OfCut extends Request {
     long number();
@@ -573,8 +573,17 @@ public sealed interface Request {
   /** Has the shard reach that cut. With 0, it only asks. */
   record Cut(int hash, long number) implements OfCut {}
 
+  /** Has the shard keep that cut, once its time has come, for the backup with that number. */
+  record Arm(int hash, long number, long cut) implements OfCut {
+    @Override
+    public int format() {
+      return Format.V6;
+    }
+  }
+
   /**
-   * With 0, has the shard stand still after its next cut. With that cut's number, lets it go on.
+   * For format 5. With 0, has the shard stand still after its next cut. With that cut's number,
+   * lets it go on.
    */
   record Hold(int hash, long number) implements OfCut {}
 

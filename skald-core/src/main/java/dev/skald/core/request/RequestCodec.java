@@ -43,7 +43,8 @@ public final class RequestCodec {
     SETTLE_OFFER,
     RECALL_EVENT,
     KEYED_START,
-    SAME_COURSE
+    SAME_COURSE,
+    ARM
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -104,6 +105,8 @@ public final class RequestCodec {
       case Request.ListRunning r -> listing(Tag.LIST_RUNNING, r, out);
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
+      case Request.Arm r ->
+          out.u8(Tag.ARM.ordinal()).i32(r.hash()).varint(r.number()).varint(r.cut());
       case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
       case Request.ReleaseCalls r when r.sameCourse() ->
           out.u8(Tag.SAME_COURSE.ordinal()).i32(r.hash()).bool(r.despiteChanges());
@@ -168,6 +171,7 @@ public final class RequestCodec {
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case CUT -> new Request.Cut(in.i32(), in.varlong());
+      case ARM -> new Request.Arm(in.i32(), in.varlong(), in.varlong());
       case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32(), false);
       case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true, in.bool());

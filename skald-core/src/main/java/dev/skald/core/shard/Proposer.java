@@ -187,7 +187,7 @@ final class Proposer {
     if (proposing || store.damaged() || store.unreadable()) {
       return more;
     }
-    if (leader.holdsForBackup()) {
+    if (leader.waitsAfterCut()) {
       return more;
     }
     boolean due = leader.commitDue(more);

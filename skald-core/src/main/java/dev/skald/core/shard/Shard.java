@@ -395,9 +395,9 @@ final class Shard implements Replica.Owner {
   private Speculation newSpeculation(int leadingTerm) {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
-    context.cuts.onCommit(cut -> retainedCut.take(cut, context.shard, state, checkpoints));
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);
+    leader.onCutToKeep(number -> retainedCut.take(number, context.shard, state, checkpoints));
     hungCode.forEach(leader::quarantine);
     return new Speculation(
         leader,

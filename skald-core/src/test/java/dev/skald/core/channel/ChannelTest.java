@@ -401,6 +401,7 @@ class ChannelTest {
     shard.cuts.reach(1);
     shard.cuts.sealed();
     shard.cuts.committed();
+    shard.cuts.committed(); // A batch that follows the cut.
   }
 
   private int spilled() {

@@ -34,6 +34,9 @@ public enum Field {
 
   // 100 to 119: backups and recovery.
 
+  /** On a shard's account: the cut that its last split came after. */
+  SPLIT_CUT(100),
+
   /** On no encoding. Tests of {@link Fields} use it. */
   SECOND_PROBE(127);
 

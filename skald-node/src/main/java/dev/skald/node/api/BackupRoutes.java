@@ -18,6 +18,9 @@ final class BackupRoutes {
 
   private static final int MOST_RESTORES = 1_000_000;
 
+  /** The end of the year 9999. */
+  private static final long LATEST_CUT = 253_402_300_799_999L;
+
   private final Supplier<CutReader> cuts;
 
   BackupRoutes(Supplier<CutReader> cuts) {
@@ -26,6 +29,10 @@ final class BackupRoutes {
 
   static Request reach(Incoming in) throws Rejection {
     return new Request.Cut(shard(in), cut(in));
+  }
+
+  static Request arm(Incoming in) throws Rejection {
+    return new Request.Arm(shard(in), cut(in), number(in.parameter("cut"), LATEST_CUT));
   }
 
   static Request hold(Incoming in) throws Rejection {
@@ -87,7 +94,7 @@ final class BackupRoutes {
   }
 
   private static long cut(Incoming in) throws Rejection {
-    return number(in.segment(3), Integer.MAX_VALUE);
+    return number(in.segment(3), LATEST_CUT);
   }
 
   private static int shard(Incoming in) throws Rejection {

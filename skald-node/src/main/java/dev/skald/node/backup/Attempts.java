@@ -73,6 +73,11 @@ public final class Attempts {
     }
   }
 
+  /** Monotonic time. */
+  public static long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   /** Waits for one of this node's loops. */
   static <T> T await(Future<T> answer) throws IOException {
     try {

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Runs one backup to a bucket: takes a cut, has each node upload its files, and lists it. */
 final class Coordinator {
@@ -64,12 +65,12 @@ final class Coordinator {
 
   private Taken attempt() throws IOException {
     String founding = Lineage.requireContinued(bucket, peers);
-    try (TimedCut cut = TimedCut.take(peers)) {
+    try (KeptCut cut = KeptCut.take(peers)) {
       return save(cut, founding);
     }
   }
 
-  private Taken save(TimedCut cut, String founding) throws IOException {
+  private Taken save(KeptCut cut, String founding) throws IOException {
     long number = cut.shards().getFirst().number();
     BuildsView builds = peers.builds();
     Optional<Contents> last = bucket.lastCut(); // Only after the cut: see BackupBucket.
@@ -93,7 +94,7 @@ final class Coordinator {
     }
   }
 
-  private List<Upload.Result> upload(TimedCut cut, Optional<Contents> last) throws IOException {
+  private List<Upload.Result> upload(KeptCut cut, Optional<Contents> last) throws IOException {
     String id = UUID.randomUUID().toString();
     Map<Integer, Object> orders = new TreeMap<>();
     Map<Integer, Object> ids = new TreeMap<>();
@@ -143,15 +144,15 @@ final class Coordinator {
   }
 
   /** Builds that differ only in their methods' bodies have one manifest, so files count too. */
-  private boolean isUpgrading(BuildsView builds, TimedCut cut) throws IOException {
+  private boolean isUpgrading(BuildsView builds, KeptCut cut) throws IOException {
     if (builds.next() != null
         || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1) {
       return true;
     }
-    Set<Integer> nodes = new HashSet<>();
+    Set<Integer> keepers = cut.shards().stream().map(ShardCut::node).collect(Collectors.toSet());
+    Set<Integer> nodes = new HashSet<>(keepers);
     builds.nodes().forEach(node -> nodes.add(node.id()));
-    cut.shards().forEach(shard -> nodes.add(shard.node()));
-    Map<Integer, String> code = peers.codeOf(nodes);
+    Map<Integer, String> code = peers.codeOf(nodes, keepers);
     for (ShardCut shard : cut.shards()) {
       if (!code.containsKey(shard.node())) {
         throw new IOException(peers.nameOf(shard.node()) + " does not answer");

@@ -24,6 +24,9 @@ import java.util.function.IntFunction;
 public final class Peers implements Backup.Cluster, Lineage.Cluster {
   private static final int TIMEOUT_MILLIS = Jobs.POLL_MILLIS + 2000;
 
+  /** A frame may be lost, and a host that is starved may be silent for many seconds. */
+  private static final int MOST_ASKINGS = 5;
+
   private final Core core;
   private final PeerQueries queries;
   private final IntFunction<String> names;
@@ -80,15 +83,9 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
         .resultAs(ShardCut.class);
   }
 
-  /** Fails with an IOException if the node is silent. It asks twice, since a frame may be lost. */
+  /** Fails with an IOException if the node is silent. */
   CompletableFuture<Progress> query(int node, Question question, Object subject) {
-    String text = question.text(subject);
-    return queryOnce(node, text).exceptionallyCompose(silent -> queryOnce(node, text));
-  }
-
-  private CompletableFuture<Progress> queryOnce(int node, String text) {
-    return queries
-        .ask(node, text, TIMEOUT_MILLIS)
+    return askUpTo(MOST_ASKINGS, node, question.text(subject))
         .thenCompose(
             answer ->
                 answer.isPresent()
@@ -97,10 +94,25 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
                         new IOException(nameOf(node) + " does not answer")));
   }
 
-  /** For each of these nodes that answers, the hash of its application's files, or empty. */
-  Map<Integer, String> codeOf(Set<Integer> nodes) throws IOException {
+  private CompletableFuture<Optional<byte[]>> askUpTo(int times, int node, String text) {
+    return queries
+        .ask(node, text, TIMEOUT_MILLIS)
+        .thenCompose(
+            answer ->
+                answer.isPresent() || times == 1
+                    ? CompletableFuture.completedFuture(answer)
+                    : askUpTo(times - 1, node, text));
+  }
+
+  /**
+   * For each of these nodes that answers, the hash of its application's files, or empty. It is
+   * patient only with the {@code needed} ones.
+   */
+  Map<Integer, String> codeOf(Set<Integer> nodes, Set<Integer> needed) throws IOException {
     Map<Integer, CompletableFuture<Optional<byte[]>>> views = new TreeMap<>();
-    nodes.forEach(node -> views.put(node, queries.ask(node, PeerQueries.VIEW, TIMEOUT_MILLIS)));
+    for (int node : nodes) {
+      views.put(node, askUpTo(needed.contains(node) ? MOST_ASKINGS : 1, node, PeerQueries.VIEW));
+    }
     Map<Integer, String> code = new TreeMap<>();
     for (var view : views.entrySet()) {
       Attempts.await(view.getValue())
@@ -116,5 +128,10 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
   @Override
   public void sleep(long millis) throws IOException {
     Attempts.sleep(millis);
+  }
+
+  @Override
+  public long millis() {
+    return Attempts.millis();
   }
 }

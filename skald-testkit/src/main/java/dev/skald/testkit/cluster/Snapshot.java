@@ -2,6 +2,7 @@ package dev.skald.testkit.cluster;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.channel.ChannelAudit;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
@@ -9,13 +10,18 @@ import dev.skald.core.host.StoppedCopy;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Rows;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
 import dev.skald.testkit.storage.SimStorage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -70,11 +76,10 @@ public final class Snapshot {
     return snapshot;
   }
 
-  /** Takes backups of one cluster, while its time passes. */
-  public static final class Taker implements Backup.Cluster {
+  /** Takes backups of one cluster, while its time passes. A subclass may bring about faults. */
+  public static class Taker implements Backup.Cluster {
     private final Cluster cluster;
     private final RandomGenerator random;
-    private final Backup backup = new Backup(this);
 
     public Taker(Cluster cluster) {
       this.cluster = cluster;
@@ -83,8 +88,7 @@ public final class Snapshot {
 
     /** Makes one attempt, which any fault may spoil. */
     public Snapshot take() throws IOException {
-
-      Snapshot snapshot = new Snapshot(backup.cut());
+      Snapshot snapshot = new Snapshot(new Backup(this).cut());
       for (ShardCut cut : snapshot.cuts) {
         Output store = new Output(1024);
         for (int i = 0; i < cut.parts().size(); i++) {
@@ -106,21 +110,35 @@ public final class Snapshot {
 
     @Override
     public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+      List<Node> running = cluster.nodes().stream().filter(Node::up).toList();
+      if (running.isEmpty()) {
+        throw new IOException("No node runs");
+      }
+      Node node = running.get(random.nextInt(running.size()));
+      Map<Integer, Response> responses = new TreeMap<>();
+      for (int i = 0; i < requests.size(); i++) {
+        int place = i;
+        List<Request> alone = List.of(requests.get(i));
+        cluster
+            .time()
+            .afterMillis(
+                random.nextInt(8),
+                () -> node.submit(alone, answer -> responses.put(place, answer.getFirst())));
+      }
+      cluster.time().runUntil(() -> responses.size() == requests.size(), Integer.MAX_VALUE);
       List<Backup.Reached> answers = new ArrayList<>();
-      for (Request.OfCut request : requests) {
-        answers.add(send(request, Backup.Reached.class));
+      for (Response response : responses.values()) {
+        if (!response.code().succeeded()) {
+          throw new IOException(node + " answered " + response.status());
+        }
+        answers.add(Json.read(response.body(), Backup.Reached.class));
       }
       return answers;
     }
 
-    private <T> T send(Request request, Class<T> type) throws IOException {
-      sleep(random.nextInt(8)); // So that stamps often get to a shard first.
-      Node node = cluster.node(random.nextInt(cluster.nodes().size()));
-      Response answer = cluster.ask(node, request);
-      if (!answer.code().succeeded()) {
-        throw new IOException(node + " answered " + answer.status());
-      }
-      return Json.read(answer.body(), type);
+    @Override
+    public long millis() {
+      return cluster.time().micros() / 1000;
     }
 
     @Override
@@ -145,6 +163,17 @@ public final class Snapshot {
       }
       throw new IOException(node + " does not give its cut");
     }
+  }
+
+  /** Describes two shards that are not of one moment, if any are. */
+  public Optional<String> disagreement() {
+    SimStorage disk = new SimStorage(new Timeline()::afterMicros, new SplittableRandom(0));
+    ChannelAudit audit = new ChannelAudit();
+    for (int i = 0; i < cuts.size(); i++) {
+      int shard = cuts.get(i).shard();
+      audit.add(shard, new Rows(new CommittedState(disk.putStore(shard, stores.get(i)))));
+    }
+    return audit.disagreement();
   }
 
   /** Fills the disks of a cluster whose nodes have not started. */

@@ -15,26 +15,22 @@ import java.util.stream.Collectors;
 /**
  * A cut of all shards. Their nodes keep each shard's files from its saving until this is closed.
  */
-public final class TimedCut implements AutoCloseable {
+public final class KeptCut implements AutoCloseable {
   private final List<ShardCut> shards;
   private final CutLeases leases;
 
-  /** From asking the first shard to cut until the last had gone on. None stood still for longer. */
-  private final long pauseMillis;
-
-  private TimedCut(List<ShardCut> shards, long pauseMillis, CutLeases leases) {
+  private KeptCut(List<ShardCut> shards, CutLeases leases) {
     this.shards = shards;
-    this.pauseMillis = pauseMillis;
     this.leases = leases;
   }
 
-  public static TimedCut take(Backup.Cluster cluster) throws IOException {
-    Timer timer = new Timer(cluster);
+  public static KeptCut take(Backup.Cluster cluster) throws IOException {
+    Watched watched = new Watched(cluster, new ConcurrentLinkedQueue<>());
     CutLeases leases =
-        new CutLeases(timer.saved, cut -> cluster.describe(cut.node(), cut.shard(), cut.number()));
+        new CutLeases(
+            watched.saved, cut -> cluster.describe(cut.node(), cut.shard(), cut.number()));
     try {
-      List<ShardCut> shards = new Backup(timer).cut();
-      return new TimedCut(shards, Math.ceilDiv(timer.endedAt - timer.begunAt, 1_000_000), leases);
+      return new KeptCut(new Backup(watched).cut(), leases);
     } catch (IOException | RuntimeException failure) {
       leases.close();
       throw failure;
@@ -61,34 +57,23 @@ public final class TimedCut implements AutoCloseable {
         shards.stream().flatMap(cut -> cut.parts().stream()).mapToLong(part -> part.size()).sum();
     return String.format(
         Locale.ROOT,
-        "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied. Its cut paused them for at most %d ms.",
+        "Backup %s has %d shards and %.1f MB, of which %.1f MB were copied.",
         name,
         shards.size(),
         size / 1e6,
-        copiedBytes / 1e6,
-        pauseMillis);
+        copiedBytes / 1e6);
   }
 
-  private static final class Timer implements Backup.Cluster {
-    private final Backup.Cluster cluster;
-    private final Queue<ShardCut> saved = new ConcurrentLinkedQueue<>();
-    private long begunAt;
-    private long endedAt;
-
-    Timer(Backup.Cluster cluster) {
-      this.cluster = cluster;
+  /** Waits for all shards at once, and notes each cut as soon as it is {@code saved}. */
+  private record Watched(Backup.Cluster cluster, Queue<ShardCut> saved) implements Backup.Cluster {
+    @Override
+    public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+      return cluster.ask(requests);
     }
 
     @Override
-    public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
-      if (requests.getFirst() instanceof Request.Cut cut && cut.number() != 0) {
-        begunAt = System.nanoTime();
-      }
-      List<Backup.Reached> answers = cluster.ask(requests);
-      if (requests.getFirst() instanceof Request.Hold) {
-        endedAt = System.nanoTime();
-      }
-      return answers;
+    public long millis() {
+      return cluster.millis();
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
-class TimedCutTest {
+class KeptCutTest {
   private static final class OneShard implements Backup.Cluster {
     final Semaphore asked = new Semaphore(0);
     private long latest;
@@ -23,7 +23,7 @@ class TimedCutTest {
       if (requests.getFirst() instanceof Request.Cut cut) {
         latest = Math.max(latest, cut.number());
       }
-      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0));
+      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0, null));
     }
 
     @Override
@@ -34,12 +34,17 @@ class TimedCutTest {
 
     @Override
     public void sleep(long millis) {}
+
+    @Override
+    public long millis() {
+      return 0;
+    }
   }
 
   @Test
   void aCutIsKeptBeforeItsCopyingBegins() throws Exception {
     OneShard cluster = new OneShard();
-    try (TimedCut cut = TimedCut.take(cluster)) {
+    try (KeptCut cut = KeptCut.take(cluster)) {
       assertThat(cut.shards()).hasSize(1);
       cluster.asked.drainPermits();
       assertThat(cluster.asked.tryAcquire(RetainedCut.SHORTEST_LEASE_MILLIS, MILLISECONDS))

@@ -1,0 +1,46 @@
+package dev.skald.core.backup;
+
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cut that the latest backup has asked a shard to keep. It is a row, so that the next leader
+ * and both halves of a split keep it too.
+ *
+ * @param number counts the cluster's backups
+ * @param cut the cut, which is due at that time
+ * @param keeper null until the shard has reached it
+ */
+public record Appointment(long number, long cut, @Nullable Keeper keeper) implements Row {
+  private static final Key KEY = Key.of(Table.BACKUP.key().u8(20));
+
+  /** The range that the shard had at the cut, and the node that then saved its files. */
+  public record Keeper(int shard, int end, int node) {}
+
+  public static @Nullable Appointment in(Rows rows) {
+    return rows.get(KEY, Appointment::read);
+  }
+
+  private static Appointment read(Input in) {
+    return new Appointment(
+        in.varlong(), in.varlong(), in.bool() ? new Keeper(in.i32(), in.i32(), in.varint()) : null);
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.varint(number).varint(cut).bool(keeper != null);
+    if (keeper != null) {
+      out.i32(keeper.shard).i32(keeper.end).varint(keeper.node);
+    }
+  }
+
+  public Appointment putIn(Rows rows) {
+    rows.put(KEY, this);
+    return this;
+  }
+}

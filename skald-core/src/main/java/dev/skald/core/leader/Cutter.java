@@ -1,0 +1,174 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.backup.Appointment;
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.Cuts;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.context.Context;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.routing.RequestFrames;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a leader's {@link Cuts} when their time comes, and answers backups. Their requests wait in
+ * no queue, so that a shard which is overloaded is still armed in time.
+ */
+final class Cutter {
+  private final Context context;
+  private final Cuts cuts;
+  private final CutWait wait;
+  private final CutHold hold;
+  private final List<RequestFrames.Caller> unanswered = new ArrayList<>();
+  private LongConsumer keep = number -> {};
+  private @Nullable Appointment appointment;
+  private Topology admitted;
+
+  /** The backup whose cut is in the sealed batch, or 0. */
+  private long toKeep;
+
+  Cutter(Context context) {
+    this.context = context;
+    cuts = context.cuts;
+    hold = new CutHold(context);
+    wait = new CutWait(context);
+    wait.begin(cuts.latest()); // The last leader may have been waiting.
+    appointment = Appointment.in(context.rows);
+    admitted = context.env.clusterMap().founding();
+    followMap();
+  }
+
+  /** {@code listener} gets a backup's number while the committed state is exactly its cut. */
+  void onCutToKeep(LongConsumer listener) {
+    keep = listener;
+  }
+
+  /**
+   * The node's map, less any split from after a cut that this shard has yet to reach. The cut would
+   * otherwise hold a channel to a shard that does not exist in it.
+   */
+  Topology topology() {
+    return admitted;
+  }
+
+  private void followMap() {
+    Topology latest = context.env.topology();
+    if (cuts.admits(latest.latestCut())) {
+      admitted = latest;
+    } else {
+      cuts.reach(latest.latestCut());
+    }
+  }
+
+  /** Call it once the clocks have been read. Says whether the open batch may take more turns. */
+  boolean beginRound() {
+    followMap();
+    if (appointment != null && context.now() >= appointment.cut()) {
+      cuts.reach(appointment.cut());
+    }
+    return cuts.latest() == cuts.latestSealed();
+  }
+
+  void take(RequestFrames.Caller caller, Request.OfCut request) {
+    unanswered.add(caller);
+    switch (request) {
+      case Request.Arm arm -> {
+        if (arm.number() > backups() && arm.cut() > cuts.latest()) {
+          appointment = new Appointment(arm.number(), arm.cut(), null).putIn(context.rows);
+        }
+        context.afterCommit(answer(caller, reached(backups(), here())));
+      }
+      case Request.Cut cut -> {
+        cuts.reach(cut.number());
+        hold.answerCut(answer(caller, reached(backups(), keeperOf(cut.number()))));
+      }
+      case Request.Hold order ->
+          hold.hold(order.number(), number -> answer(caller, reached(number, here())));
+    }
+  }
+
+  /** Until the first appointment, cuts were counted, and each was a backup's. */
+  private long backups() {
+    return appointment == null ? cuts.latest() : appointment.number();
+  }
+
+  private Appointment.Keeper here() {
+    return new Appointment.Keeper(context.shard.id(), context.shard.end(), context.env.node());
+  }
+
+  /** A cut that has no keeper yet is in the open batch, so this leader will keep it. */
+  private Appointment.Keeper keeperOf(long cut) {
+    Appointment.Keeper keeper =
+        appointment != null && appointment.cut() == cut ? appointment.keeper() : null;
+    return keeper == null ? here() : keeper;
+  }
+
+  private Backup.Reached reached(long number, Appointment.Keeper at) {
+    Backup.Times times = null;
+    if (context.rows.writes(Format.V6)) {
+      context.time.readClocks();
+      long due = appointment == null ? 0 : appointment.cut();
+      times = new Backup.Times(context.time.date(), cuts.latest(), due);
+    }
+    return new Backup.Reached(number, at.shard(), at.end(), at.node(), times);
+  }
+
+  private Runnable answer(RequestFrames.Caller caller, Backup.Reached reached) {
+    return () -> {
+      unanswered.remove(caller);
+      caller.answer(context.loop, List.of(Response.ok(Json.write(reached))));
+    };
+  }
+
+  /** Whether a hand-over now would spoil a backup's attempt. */
+  boolean expectsHold() {
+    return hold.expecting();
+  }
+
+  /** Whether the open batch must not be sealed yet. */
+  boolean holding() {
+    return hold.holding() || wait.lasts();
+  }
+
+  /** Seals the open batch with {@code sealer}, and gives what that gave. */
+  byte[] seal(Supplier<byte[]> sealer) {
+    if (cuts.latest() > cuts.latestSealed()) {
+      wait.begin(cuts.latest());
+      if (hold.armed()) {
+        toKeep = cuts.latest();
+      } else if (appointment != null
+          && appointment.keeper() == null
+          && appointment.cut() <= cuts.latest()) {
+        toKeep = appointment.number();
+        appointment = new Appointment(toKeep, appointment.cut(), here()).putIn(context.rows);
+      }
+    }
+    byte[] batch = sealer.get();
+    cuts.sealed();
+    hold.sealed();
+    return batch;
+  }
+
+  void committed() {
+    cuts.committed();
+    if (toKeep != 0) {
+      keep.accept(toKeep);
+      toKeep = 0;
+    }
+    hold.committed();
+  }
+
+  void tick() {
+    hold.tick();
+  }
+
+  void close() {
+    unanswered.forEach(caller -> caller.unknown(context.loop));
+  }
+}
