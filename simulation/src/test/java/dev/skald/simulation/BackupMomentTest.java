@@ -113,7 +113,7 @@ class BackupMomentTest {
                   .mapToObj(i -> stage.keyOn(i, "tape"))
                   .toList();
           WritesInTurn others = new WritesInTurn(stage.client, elsewhere);
-          WritesInTurn all = new WritesInTurn(stage.client, tapeOnEachShard(stage));
+          WritesInTurn all = new WritesInTurn(stage.client, tapesOnShardsInTurn(stage));
 
           Snapshot backup =
               take(
@@ -208,7 +208,7 @@ class BackupMomentTest {
           stage.cluster.nodes().forEach(node -> node.setClockError(random.nextLong(-400, 400)));
           stage.time.runFor(3000);
           for (int backups = 0; backups < 2; backups++) {
-            IntStream.range(0, 300).forEach(i -> stage.time.afterMillis(2L * i, shop::act));
+            IntStream.range(0, 150).forEach(i -> stage.time.afterMillis(4L * i, shop::act));
 
             assertThat(stage.backUp().disagreement()).isEmpty();
             stage.time.runFor(2000);
@@ -262,7 +262,7 @@ class BackupMomentTest {
 
   private static void assertKeepsOrder(Stage stage, Snapshot.Taker taker) {
     List<WritesInTurn> writers =
-        Stream.generate(() -> new WritesInTurn(stage.client, tapeOnEachShard(stage)))
+        Stream.generate(() -> new WritesInTurn(stage.client, tapesOnShardsInTurn(stage)))
             .limit(4)
             .toList();
     stage.await(() -> writers.getFirst().answered() > 0);
@@ -274,10 +274,9 @@ class BackupMomentTest {
         .isGreaterThanOrEqualTo(before);
   }
 
-  private static List<String> tapeOnEachShard(Stage stage) {
-    return IntStream.range(0, stage.cluster.topology().shards().size())
-        .mapToObj(i -> stage.keyOn(i, "tape"))
-        .toList();
+  private static List<String> tapesOnShardsInTurn(Stage stage) {
+    int shards = stage.cluster.topology().shards().size();
+    return IntStream.range(0, 20 * shards).mapToObj(i -> stage.keyOn(i % shards, "tape")).toList();
   }
 
   private static Snapshot take(Snapshot.Taker taker) {

@@ -84,7 +84,8 @@ public record ShardSpec(
   /** The next epoch, on these nodes. Merely reordering them keeps the generation. */
   public ShardSpec movedTo(List<Integer> next) {
     boolean reordered = next.size() == nodes.size() && nodes.containsAll(next);
-    return new ShardSpec(id, end, next, slot, epoch + 1, reordered ? generation : generation + 1, cut);
+    return new ShardSpec(
+        id, end, next, slot, epoch + 1, reordered ? generation : generation + 1, cut);
   }
 
   /** Whether {@code hash} is in the range. */
