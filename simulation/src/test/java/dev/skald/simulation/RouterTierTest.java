@@ -207,7 +207,7 @@ class RouterTierTest {
   }
 
   @Test
-  void hostsGoDirectOnlyWhileEveryRouterIsGone() {
+  void aSmallClustersHostsGoDirectOnlyWhileEveryRouterIsGone() {
     IntStream.range(HOSTS, HOSTS + 3).forEach(router -> cluster.node(router).losePower());
     time.runFor(2500);
     assertThat(directLinks).isEmpty();
@@ -219,6 +219,30 @@ class RouterTierTest {
     directLinks.clear();
     assertReadsPromptThrough(HOST, OTHER_ROUTER);
     assertThat(directLinks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLargeClusterWaitsForItsRoutersUntilTheyAreReplacedOrRemoved(boolean replaced) {
+    int hosts = 66;
+    cluster = new Site(hosts, 1, 1, 2000).found(Tidewell.app(Provider.ADDRESS));
+    time = cluster.time();
+    cluster.network().watch(this::noteLink);
+    cluster.node(hosts).losePower();
+    cluster.nodes().forEach(node -> node.suspect(hosts));
+    time.runFor(6000);
+    assertThat(directLinks).isEmpty();
+
+    Reshaper operator = new Reshaper(cluster);
+    operator.goThrough(cluster.node(0));
+    if (replaced) {
+      operator.add(true);
+    } else {
+      operator.tell("remove", cluster.node(hosts));
+    }
+    time.runFor(6000);
+    assertReadsPromptThrough(HOST, hosts - 1);
+    assertThat(directLinks.isEmpty()).isEqualTo(replaced);
   }
 
   @Test

@@ -191,6 +191,14 @@ public final class ClusterMap {
         directory.shards());
   }
 
+  /** The same with every router, for a node that may be waiting for routers which have gone. */
+  public MapUpdate introducingWithRouters(int node) {
+    MapUpdate plain = introducing(node);
+    Stream<NodeSpec> allRouters = nodes.values().stream().filter(NodeSpec::router);
+    return new MapUpdate(
+        Stream.concat(plain.nodes().stream(), allRouters).distinct().toList(), plain.shards());
+  }
+
   private synchronized boolean merge(MapUpdate update) {
     List<NodeSpec> later = new ArrayList<>();
     for (NodeSpec node : update.nodes()) {

@@ -319,7 +319,7 @@ public final class Directory {
       boolean wanted =
           node.state() != State.REMOVED || (foundersGone && node.id() == FOUNDERS.getFirst());
       if (wanted && census.unheardFor(node.id()) >= MISSED_MILLIS) {
-        context.loop.send(node.id(), map.introducing(node.id()).toFrame());
+        context.loop.send(node.id(), map.introducingWithRouters(node.id()).toFrame());
       }
     }
   }

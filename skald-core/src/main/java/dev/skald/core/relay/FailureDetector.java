@@ -21,8 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>The nodes that are tried as relays are those that share a shard with the peer. A leader keeps
  * a shard only while it hears one of those, so whoever can reach a shard's follower can reach its
- * leader. The cluster's other nodes are tried too, a few at a time, in case all of those are cut
- * off.
+ * leader. A dozen other nodes are tried too, two at a time, in case all of those are cut off.
  */
 public final class FailureDetector {
   private static final long PING_MILLIS = 160;
@@ -37,6 +36,9 @@ public final class FailureDetector {
   private static final long FORGET_MILLIS = 3000;
   private static final int MOST_RELAYS_TRIED = 8;
   private static final int STRANGERS_TRIED = 2;
+
+  /** The same few are then tried again. Each may cost a connection, at every node that probes. */
+  private static final int STRANGER_ROUNDS = 6;
 
   /** Sends a ping to {@code node}, by way of {@code relay} or {@link Liveness#DIRECT}. */
   interface Pinger {
@@ -238,7 +240,7 @@ public final class FailureDetector {
             .filter(other -> other != self && other != node && !relays.contains(other))
             .filter(other -> !clusterMap.isRemoved(other) && !liveness.isDown(other))
             .toList();
-    takeInTurn(strangers, STRANGERS_TRIED, round + self, relays);
+    takeInTurn(strangers, STRANGERS_TRIED, round % STRANGER_ROUNDS + self, relays);
   }
 
   private static void takeInTurn(List<Integer> from, int count, int round, Set<Integer> into) {

@@ -1,5 +1,6 @@
 package dev.skald.core.relay;
 
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.relay.RouterWatch.Standing;
 import dev.skald.core.routing.Leaders;
 import java.util.ArrayList;
@@ -8,18 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the one router through which a host sends. The host watches its first two choices, so a
- * link to the spare is always open, and further ones only while fewer than two answer. It sends
- * straight to its peers only once every router is gone, since among hundreds of peers that would
- * turn one silence into many.
+ * link to the spare is always open, and further ones only while fewer than two answer.
+ *
+ * <p>If every router is gone, a small cluster's hosts send straight to their peers. A large one's
+ * wait for a router, since hundreds of hosts that dial each other never recover.
  */
 final class HostRouting extends Routing {
   private static final int ANSWERING_WANTED = 2;
-  private static final int WIDEN_TICKS = 300 / Leaders.TICK_MILLIS;
+  private static final int MOST_NODES_DIRECT = 64;
+  private static final int FIRST_WIDEN_TICKS = 300 / Leaders.TICK_MILLIS;
+  private static final int LONGEST_WIDEN_TICKS = 5000 / Leaders.TICK_MILLIS;
+
+  private final ClusterMap clusterMap;
 
   /** How many of its choices it watches. */
   private int width = ANSWERING_WANTED;
 
-  private long widenAt = WIDEN_TICKS;
+  private long widenTicks = FIRST_WIDEN_TICKS;
+  private long widenedAt;
   private @Nullable RouterWatch chosen;
 
   /** A host that has just started gives its first choice the benefit of the doubt. */
@@ -28,8 +35,9 @@ final class HostRouting extends Routing {
   /** A cluster that has done without routers goes on so until they are ready. */
   private Standing wantedToReturn = Standing.STARTING;
 
-  HostRouting(int self, Beacon.Sender beacons) {
+  HostRouting(int self, ClusterMap clusterMap, Beacon.Sender beacons) {
     super(self, beacons);
+    this.clusterMap = clusterMap;
   }
 
   @Override
@@ -42,16 +50,20 @@ final class HostRouting extends Routing {
         best = watch;
       }
     }
-    boolean allWatched = width >= routers.size();
+    boolean mayGiveUp = width >= routers.size() && clusterMap.nodeCount() <= MOST_NODES_DIRECT;
     resize(candidates, routers, now);
     direct =
         best == null
             || (direct && !best.standing().atLeast(wantedToReturn))
-            || (allWatched && best.standing() == Standing.GONE);
+            || (mayGiveUp && best.standing() == Standing.GONE);
     wantedToReturn = best == null ? Standing.LATE : direct ? wantedToReturn : Standing.STARTING;
     choose(direct ? null : best);
     RouterWatch router = chosen;
-    return new Routes(routers, router == null ? null : destination -> router.node);
+    if (router != null && router.standing() == Standing.GONE) {
+      // A router that joins must hear from the directory before it can take the others' place.
+      return new Routes(routers, node -> clusterMap.isRouter(node) ? node : router.node);
+    }
+    return new Routes(routers, router == null ? null : node -> router.node);
   }
 
   /** In order of preference. Earlier choices are kept until a new one has answered. */
@@ -73,6 +85,7 @@ final class HostRouting extends Routing {
     return candidates;
   }
 
+  /** It tries one more router at a time, and ever more slowly, since each costs a connection. */
   private void resize(List<RouterWatch> candidates, Routers routers, long now) {
     int answering = 0;
     int steady = 0;
@@ -84,10 +97,13 @@ final class HostRouting extends Routing {
       }
     }
     if (answering >= ANSWERING_WANTED || width >= routers.size()) {
-      widenAt = now + WIDEN_TICKS;
-    } else if (now >= widenAt) {
-      widenAt = now + WIDEN_TICKS;
-      width = answering == 0 ? 2 * width : width + 1;
+      widenedAt = now;
+      widenTicks = FIRST_WIDEN_TICKS;
+    } else if (now - widenedAt >= widenTicks
+        && candidates.stream().noneMatch(RouterWatch::unknown)) {
+      widenedAt = now;
+      widenTicks = Math.min(2 * widenTicks, LONGEST_WIDEN_TICKS);
+      width++;
     }
   }
 

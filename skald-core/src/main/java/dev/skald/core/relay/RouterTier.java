@@ -46,7 +46,7 @@ public final class RouterTier {
     this.knowsNodes = knowsNodes;
     this.onHostLost = onHostLost;
     partners = partnersIn(clusterMap.topology());
-    routing = new HostRouting(self, this::send);
+    routing = new HostRouting(self, clusterMap, this::send);
     routes = review();
   }
 

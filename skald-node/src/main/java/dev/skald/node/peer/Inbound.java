@@ -36,6 +36,7 @@ final class Inbound extends Connection {
       channel = context.channel();
       authenticated(far.number());
       onAuthenticated.run();
+      port.calledBy(far.number());
       introduce();
     }
   }

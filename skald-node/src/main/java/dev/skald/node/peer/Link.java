@@ -1,5 +1,6 @@
 package dev.skald.node.peer;
 
+import dev.skald.core.frame.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Link {
   final int node;
 
   private final List<ByteBuf> pending = new ArrayList<>();
+  private final Redials redials = new Redials();
   private @Nullable Connection current;
 
   /**
@@ -54,7 +56,9 @@ final class Link {
   private int silentTicks;
   private boolean awaitingAnswer;
   private boolean flushDue;
-  private boolean refused;
+
+  /** Its shards stand still without it, and such links are few, so its dials are not spaced. */
+  private boolean replicates;
 
   Link(LoopTransport port, int node) {
     this.port = port;
@@ -66,6 +70,7 @@ final class Link {
   }
 
   void add(byte[] frame) {
+    replicates = replicates || Frames.open(frame).u8() == Frames.Kind.REPLICATION.ordinal();
     int size = Integer.BYTES + frame.length;
     if (pending.isEmpty() || pending.getLast().writableBytes() < size) {
       pending.add(
@@ -88,7 +93,7 @@ final class Link {
     flushDue = false;
     unusedTicks = 0;
     if (current == null) {
-      if (patient == null && quick == null && !refused) {
+      if (patient == null && quick == null && redials.due()) {
         patient = Outbound.dial(this);
       }
     } else if (!pending.isEmpty()) {
@@ -104,7 +109,7 @@ final class Link {
 
   /** Returns false once the link is unused, and closed. */
   boolean tick() {
-    refused = false;
+    redials.tick();
     if (!pending.isEmpty() && current == null && ++pendingTicks > STALE) {
       dropPending();
     }
@@ -122,6 +127,7 @@ final class Link {
     quick = quick != null && quick.age++ >= QUICK_DIAL ? closed(quick) : quick;
     boolean wanted =
         current == null ? !pending.isEmpty() : awaitingAnswer && ++silentTicks >= SILENT;
+    wanted &= redials.due();
     if (wanted && patient == null) {
       patient = Outbound.dial(this);
     } else if (wanted
@@ -129,11 +135,21 @@ final class Link {
         && patient != null
         && patient.age >= (patient.mayBeLost() ? QUICK_DIAL : PATIENT_DIAL / 2)) {
       quick = Outbound.dial(this);
+      putOffDialing();
       if (patient.age > STALE) {
         warn("it does not answer");
       }
     }
     return true;
+  }
+
+  private void putOffDialing() {
+    redials.putOff(replicates ? 1 : port.transport.nodeCount());
+  }
+
+  /** The peer has dialed this loop, so a dial to it is worth trying again. */
+  void called() {
+    redials.reset();
   }
 
   /** Moves to the peer's own connection, if that comes from the process which it has dialed. */
@@ -162,6 +178,7 @@ final class Link {
   void heard(Connection from) {
     awaitingAnswer = false;
     silentTicks = unusedTicks = 0;
+    redials.reset();
     boolean recovered = patient != null || quick != null;
     if (from != current) {
       patient = from == patient ? null : patient;
@@ -183,7 +200,7 @@ final class Link {
     patient = which == patient ? null : patient;
     quick = which == quick ? null : quick;
     if (current == null && !port.loop.isShuttingDown()) {
-      refused = true;
+      putOffDialing();
       dropPending();
       warn(reason);
       port.loop.guarded(() -> port.transport.sink.suspect(node));

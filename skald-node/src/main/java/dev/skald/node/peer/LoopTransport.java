@@ -167,6 +167,13 @@ public final class LoopTransport {
     return queued < pool;
   }
 
+  void calledBy(int node) {
+    Link link = links.get(node);
+    if (link != null) {
+      link.called();
+    }
+  }
+
   /** A peer is sending on a connection that this loop could answer on. */
   void offer(Inbound connection) {
     Link link = links.get(connection.peer());

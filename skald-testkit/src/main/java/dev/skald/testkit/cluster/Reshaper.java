@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An operator who adds, drains and removes nodes, through any node that is up. */
 public final class Reshaper {
@@ -24,9 +25,16 @@ public final class Reshaper {
   private final Cluster cluster;
   private final RandomGenerator random;
 
+  private @Nullable Node entrance;
+
   public Reshaper(Cluster cluster) {
     this.cluster = cluster;
     random = cluster.newRandom();
+  }
+
+  /** From now on it asks only that node. */
+  public void goThrough(Node node) {
+    entrance = node;
   }
 
   /** Asks for one more node, and starts it if the directory's answer arrives. */
@@ -119,6 +127,9 @@ public final class Reshaper {
   }
 
   private Node anyNode() {
+    if (entrance != null) {
+      return entrance;
+    }
     List<Node> up = cluster.nodes().stream().filter(Node::up).toList();
     return up.isEmpty() ? cluster.node(0) : up.get(random.nextInt(up.size()));
   }
