@@ -58,13 +58,6 @@ final class Node {
   /** For so many loops with shards, one more only serves clients, on the core that they leave. */
   private static final int SHARD_LOOPS_A_CLIENT_LOOP = 3;
 
-  // How far apart a busy loop's rounds begin. A saga waits for some thirty of a shard's loop.
-  private static final Duration SHARD_ROUND = Duration.ofNanos(1_500_000);
-  private static final Duration CLIENT_ROUND = Duration.ofMillis(2);
-
-  /** A shard's loop that is less busy than this has time to spare, and waiting would only delay. */
-  private static final double SHARD_BUSY = 0.5;
-
   private static final int EXIT_BROKEN = 70;
 
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
@@ -151,8 +144,7 @@ final class Node {
             .mapToObj(i -> new Reactor(i, Node::halt))
             .toList();
     List<Reactor> clientLoops = reactors.subList(config.loops(), reactors.size());
-    reactors.subList(0, config.loops()).forEach(r -> r.paceRounds(SHARD_BUSY, SHARD_ROUND));
-    clientLoops.forEach(r -> r.paceRounds(0, CLIENT_ROUND));
+    (config.router() ? reactors : clientLoops).forEach(Reactor::paceRounds);
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());

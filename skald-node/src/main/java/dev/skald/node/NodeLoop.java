@@ -7,6 +7,7 @@ import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
+import dev.skald.node.loop.CoreUse;
 import dev.skald.node.loop.CoreWaits;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
@@ -29,6 +30,7 @@ final class NodeLoop implements Loop {
 
   private final RandomGenerator random = new SplittableRandom(SECRETS.nextLong());
   private final CoreWaits coreWaits = new CoreWaits();
+  private final CoreUse coreUse = new CoreUse();
   private final Reactor reactor;
   private final LoopTransport port;
   private final HttpCaller caller;
@@ -47,11 +49,6 @@ final class NodeLoop implements Loop {
           @Override
           public boolean work() {
             return worker.work();
-          }
-
-          @Override
-          public boolean behind() {
-            return worker.behind();
           }
 
           @Override
@@ -139,6 +136,11 @@ final class NodeLoop implements Loop {
   @Override
   public long waitedForCoreNanos(long since) {
     return coreWaits.nanosAsOf(since);
+  }
+
+  @Override
+  public double coreShortage() {
+    return coreUse.shortage();
   }
 
   @Override

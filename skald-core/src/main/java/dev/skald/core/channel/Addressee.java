@@ -10,26 +10,32 @@ import dev.skald.model.wire.Output;
  *
  * @param end where the hashes that the channel carries end, or {@link #UNSTATED}. It shows a
  *     receiver that it has lost a split, since each half's parcels are numbered apart.
+ * @param patient whether its receipt may {@linkplain Patience linger}
  */
-public record Addressee(Lane lane, int end) {
+public record Addressee(Lane lane, int end, boolean patient) {
   /** No range ends later. */
   static final int UNSTATED = Topology.HASHES;
 
   /** Set in the lane's byte if an end follows. */
   private static final int HAS_END = 0x80;
 
+  /** Set in the lane's byte, from format 6 on. */
+  private static final int PATIENT = 0x40;
+
   private static final Lane[] LANES = Lane.values();
 
   public static Addressee read(Input in) {
     int first = in.u8();
-    int lane = first & ~HAS_END;
+    int lane = first & ~(HAS_END | PATIENT);
     if (lane >= LANES.length) {
       throw new MalformedException("a parcel is in no lane");
     }
-    return new Addressee(LANES[lane], first == lane ? UNSTATED : in.i32());
+    return new Addressee(
+        LANES[lane], (first & HAS_END) == 0 ? UNSTATED : in.i32(), (first & PATIENT) != 0);
   }
 
   Output writeTo(Output out) {
-    return end == UNSTATED ? out.u8(lane.ordinal()) : out.u8(lane.ordinal() | HAS_END).i32(end);
+    int first = lane.ordinal() | (patient ? PATIENT : 0);
+    return end == UNSTATED ? out.u8(first) : out.u8(first | HAS_END).i32(end);
   }
 }

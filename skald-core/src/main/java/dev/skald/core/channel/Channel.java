@@ -6,6 +6,7 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Row;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
@@ -54,6 +55,12 @@ final class Channel {
   private long due;
 
   private long committedAtLastTick;
+
+  /** Since when committed parcels have been waiting to go along with one that is due. */
+  private long lingeringSince;
+
+  /** Those before this one need a prompt receipt. Any later ones are {@link Patience patient}. */
+  private long prompt;
 
   /** Those before this one may hold an undo, or hold one up. */
   private long urgent;
@@ -111,11 +118,11 @@ final class Channel {
     this.backlogs = backlogs;
     this.backlog = backlog;
     this.committed = committed;
-    due = backlog.next;
+    due = prompt = backlog.next;
     urgent = backlog.spec.lane() == Lane.URGENT ? backlog.next : 0;
     leader = new LeaderClient(leaders);
     circular = destination() == context.shard.id();
-    heardAt = context.loop.millis();
+    heardAt = lingeringSince = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
   }
 
@@ -146,15 +153,21 @@ final class Channel {
   }
 
   void startParcel() {
-    fresh |= backlog.bytes == 0;
+    if (due == backlog.next) {
+      lingeringSince = context.slice.millis();
+    }
     backlogs.startParcel(backlog);
     fillingBatch = context.rows.batch();
     filledBytes = 0;
   }
 
-  void append(Envelope message, boolean bulk) {
+  /** A message {@code answersReceiver} if it is the reply to a step that that shard has sent. */
+  void append(Envelope message, boolean bulk, boolean answersReceiver) {
     int bytes = backlogs.append(backlog, message);
     filledBytes += bytes;
+    if (bulk || (message.awaited() && !answersReceiver) || !mayBePatient()) {
+      needReceiptBefore(backlog.next);
+    }
     if (bulk) {
       bulkBytes += bytes;
       bulkBefore = backlog.next;
@@ -169,6 +182,24 @@ final class Channel {
       urgent = message instanceof Envelope.Undo ? due : urgent;
       context.batch.await();
     }
+  }
+
+  private boolean mayBePatient() {
+    return !circular && backlog.bytes <= Patience.MOST_BYTES && context.rows.writes(Format.V6);
+  }
+
+  private void needReceiptBefore(long number) {
+    fresh |= !needsReceipt();
+    prompt = Math.max(prompt, number);
+  }
+
+  private boolean needsReceipt() {
+    return backlog.confirmed < prompt;
+  }
+
+  /** For {@link Receipt#replies}. */
+  long patientBefore() {
+    return committed > Math.max(prompt, backlog.confirmed) ? committed : 0;
   }
 
   /** Makes rows of its resident parcels. */
@@ -232,11 +263,12 @@ final class Channel {
       }
       long number = firstUnsent();
       if (!awaitingReceipt) {
-        awaitingReceipt = true;
+        awaitingReceipt = number < prompt;
+        fresh |= !awaitingReceipt && sent.isEmpty();
         leader.begin(spec.destination(), context.loop.millis());
       }
       Frames.start(Frames.Kind.PARCEL, spec.destination(), head.clear()).i32(spec.source());
-      new Addressee(spec.lane(), statesEnd ? spec.end() : Addressee.UNSTATED)
+      new Addressee(spec.lane(), statesEnd ? spec.end() : Addressee.UNSTATED, number >= prompt)
           .writeTo(head)
           .varint(context.cuts.stamp())
           .varint(number)
@@ -281,18 +313,22 @@ final class Channel {
     }
     long hold = Math.min(receipt.holdMillis(), Congestion.LIMIT_MILLIS);
     heldUntil = hold == 0 ? Long.MIN_VALUE : context.loop.millis() + hold;
-    if (receipt.handled() > backlog.confirmed && receipt.handled() <= sendable()) {
+    boolean advances = receipt.handled() > backlog.confirmed && receipt.handled() <= sendable();
+    if (advances && receipt.replies() == 0) {
       confirm(receipt.handled());
       confirmBulk(receipt.delayMillis() <= PROMPT_MILLIS);
       window = Math.min(receipt.window(), 2 * window);
       fresh = true;
       answeredBy = node;
-    } else if (receipt.queued() && carriesEvents()) {
-      fresh = true; // They may be bulk work, which a sound leader can leave waiting for long.
+    } else if (advances || (receipt.queued() && carriesEvents())) {
+      fresh = true; // Events may be bulk work, which a sound leader can leave waiting for long.
       answeredBy = node;
     }
     if (receipt.resendFrom() >= 0) {
       long now = context.loop.millis();
+      if (!awaitingReceipt && !circular && node != leader.node()) {
+        leaders.doubt(destination(), leader.node(), node); // Nothing else was watching for that.
+      }
       // Ignore a request for parcels that were just sent again: it probably crossed them.
       if (receipt.resendFrom() > rewoundTo || now - rewoundAt >= REWIND_GAP_MILLIS) {
         rewind(receipt.resendFrom(), now);
@@ -334,7 +370,11 @@ final class Channel {
   void redirected(int node) {
     long now = context.loop.millis();
     noteAnswers(now);
-    leader.redirected(node, now);
+    if (awaitingReceipt) {
+      leader.redirected(node, now);
+    } else if (node == leader.node()) {
+      rewind(backlog.confirmed, now);
+    }
   }
 
   boolean held(long now) {
@@ -355,9 +395,9 @@ final class Channel {
     return now >= slowAt;
   }
 
-  /** How long it has been owed a receipt. */
+  /** How long it has been owed a prompt receipt. */
   long silenceMillis(long now) {
-    return backlog.bytes == 0 || fresh ? 0 : now - heardAt;
+    return !needsReceipt() || fresh ? 0 : now - heardAt;
   }
 
   /** Starts over, with a small window, if the receiver has moved or is silent. */
@@ -367,10 +407,24 @@ final class Channel {
       window = FIRST_WINDOW;
       rewind(backlog.confirmed, now);
     }
-    due = Math.max(due, committedAtLastTick);
+    if (prompt > due || !context.batch.flowing()) {
+      due = Math.max(due, committedAtLastTick);
+    }
     committedAtLastTick = committed;
     backlog.resident.trim();
     share.tick(now);
+  }
+
+  /** Says, once, that its releases have waited long enough for a parcel that is due. */
+  boolean takeLingered(long now) {
+    boolean over = due < committed && now - lingeringSince >= Patience.RELEASE_MILLIS;
+    lingeringSince = over ? now : lingeringSince;
+    return over;
+  }
+
+  /** Lets all that has committed leave. */
+  void stopLingering() {
+    due = Math.max(due, committed);
   }
 
   private void noteAnswers(long now) {
@@ -384,19 +438,25 @@ final class Channel {
         leaders.liveness().answered(answeredBy);
       }
       leader.answered(now);
-      awaitingReceipt = !sent.isEmpty();
+      awaitingReceipt = !sent.isEmpty() && needsReceipt();
     }
     fresh = false;
     answeredBy = Leaders.NOBODY;
   }
 
   private boolean overdue(long now) {
+    if (!circular && !awaitingReceipt) {
+      return now - heardAt >= Patience.SENDER_MILLIS;
+    }
     return circular
         ? now - Math.max(heardAt, rewoundAt) >= OWN_RESEND_MILLIS
         : leader.poll(now) != LeaderClient.Advice.WAIT;
   }
 
   private void rewind(long number, long now) {
+    if (firstUnsent() > number) {
+      needReceiptBefore(firstUnsent());
+    }
     while (!sent.isEmpty() && firstUnsent() > number) {
       sentBytes -= sent.removeLast();
     }

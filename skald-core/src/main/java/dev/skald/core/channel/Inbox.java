@@ -21,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -87,14 +86,25 @@ public final class Inbox {
 
     int unconfirmedBytes;
 
+    /**
+     * The parcels before this one need a prompt receipt. Later ones are {@link Patience patient}.
+     */
+    long prompt;
+
     /** Whether its next message was unreadable when it last came. */
     boolean dropped;
 
     /** The longest that one of its parcels has taken, since the last receipt. */
     long delayMillis;
 
-    /** The tick at which its receipt leaves alone, if it is owed one. */
+    /** The tick at which its receipt leaves alone, if it is owed a prompt one. */
     long receiptDue = NEVER;
+
+    /** The tick since which it has been owed a receipt of any kind. */
+    long owedSince = NEVER;
+
+    /** Receipts that count only once more of this channel's parcels have been handled. */
+    final HeldReceipts heldReceipts = new HeldReceipts();
 
     /** Whether it is in {@link #owed}, where it stays until a tick though its receipt has left. */
     boolean listed;
@@ -162,7 +172,7 @@ public final class Inbox {
   private Consumer<String> unblocked = channel -> {};
   private BooleanSupplier awaitsSplit = () -> false;
   private final BatchContext context;
-  private final ObjIntConsumer<Receipt> receipts;
+  private final Outbox outbox;
   private final Marks marks;
 
   /** By shard, and then by lane. */
@@ -176,12 +186,10 @@ public final class Inbox {
   private long liveEventBytes;
   private boolean warnedOfSplit;
 
-  /**
-   * {@code receipts} takes each receipt for what this shard has sent, and the node that gave it.
-   */
-  public Inbox(BatchContext context, ObjIntConsumer<Receipt> receipts) {
+  /** {@code outbox} is the same shard's, and takes the receipts for what it has sent. */
+  public Inbox(BatchContext context, Outbox outbox) {
     this.context = context;
-    this.receipts = receipts;
+    this.outbox = outbox;
     marks = context.resident(Resident.Kind.INBOX_MARKS, Marks::new);
     own = sourcesOf(context.shard.id());
     queues = Stream.of(Lane.values()).map(lane -> new Queue(useOf(lane))).toArray(Queue[]::new);
@@ -218,6 +226,7 @@ public final class Inbox {
     }
     Source source = source(shard, lane);
     source.node = node;
+    source.prompt = addressee.patient() ? source.prompt : Math.max(source.prompt, number + 1);
     noteLive(lane, liveBytes);
     if (context.cuts.admits(stamp)) {
       queue(source, number, confirmed, restarts, first, frame);
@@ -251,9 +260,31 @@ public final class Inbox {
 
   private void passOn(Receipt receipt, int node, long stamp) {
     if (context.cuts.admits(stamp)) {
-      receipts.accept(receipt, node);
+      take(receipt, node);
     } else {
-      context.cuts.hold(stamp, 0, () -> receipts.accept(receipt, node));
+      context.cuts.hold(stamp, 0, () -> take(receipt, node));
+    }
+  }
+
+  /**
+   * Holds a receipt back until its replies have been handled, and asks for any that are missing.
+   */
+  private void take(Receipt receipt, int node) {
+    if (receipt.replies() == 0) {
+      outbox.receive(receipt, node);
+      return;
+    }
+    Source replies = source(receipt.destination(), Lane.URGENT);
+    if (receipt.replies() <= replies.mark.handled) {
+      outbox.receive(receipt.withoutReplies(receipt.resendFrom()), node);
+      return;
+    }
+    outbox.receive(receipt, node);
+    replies.node = node;
+    replies.heldReceipts.add(receipt);
+    if (receipt.replies() > replies.expected) {
+      replies.tooEarly = Math.max(replies.tooEarly, receipt.replies() - 1);
+      owe(replies, 1);
     }
   }
 
@@ -279,6 +310,7 @@ public final class Inbox {
     Queue queue = queues[source.lane.ordinal()];
     source.overtaking.values().forEach(kept -> queue.overtakingBytes -= overtakingCost(kept));
     source.overtaking.clear();
+    source.heldReceipts.clear();
     marks.move(source.mark, era, handled, keepsPart ? source.mark.handledBytes : 0);
     forgetQueued(source);
     if (source.isOwn()) {
@@ -288,7 +320,7 @@ public final class Inbox {
     context.afterEventualCommit(
         () -> {
           source.committedEra = era;
-          confirm(source, handled, 0);
+          confirm(source, handled, 0, false);
         });
   }
 
@@ -439,6 +471,8 @@ public final class Inbox {
       Arrival arrival = queue.arrivals.element();
       Source source = arrival.source();
       Input messages = arrival.messages();
+      long extent = context.batch.extent();
+      outbox.answer(source.lane == Lane.STEPS ? source.shard : Outbox.NO_SHARD);
       while (room && messages.remaining() > 0) {
         int at = messages.position();
         try {
@@ -447,8 +481,11 @@ public final class Inbox {
           if (context.shard.holds(envelope.destination())
               || envelope instanceof Envelope.ForShard) {
             handler.accept(envelope);
+          } else {
+            source.prompt = source.expected; // The receipt tells its sender of the split.
           }
         } catch (BadMessageException bad) {
+          outbox.answer(Outbox.NO_SHARD);
           drop(arrival, at, bad);
           return;
         }
@@ -460,6 +497,8 @@ public final class Inbox {
         liveEventBytes -= onlyLive ? Math.min(liveEventBytes, messages.position() - at) : 0;
         room = context.hasRoom() && (!onlyLive || liveEventBytes > 0);
       }
+      outbox.answer(Outbox.NO_SHARD);
+      boolean patient = source.mark.handled >= source.prompt && !source.isOwn();
       Marks.Mark mark = source.mark;
       if (messages.remaining() > 0) {
         marks.move(mark, mark.era, mark.handled, messages.position() - arrival.start());
@@ -469,18 +508,24 @@ public final class Inbox {
         queue.charge();
         source.delayMillis = Math.max(source.delayMillis, context.slice.millis() - arrival.at());
         marks.move(mark, mark.era, mark.handled + 1, 0);
-        confirmOnceCommitted(source, mark.handled, arrival.size());
+        confirmOnceCommitted(source, mark.handled, arrival.size(), patient);
+      }
+      if (patient) {
+        context.batch.isHousekeepingSince(extent);
+      }
+      for (Receipt held; (held = source.heldReceipts.poll(mark.handled)) != null; ) {
+        outbox.receive(held.withoutReplies(-1), source.node);
       }
     }
   }
 
-  private void confirmOnceCommitted(Source source, long handled, int bytes) {
+  private void confirmOnceCommitted(Source source, long handled, int bytes, boolean patient) {
     if (source.isOwn()) {
       // The sender's backlog commits with the mark, so it can be told at once.
       source.committed = handled;
       sendReceipt(source);
     } else {
-      context.afterEventualCommit(() -> confirm(source, handled, bytes));
+      context.afterEventualCommit(() -> confirm(source, handled, bytes, patient));
     }
   }
 
@@ -519,11 +564,13 @@ public final class Inbox {
     source.expected = source.mark.handled;
   }
 
-  private void confirm(Source source, long handled, int bytes) {
+  private void confirm(Source source, long handled, int bytes, boolean patient) {
     source.committed = handled;
     source.unconfirmedBytes += bytes;
     if (source.unconfirmedBytes >= PROMPT_RECEIPT_BYTES) {
       sendReceipt(source);
+    } else if (patient) {
+      owe(source);
     } else {
       owe(source, TICKS_OWED);
     }
@@ -531,6 +578,11 @@ public final class Inbox {
 
   private void owe(Source source, int withinTicks) {
     source.receiptDue = Math.min(source.receiptDue, ticks + withinTicks);
+    owe(source);
+  }
+
+  private void owe(Source source) {
+    source.owedSince = Math.min(source.owedSince, ticks);
     if (!source.listed) {
       source.listed = true;
       owed.add(source);
@@ -545,7 +597,7 @@ public final class Inbox {
     int count = frame.size();
     frame.u8(0);
     for (Source source : sources.getOrDefault(shard, NO_SOURCES)) {
-      if (source.receiptDue != NEVER && source.node == node) {
+      if (source.owedSince != NEVER && source.node == node) {
         takeReceipt(source).writeTo(frame).array()[count]++;
       }
     }
@@ -554,7 +606,7 @@ public final class Inbox {
   private void sendReceipt(Source source) {
     Receipt receipt = takeReceipt(source);
     if (source.isOwn()) {
-      receipts.accept(receipt, source.node);
+      outbox.receive(receipt, source.node);
     } else {
       Output frame = Frames.start(Frames.Kind.RECEIPT, source.shard, 32);
       context.loop.send(source.node, receipt.writeTo(frame.varint(context.cuts.stamp())).toBytes());
@@ -567,7 +619,7 @@ public final class Inbox {
     source.delayMillis = 0;
     source.tooEarly = -1;
     source.unconfirmedBytes = 0;
-    source.receiptDue = NEVER;
+    source.receiptDue = source.owedSince = NEVER;
     return new Receipt(
         context.shard.id(),
         context.shard.end(),
@@ -578,7 +630,8 @@ public final class Inbox {
         queues[source.lane.ordinal()].bytes < WIDE_WINDOW ? WIDE_WINDOW : NARROW_WINDOW,
         (int) excessMillis(),
         (int) delayMillis,
-        source.expected > source.mark.handled);
+        source.expected > source.mark.handled,
+        source.lane == Lane.STEPS && !source.isOwn() ? outbox.patientRepliesTo(source.shard) : 0);
   }
 
   /** For how long no new work should come this way, or 0 unless live work congests it. */
@@ -613,12 +666,24 @@ public final class Inbox {
     }
     int sent = 0;
     for (Source source : owed) {
+      if (source.receiptDue == NEVER && source.owedSince != NEVER) {
+        linger(source);
+      }
       if (ticks - source.receiptDue >= (sent < RECEIPTS_PER_TICK ? 0 : MOST_TICKS_LATE)) {
         sendReceipt(source);
         sent++;
       }
-      source.listed = source.receiptDue != NEVER;
+      source.listed = source.owedSince != NEVER;
     }
     owed.removeIf(source -> !source.listed);
+  }
+
+  /** A patient parcel's receipt at last leaves among a batch's outputs, and shares their writes. */
+  private void linger(Source source) {
+    if (!context.batch.flowing()) {
+      source.receiptDue = source.owedSince + TICKS_OWED;
+    } else if (ticks - source.owedSince == Patience.RECEIPT_TICKS) {
+      context.batch.alongside(() -> sendReceipt(source));
+    }
   }
 }

@@ -51,6 +51,8 @@ public final class Outbox {
   /** An exchange within the shard waits for a commit after this many hops, so it can't run wild. */
   private static final int MAX_OWN_HOPS = 64;
 
+  static final int NO_SHARD = -1;
+
   private final BatchContext context;
   private final Leaders leaders;
   private final Supplier<Topology> topology;
@@ -80,6 +82,9 @@ public final class Outbox {
   private long heldUntil = Long.MIN_VALUE;
   private boolean anyHeld;
   private BooleanSupplier statesEnds = () -> false;
+
+  /** The shard whose steps are being handled, if any. */
+  private int answering = NO_SHARD;
 
   /** Null except during {@link #runBulk}. */
   private @Nullable FullWindows filling;
@@ -167,13 +172,27 @@ public final class Outbox {
     Restores restores = context.restores;
     channel.append(
         restores.any() ? Epochs.map(message, restores::epochToSend) : message,
-        oneOfMany || fromBulk);
+        oneOfMany || fromBulk,
+        channel.destination() == answering
+            && lane == Lane.URGENT
+            && message instanceof Envelope.StepReply);
     if (filling != null && stopsBulk(channel, false)) {
       filling.channels.add(channel);
     }
     if (fromBulk && stopsBulk(channel, true)) {
       context.slice.cutShort();
     }
+  }
+
+  /** The replies that are posted from now on are to steps in a parcel from {@code shard}. */
+  void answer(int shard) {
+    answering = shard;
+  }
+
+  /** See {@link Receipt#replies}. */
+  long patientRepliesTo(int shard) {
+    Channel channel = routes[Lane.URGENT.ordinal()].to(shard);
+    return channel == null ? 0 : channel.patientBefore();
   }
 
   /**
@@ -291,7 +310,9 @@ public final class Outbox {
       divide(channel, receipt.end());
     }
     long unconfirmed = channel.backlog.bytes;
+    long extent = context.batch.extent();
     channel.receive(receipt, node);
+    context.batch.isHousekeepingSince(extent);
     holdUp.confirmed(channel.carriesEvents() ? 0 : unconfirmed - channel.backlog.bytes);
     noteIfDue(channel);
     if (receipt.holdMillis() > 0) {
@@ -475,6 +496,13 @@ public final class Outbox {
     for (Channel channel : busy) {
       channel.tick(now);
       noteIfDue(channel);
+      if (channel.takeLingered(now)) {
+        context.batch.alongside(
+            () -> {
+              channel.stopLingering();
+              noteIfDue(channel);
+            });
+      }
       if (channel.silenceMillis(now) > SPILL_MILLIS) {
         channel.spill();
       }

@@ -1,5 +1,6 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.cluster.Topology;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -15,6 +16,9 @@ import dev.skald.model.wire.Output;
  * @param holdMillis for how long the sender should refuse new work that needs the receiver
  * @param delayMillis the longest that a parcel took from its arrival, since the last receipt
  * @param queued whether it holds parcels that it has yet to handle
+ * @param replies {@code handled} counts only once this many of the parcels that it has sent back on
+ *     the urgent lane have been handled. It is 0 unless some of those are {@linkplain Patience
+ *     patient}.
  */
 public record Receipt(
     int destination,
@@ -26,14 +30,20 @@ public record Receipt(
     int window,
     int holdMillis,
     int delayMillis,
-    boolean queued) {
+    boolean queued,
+    long replies) {
+  // The bits of the last byte. The second is from format 6 on, and `replies` follows it.
+  private static final int QUEUED = 1;
+  private static final int HAS_REPLIES = 2;
+
   public Receipt {
-    if (end <= destination) {
+    if (destination < 0 || end <= destination || end > Topology.HASHES) {
       throw new MalformedException("a receipt is for no range");
     }
   }
 
   public static Receipt read(Input in) {
+    int flags;
     return new Receipt(
         in.i32(),
         in.i32(),
@@ -44,11 +54,18 @@ public record Receipt(
         in.varint(),
         in.varint(),
         in.varint(),
-        in.bool());
+        ((flags = in.u8()) & QUEUED) != 0,
+        (flags & HAS_REPLIES) != 0 ? in.varlong() : 0);
+  }
+
+  /** As it counts once its {@link #replies} have been handled, with the parcel still missing. */
+  Receipt withoutReplies(long missing) {
+    return new Receipt(
+        destination, end, lane, era, handled, missing, window, holdMillis, delayMillis, queued, 0);
   }
 
   Output writeTo(Output out) {
-    return out.i32(destination)
+    out.i32(destination)
         .i32(end)
         .u8(lane.ordinal())
         .varint(era)
@@ -57,6 +74,7 @@ public record Receipt(
         .varint(window)
         .varint(holdMillis)
         .varint(delayMillis)
-        .bool(queued);
+        .u8((queued ? QUEUED : 0) | (replies > 0 ? HAS_REPLIES : 0));
+    return replies > 0 ? out.varint(replies) : out;
   }
 }

@@ -28,6 +28,11 @@ public final class OpenBatch {
    */
   private static final long FILL_NANOS = 10_000_000;
 
+  /** Commits are {@link #flowing} after this many that were awaited, with no lull among them. */
+  private static final int FLOWING_COMMITS = 16;
+
+  private static final int LULL_TICKS = 10;
+
   /** Answers are copied into frames at the commit, so one batch takes only so much of them. */
   public final int maxAnswerBytes;
 
@@ -43,8 +48,15 @@ public final class OpenBatch {
   private long openedAt;
   private boolean awaited;
 
-  /** Whether it already had something in it at the last tick. */
+  /** Whether, at the last tick, it already had something in it that must not wait longer. */
   private boolean stale;
+
+  /** How much of its {@link #extent} may wait for as long as commits are {@link #flowing}. */
+  private long housekeeping;
+
+  private int commitsSinceLull;
+  private int ticksSinceAwaited;
+  private final CommitSpacing spacing;
 
   OpenBatch(Loop loop, Rows rows, Settings settings, Budget.Account memory) {
     this.memory = memory;
@@ -52,6 +64,7 @@ public final class OpenBatch {
     maxAnswerBytes = Math.clamp(settings.checkpointBytes(), 2 << 20, 16 << 20);
     this.loop = loop;
     this.rows = rows;
+    spacing = new CommitSpacing(loop);
     openedAt = loop.nanos();
   }
 
@@ -64,6 +77,27 @@ public final class OpenBatch {
   /** Holds an output that nobody is waiting for, and lets the commit take its time. */
   public void afterEventualCommit(Runnable output) {
     outputs.add(output);
+  }
+
+  /** Holds an output that is housekeeping, so that it shares the writes of the next commit's. */
+  public void alongside(Runnable output) {
+    outputs.add(output);
+    housekeeping++;
+  }
+
+  /** Grows with all that is put in it. */
+  public long extent() {
+    return rows.weight() + outputs.size();
+  }
+
+  /** What has been put in it since it had that {@link #extent} is worth no commit of its own. */
+  public void isHousekeepingSince(long earlier) {
+    housekeeping += extent() - earlier;
+  }
+
+  /** Whether awaited commits come so steadily that housekeeping can wait for them. */
+  public boolean flowing() {
+    return commitsSinceLull >= FLOWING_COMMITS;
   }
 
   /** Somebody is waiting for the commit itself, though it lets nothing out. */
@@ -99,6 +133,7 @@ public final class OpenBatch {
 
   /** The batch before this one has committed. */
   public void committed() {
+    spacing.committed(ageNanos(), awaited);
     sealedBytes = 0;
     charge();
   }
@@ -108,7 +143,8 @@ public final class OpenBatch {
   }
 
   public void tick() {
-    stale = !isEmpty();
+    commitsSinceLull = ++ticksSinceAwaited > LULL_TICKS ? 0 : commitsSinceLull;
+    stale = flowing() ? extent() > housekeeping : !isEmpty();
   }
 
   /**
@@ -125,6 +161,11 @@ public final class OpenBatch {
         && !(turnsWait && ageNanos() < FILL_NANOS);
   }
 
+  /** Whether it should stay open a little longer, though it is {@link #due}, to save the CPU. */
+  public boolean gathers() {
+    return spacing.holds(ageNanos()) && hasRoomFor(WorkClass.BULK) && memory.hasRoom();
+  }
+
   /** How long it has been open. Under load, that is the wait for the commit before it. */
   public long ageNanos() {
     return loop.nanos() - openedAt;
@@ -136,7 +177,11 @@ public final class OpenBatch {
     outputs = new ArrayList<>(held.size());
     sealedBytes = rows.weight() + answerBytes;
     memory.hold(sealedBytes);
-    answerBytes = 0;
+    answerBytes = housekeeping = 0;
+    if (awaited) {
+      commitsSinceLull = Math.min(FLOWING_COMMITS, commitsSinceLull + 1);
+      ticksSinceAwaited = 0;
+    }
     awaited = stale = false;
     openedAt = loop.nanos();
     return held;

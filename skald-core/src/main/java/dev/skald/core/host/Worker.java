@@ -218,11 +218,6 @@ public final class Worker {
     return more;
   }
 
-  /** Whether {@link #work} left turns waiting. It also asks to be called again after a commit. */
-  public boolean behind() {
-    return shards.behind();
-  }
-
   /**
    * The loop's thread was abandoned in the application's code, and this is its successor. Returns
    * what to run on this loop if that code turns out to have been merely slow.

@@ -84,7 +84,7 @@ public final class Leader {
     cutter = new Cutter(context);
     journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), cutter::topology);
-    inbox = new Inbox(context, outbox::receive);
+    inbox = new Inbox(context, outbox);
     lost = new LostChanges(context);
     inbox.closeWhile(lost::includeSplit);
     outbox.stateEndsIf(() -> context.env.clusterMap().history().depth() > 0);
@@ -334,9 +334,13 @@ public final class Leader {
     return cutter.holding();
   }
 
-  /** Whether to {@link #seal} the open batch. {@code turnsWait} is what {@link #endRound} gave. */
-  public boolean commitDue(boolean turnsWait) {
-    return context.batch.due(turnsWait);
+  /**
+   * Whether to {@link #seal} the open batch. {@code turnsWait} is what {@link #endRound} gave, and
+   * {@code last} says that no more work will join it.
+   */
+  public boolean commitDue(boolean turnsWait, boolean last) {
+    boolean cut = context.cuts.latest() > context.cuts.latestSealed();
+    return context.batch.due(turnsWait) && (last || cut || !context.batch.gathers());
   }
 
   /** Closes the open batch. The one before it must have committed, and its outputs been sent. */

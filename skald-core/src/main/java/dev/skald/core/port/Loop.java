@@ -86,6 +86,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** The chance, of late, that a thread of this node finds all its cores busy when it wakes. */
+  default double coreShortage() {
+    return 0;
+  }
+
   /** Starts a job on a thread of its own, which yields to the loops. */
   void runAside(SideJob job);
 

@@ -94,6 +94,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
+  public double coreShortage() {
+    return loop.coreShortage();
+  }
+
+  @Override
   public void runAside(SideJob job) {
     loop.runAside(job);
   }

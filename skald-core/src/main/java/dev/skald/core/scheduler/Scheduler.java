@@ -98,11 +98,6 @@ public final class Scheduler {
     return roundNanos;
   }
 
-  /** Whether the last round ended with a task still ready. */
-  public boolean workLeft() {
-    return workLeft;
-  }
-
   /** Runs the round, and returns whether any task is still ready. */
   public boolean run() {
     if (offered == 0) {

@@ -190,7 +190,7 @@ final class Proposer {
     if (leader.waitsAfterCut()) {
       return more;
     }
-    boolean due = leader.commitDue(more);
+    boolean due = leader.commitDue(more, !unchanging(current));
     if (due) {
       commit(current);
       // The new batch has room for whatever the last one had to leave.

@@ -158,11 +158,6 @@ public final class ShardRunner {
     return more;
   }
 
-  /** Whether the last round left turns waiting. */
-  public boolean behind() {
-    return scheduler.workLeft();
-  }
-
   /** Starts over in any shard whose code the loop's thread was abandoned in, and says whose. */
   public List<Address> abandonTurn() {
     List<Address> culprits = new ArrayList<>();

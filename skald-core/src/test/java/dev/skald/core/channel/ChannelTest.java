@@ -34,9 +34,9 @@ class ChannelTest {
 
   private BatchContext sender = new BatchContext(from.replica());
   private Outbox outbox = new Outbox(sender, leaders, () -> topology);
-  private Inbox sendersInbox = new Inbox(sender, outbox::receive);
+  private Inbox sendersInbox = new Inbox(sender, outbox);
   private BatchContext receiver = new BatchContext(to.replica());
-  private Inbox inbox = new Inbox(receiver, (receipt, node) -> {});
+  private Inbox inbox = new Inbox(receiver, new Outbox(receiver, leaders, () -> topology));
 
   /** A new shard's first batch is always awaited. */
   @BeforeEach
@@ -160,7 +160,7 @@ class ChannelTest {
     assertThat(handle()).containsExactly(2);
 
     receiver = new BatchContext(to.replica());
-    inbox = new Inbox(receiver, (receipt, node) -> {});
+    inbox = new Inbox(receiver, new Outbox(receiver, leaders, () -> topology));
     deliver(parcels);
     assertThat(handle()).containsExactly(2);
   }
@@ -178,7 +178,7 @@ class ChannelTest {
     to.commit(receiver);
 
     receiver = new BatchContext(to.replica());
-    inbox = new Inbox(receiver, (receipt, node) -> {});
+    inbox = new Inbox(receiver, new Outbox(receiver, leaders, () -> topology));
     deliver(parcel);
     assertThat(handle()).containsExactly(2);
   }
@@ -394,7 +394,7 @@ class ChannelTest {
   private void electSender(BatchContext.Replica replica) {
     sender = new BatchContext(replica);
     outbox = new Outbox(sender, leaders, () -> topology);
-    sendersInbox = new Inbox(sender, outbox::receive);
+    sendersInbox = new Inbox(sender, outbox);
   }
 
   private static void cut(BatchContext shard) {

@@ -46,6 +46,11 @@ public final class LoneShard implements Loop {
 
   public boolean heapFull;
 
+  public double coreShortage;
+
+  /** The format that its leaders write. */
+  public int format = Format.oldestWritten();
+
   /** Those of the leaders that are made from now on. */
   public Budgets budgets = new Budgets(Budgets.BOUNDLESS);
 
@@ -76,7 +81,7 @@ public final class LoneShard implements Loop {
         Settings.DEFAULT,
         budgets,
         () -> History.FIRST,
-        Format::oldestWritten,
+        () -> format,
         Settings.DEFAULT.retention()::toMillis);
   }
 
@@ -165,6 +170,11 @@ public final class LoneShard implements Loop {
   public void sendUrgently(int node, byte[] frame) {
     urgent.add(frame);
     send(node, frame);
+  }
+
+  @Override
+  public double coreShortage() {
+    return coreShortage;
   }
 
   @Override

@@ -71,10 +71,10 @@ class OldChannelsTest {
             Map.of(
                 Table.INBOX_MARK.key().i32(0).u8(LANE),
                 out().varint(5).varint(events("b").length)));
-    Outbox outbox =
-        new Outbox(sender, new Leaders(new ClusterMap(topology, List.of())), () -> topology);
-    Inbox sendersInbox = new Inbox(sender, outbox::receive);
-    Inbox inbox = new Inbox(receiver, (receipt, node) -> {});
+    Leaders leaders = new Leaders(new ClusterMap(topology, List.of()));
+    Outbox outbox = new Outbox(sender, leaders, () -> topology);
+    Inbox sendersInbox = new Inbox(sender, outbox);
+    Inbox inbox = new Inbox(receiver, new Outbox(receiver, leaders, () -> topology));
 
     outbox.post(new Envelope.Event(object, object, "f", BODY, false, BODY, 0));
     from.commit(sender);

@@ -189,7 +189,7 @@ public class SagaEngineTest {
             Observer.NONE,
             new Counters());
     outbox = new Outbox(context, new Leaders(new ClusterMap(topology, List.of())), () -> topology);
-    inbox = new Inbox(context, outbox::receive);
+    inbox = new Inbox(context, outbox);
     sagas =
         new SagaEngine(
             context,

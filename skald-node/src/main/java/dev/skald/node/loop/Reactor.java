@@ -18,7 +18,6 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.internal.ThreadExecutorMap;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,11 +39,6 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   public interface Job {
     /** May run the application's code. Returns true to be called again without waiting. */
     boolean work();
-
-    /** Whether {@link #work} ran out of time, so that the next round must not be put off. */
-    default boolean behind() {
-      return false;
-    }
 
     /** The quick part of {@link #work}, whose results others wait for. */
     default void sendOutputs() {}
@@ -95,7 +89,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   final Queue<SideThread> unwatched = new ConcurrentLinkedQueue<>();
 
   private @Nullable Job job;
-  private RoundPacer pacer = RoundPacer.NONE;
+  private @Nullable RoundPacer pacer;
   private boolean moreWork = true;
 
   /** The longest work of the last few rounds. Turns come in runs, with short rounds between. */
@@ -112,14 +106,9 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     io = Sockets.ioHandlers().newHandler(this);
   }
 
-  /**
-   * Lets work gather between rounds as it gets busy. Call it before {@link #start}.
-   *
-   * @param leastBusy the share of its time up to which it never waits
-   * @param longest the spacing of a loop that is always busy
-   */
-  public void paceRounds(double leastBusy, Duration longest) {
-    pacer = new RoundPacer(leastBusy, longest.toNanos());
+  /** Lets work gather between rounds as it gets busy. Call it before {@link #start}. */
+  public void paceRounds() {
+    pacer = new RoundPacer();
   }
 
   public int index() {
@@ -250,7 +239,9 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private void round(Job job) {
     Thread.interrupted(); // A handler may have set it, and a selector would then spin.
     rounds.setRelease(rounds.getPlain() + 1);
-    pacer.awaitRound(job.behind());
+    if (pacer != null) {
+      pacer.awaitRound();
+    }
     io.run(polling);
     long now = getCurrentTimeNanos();
     for (Runnable timer; (timer = pollScheduledTask(now)) != null; ) {

@@ -28,6 +28,8 @@ final class SimLoop implements Loop {
   /** On a starved machine it takes longer, and another replica meets the same handler. */
   private static final long SLOW_WATCHDOG_MILLIS = 1000;
 
+  private static final long SAMPLE_MICROS = 200_000;
+
   private final Cluster cluster;
   private final Node node;
   private final Timeline time;
@@ -47,6 +49,11 @@ final class SimLoop implements Loop {
 
   /** What has been spent beyond whole microseconds. */
   private double spareMicros;
+
+  // What has been spent since the last sample, and the share of the time before it.
+  private double spentMicros;
+  private long sampledAtMicros;
+  private double busyShare;
 
   private @Nullable Worker worker;
   private boolean roundDue;
@@ -160,10 +167,23 @@ final class SimLoop implements Loop {
   void spend(double micros) {
     if (micros > 0) {
       spareMicros += micros;
+      spentMicros += micros;
       busyUntilMicros = Math.max(time.micros(), busyUntilMicros) + (long) spareMicros;
       spareMicros %= 1;
       time.runAheadTo(busyUntilMicros);
     }
+  }
+
+  /** Each loop stands for one core. */
+  @Override
+  public double coreShortage() {
+    long elapsed = time.micros() - sampledAtMicros;
+    if (elapsed >= SAMPLE_MICROS) {
+      busyShare = (busyShare + Math.min(1, spentMicros / elapsed)) / 2;
+      sampledAtMicros += elapsed;
+      spentMicros = 0;
+    }
+    return Math.pow(busyShare, cluster.layout().loops());
   }
 
   /** How far its work has taken this round beyond the rest of the world. */

@@ -1,0 +1,63 @@
+package dev.skald.core.context;
+
+import dev.skald.core.port.Loop;
+
+/**
+ * Spaces one shard's commits while its host is short of CPU. Each costs writes, syncs and wake-ups
+ * on three hosts however little it holds, and so does each burst of its outputs.
+ *
+ * <p>The space is a multiple of the time that a commit takes at best, so it lengthens a wait by a
+ * bounded factor on any network and disk. A caller who is alone, and who would only wait for
+ * itself, never waits.
+ */
+final class CommitSpacing {
+  private static final double MOST_COMMIT_TIMES = 4;
+
+  /** The {@linkplain Loop#coreShortage shortage} at which the space is widest. */
+  private static final double FULL_SHORTAGE = 0.15;
+
+  private static final long LONGEST_NANOS = 8_000_000;
+
+  /** A shorter wait would not repay the wake-up that ends it. */
+  private static final long LEAST_WAIT_NANOS = 500_000;
+
+  /** Nothing waits unless at least this share of commits end with another already wanted. */
+  private static final double LEAST_OVERLAP = 0.25;
+
+  private final Loop loop;
+  private final Runnable alarm = () -> alarmSet = false;
+
+  /** It falls quickly and rises slowly, so it leaves out most of the time spent in queues. */
+  private long quickCommitNanos;
+
+  private double overlap;
+  private long spaceNanos;
+  private boolean alarmSet;
+
+  CommitSpacing(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** A commit took that long, and the next batch was or was not {@code awaited} by its end. */
+  void committed(long nanos, boolean awaited) {
+    long excess = Math.min(nanos, LONGEST_NANOS) - quickCommitNanos;
+    quickCommitNanos += excess / (excess < 0 ? 4 : 32);
+    overlap += ((awaited ? 1 : 0) - overlap) / 16;
+    double times = MOST_COMMIT_TIMES * Math.min(1, loop.coreShortage() / FULL_SHORTAGE);
+    spaceNanos =
+        overlap < LEAST_OVERLAP ? 0 : Math.min(LONGEST_NANOS, (long) (times * quickCommitNanos));
+  }
+
+  /** Whether a batch of that age must wait. If so, the loop has a round when the wait ends. */
+  boolean holds(long ageNanos) {
+    long left = spaceNanos - ageNanos;
+    if (left < LEAST_WAIT_NANOS) {
+      return false;
+    }
+    if (!alarmSet) {
+      alarmSet = true;
+      loop.schedule((left + LEAST_WAIT_NANOS) / 1_000_000, alarm);
+    }
+    return true;
+  }
+}
