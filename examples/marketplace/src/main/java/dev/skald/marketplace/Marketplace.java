@@ -28,6 +28,10 @@ public final class Marketplace {
         .saga(Payroll.SAGA)
         .saga(Payroll.PAYOUT)
         .saga(Fee.saga(grace))
+        // An order whose id is BUYER:ANYTHING, and so its payment, lives beside that buyer's
+        // wallet.
+        .placeByPrefix("order")
+        .placeByPrefix("payment")
         .index(Listing.SOLD_OUT)
         .index(Seller.OWED)
         .index(Ticket.OPEN)

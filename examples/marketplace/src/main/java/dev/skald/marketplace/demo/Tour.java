@@ -80,32 +80,34 @@ record Tour(
     expect(
         "the wallet pays",
         3_000L,
-        buy("small", "visa", MUG, new Purchase("hat", 1)).result(Long.class));
+        buy("ada:small", "visa", MUG, new Purchase("hat", 1)).result(Long.class));
     expect(
         "the card pays when the wallet can't",
         31_000L,
-        buy("large", "visa", MUG, ANVIL).result(Long.class));
+        buy("ada:large", "visa", MUG, ANVIL).result(Long.class));
     expect(
-        "with a declined card", Phase.COMPENSATED, buy("declined", "declined", MUG, ANVIL).phase());
+        "with a declined card",
+        Phase.COMPENSATED,
+        buy("ada:declined", "declined", MUG, ANVIL).phase());
     expect("in the bank", 31_000L, partners.balance());
   }
 
   private void timeLimit() throws InterruptedException {
     System.out.println("\nThe bank takes the money, and does not answer");
-    skald.start(Order.SAGA, "slow", order("slow", ANVIL));
+    skald.start(Order.SAGA, "ada:slow", order("slow", ANVIL));
     await("an anvil is held", () -> skald.state(Listing.class, "anvil").held() == 1);
     await("the time limit frees it", () -> skald.state(Listing.class, "anvil").held() == 0);
     partners.wakeUp();
-    System.out.println("  " + skald.await(Order.SAGA, "slow", WAIT).reason().orElseThrow());
+    System.out.println("  " + skald.await(Order.SAGA, "ada:slow", WAIT).reason().orElseThrow());
     expect("in the bank, after the reversal", 31_000L, partners.balance());
   }
 
   private void refusedDelivery() throws InterruptedException, Refusal {
     System.out.println("\nThe courier refuses a paid order");
     Order lost = new Order("ada", "visa", "nowhere", List.of(MUG));
-    expect("the order", Phase.COMPLETED, skald.run(Order.SAGA, "lost", lost, WAIT).phase());
-    await("it has an open ticket", () -> find(Ticket.OPEN).containsKey("lost"));
-    skald.send(new Ticket.Close(), "lost");
+    expect("the order", Phase.COMPLETED, skald.run(Order.SAGA, "ada:lost", lost, WAIT).phase());
+    await("it has an open ticket", () -> find(Ticket.OPEN).containsKey("ada:lost"));
+    skald.send(new Ticket.Close(), "ada:lost");
     await("the closed ticket leaves the index", () -> find(Ticket.OPEN).isEmpty());
   }
 
@@ -116,11 +118,12 @@ record Tour(
         Span.wrap(
             SpanContext.create(
                 "1".repeat(32), "2".repeat(16), TraceFlags.getSampled(), TraceState.getDefault()));
-    Runnable start = () -> skald.start(Order.SAGA, "reviewed", order("visa", TWO_ANVILS));
+    Runnable start = () -> skald.start(Order.SAGA, "ada:reviewed", order("visa", TWO_ANVILS));
     Context.current().with(caller).wrap(start).run();
-    await("the index lists it", () -> findSagas(Order.WAITING, "review").containsKey("reviewed"));
+    await(
+        "the index lists it", () -> findSagas(Order.WAITING, "review").containsKey("ada:reviewed"));
     cluster.skald("route", "order", "--plan=1");
-    expect("the next large order", Phase.COMPLETED, buy("routed", "visa", TWO_ANVILS).phase());
+    expect("the next large order", Phase.COMPLETED, buy("ada:routed", "visa", TWO_ANVILS).phase());
     cluster.skald("route", "order", "--clear");
   }
 
@@ -133,7 +136,7 @@ record Tour(
         () -> skald.inspect(fee, "may").flatMap(SagaStatus::nextRoundAt).isPresent());
     List<CompletableFuture<SagaStatus>> rush = new ArrayList<>();
     for (int i = 0; i < RUSH; i++) {
-      rush.add(skald.async().run(Order.SAGA, "rush-" + i, order("visa", MUG), WAIT));
+      rush.add(skald.async().run(Order.SAGA, "ada:rush-" + i, order("visa", MUG), WAIT));
       if (i == RUSH / 2) {
         rush.getFirst().join(); // So that the others are well under way.
         cluster.kill("n1");
@@ -153,14 +156,14 @@ record Tour(
   private void finishTheReview() throws InterruptedException {
     System.out.println("\nThe review ends");
     try {
-      skald.signal(Order.SAGA, "reviewed", "review", Order.Verdict.PENDING);
+      skald.signal(Order.SAGA, "ada:reviewed", "review", Order.Verdict.PENDING);
       throw new IllegalStateException("A pending verdict was taken");
     } catch (SkaldException passedOver) {
       expect("a pending verdict is passed over", 409, passedOver.status());
     }
-    skald.signal(Order.SAGA, "reviewed", "review", Order.Verdict.APPROVED);
-    expect("once approved", Phase.COMPLETED, skald.await(Order.SAGA, "reviewed", WAIT).phase());
-    String child = Order.SAGA.childId("reviewed", "buy", "anvil");
+    skald.signal(Order.SAGA, "ada:reviewed", "review", Order.Verdict.APPROVED);
+    expect("once approved", Phase.COMPLETED, skald.await(Order.SAGA, "ada:reviewed", WAIT).phase());
+    String child = Order.SAGA.childId("ada:reviewed", "buy", "anvil");
     await("its trace has " + child, () -> spans.stream().anyMatch(batch -> batch.contains(child)));
   }
 
