@@ -233,11 +233,18 @@ final class Node {
   }
 
   boolean healthy() {
-    return !stopping && guard.clients().readable() && host.healthy() && warmUp.takesClients();
+    return !stopping && guard.clients().readable() && host.healthy() && takesClients();
   }
 
   boolean steady() {
-    return !stopping && host.steady() && warmUp.takesClients();
+    boolean coldRouter = config.router() && host.rejoinPacer().cold(); // It has no hosts yet.
+    return !stopping && host.steady() && takesClients() && !coldRouter;
+  }
+
+  /** A router in service first opens its links to the others. */
+  private boolean takesClients() {
+    return warmUp.takesClients()
+        && (host.tier().linked() || !host.clusterMap().routers().contains(config.node()));
   }
 
   int abandonedThreads() {

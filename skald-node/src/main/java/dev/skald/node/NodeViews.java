@@ -196,6 +196,7 @@ final class NodeViews implements Views {
       digest = (digest + shard.id()) * DIGEST_FACTOR;
       digest = (digest + node.host.leaderOf(shard.id())) * DIGEST_FACTOR;
     }
+    digest = (digest + clusterMap.routers().hashCode()) * DIGEST_FACTOR;
     String version = Long.toHexString(digest);
     ObjectNode view = object().put("self", url(self)).put("version", version);
     if (version.equals(known)) {
@@ -203,11 +204,13 @@ final class NodeViews implements Views {
     }
     ArrayNode shards = view.putArray("shards");
     for (ShardSpec shard : all) {
-      shards
-          .addObject()
-          .put("start", shard.id())
-          .put("end", shard.end())
-          .put("leader", leader(shard).map(this::url).orElse(null));
+      Optional<Integer> leader = leader(shard);
+      ObjectNode route = shards.addObject().put("start", shard.id()).put("end", shard.end());
+      route.put("leader", leader.map(this::url).orElse(null));
+      leader
+          .map(node.host.tier()::routerOf)
+          .filter(router -> router >= 0)
+          .ifPresent(router -> route.put("router", url(router)));
     }
     return Answer.json(view);
   }

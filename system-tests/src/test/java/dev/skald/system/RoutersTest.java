@@ -25,6 +25,11 @@ class RoutersTest {
       cluster.call("stock/tea/restock", "{'quantity': 5}");
       assertThat(behindRouters(cluster)).containsExactly(true, true, true, false);
 
+      JsonNode routes = cluster.insist("GET", "/v1/routes", "").body();
+      assertThat(routes.findValues("router"))
+          .hasSize(3)
+          .containsOnly(cluster.description().at("/nodes/3/http"));
+
       Cli.succeed("add-node", "--dir", dir, "--router");
       assertThat(NodeConfig.load(dir.resolve("n5/node.toml")))
           .matches(added -> added.router() && added.loops() == 2);
