@@ -87,6 +87,50 @@ class RouterRoleTest {
   }
 
   @Test
+  void aRouterThatIsToGoCarriesNothingByThen() {
+    play(
+        4,
+        2,
+        (stage, operator) -> {
+          stage.time.runFor(10_000);
+          Node router = stage.cluster.node(4);
+          assertThat(ask(stage, "remove", "n4", "").status()).isEqualTo(200);
+
+          stage.await(() -> stage.cluster.node(0).host().clusterMap().isRemoved(4));
+
+          assertThat(router.host().tier().unused()).isTrue();
+          assertThat(stage.cluster.nodes()).noneMatch(node -> node.host().tier().chosen() == 4);
+        });
+  }
+
+  /** So many hosts never write to each other directly. */
+  @Test
+  void anEmptyDiskRejoinsThoughEveryRouterInItsFileHasBeenReplaced() {
+    Layout layout = new Layout(66, 1, 22, Settings.DEFAULT).withRouters(2);
+    Stage.play(
+        layout,
+        1,
+        stage -> {
+          Reshaper operator = new Reshaper(stage.cluster);
+          add(stage, operator, true);
+          for (int old = 66; old < 68; old++) {
+            Node router = stage.cluster.node(old);
+            assertThat(ask(stage, "remove", router.toString(), "").status()).isEqualTo(200);
+            stage.await(() -> stage.cluster.node(0).host().clusterMap().isRemoved(router.index()));
+            router.losePower();
+          }
+          Node host = stage.cluster.node(20);
+          host.losePower();
+          host.disk().wipe();
+          host.start();
+
+          stage.await(host::healthy);
+
+          assertThat(routersKnownTo(host)).containsExactly(68);
+        });
+  }
+
+  @Test
   void noRouterIsAddedUntilEveryNodeReadsItsRole() {
     Cluster cluster = new Cluster(App.named("empty"), layout(3, 0), 1, null);
     Node old = cluster.node(2);

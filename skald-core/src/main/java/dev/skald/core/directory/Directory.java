@@ -384,6 +384,10 @@ public final class Directory {
    */
   private void removeEmptied(Topology topology, long now) {
     orders.values().forEach(order -> order.nodes().forEach(node -> neededAt.put(node, now)));
+    // A router's hosts and clients get as long to turn elsewhere.
+    metadata.nodes().stream()
+        .filter(node -> node.router() && node.state() == State.ACTIVE)
+        .forEach(router -> neededAt.put(router.id(), now));
     List<NodeSpec> leaving =
         metadata.nodes().stream().filter(node -> node.state() == State.LEAVING).toList();
     for (NodeSpec node : leaving) {

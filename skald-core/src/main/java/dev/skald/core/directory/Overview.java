@@ -176,6 +176,9 @@ public record Overview(
         return "A copy of shard %s got nowhere, and will be tried again.".formatted(shard.id());
       }
     }
+    if (node.router()) {
+      return node.state() == State.LEAVING ? "Its traffic has a few seconds to move." : "";
+    }
     return held.isEmpty() && node.state() == State.LEAVING
         ? "Every shard's leader has to confirm that it holds nothing."
         : "";
