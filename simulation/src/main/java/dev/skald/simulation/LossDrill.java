@@ -90,9 +90,12 @@ final class LossDrill {
             shards.get(random.nextInt(shards.size())).nodes().stream().map(cluster::node).toList());
     Collections.shuffle(members, random);
     Node lost = members.get(0);
-    Node spoilt = members.get(2);
+    int spare = shards.stream().mapToInt(ShardSpec::spareMembers).min().orElseThrow();
+    List<Node> stale = members.subList(1, 1 + spare);
+    List<Node> forgetful = members.subList(1 + spare, 1 + 2 * spare);
+    Node spoilt = forgetful.getFirst();
     DoomedCheckouts checkouts = new DoomedCheckouts(client, CHECKOUTS);
-    SimStorage.Image lacked = lose(lost, members.get(1), spoilt, checkouts);
+    SimStorage.Image lacked = lose(lost, stale, forgetful, checkouts);
     List<Tape> survived = client.states("tape", tapes, Tape.class);
 
     Nemesis nemesis = new Nemesis(cluster, FAULTS, 700);
@@ -134,13 +137,17 @@ final class LossDrill {
     }
   }
 
-  /** {@code stale} misses some writes, and {@code spoilt} forgets them. Gives its true disk. */
-  private SimStorage.Image lose(Node lost, Node stale, Node spoilt, DoomedCheckouts checkouts) {
+  /**
+   * The {@code stale} miss some writes, and the {@code spoilt} forget them. Gives the first's true
+   * disk.
+   */
+  private SimStorage.Image lose(
+      Node lost, List<Node> stale, List<Node> spoilt, DoomedCheckouts checkouts) {
     appendToAll(KEPT);
     emit();
     finishWork();
-    SimStorage.Image earlier = spoilt.disk().copy();
-    stale.crash();
+    List<SimStorage.Image> earlier = spoilt.stream().map(node -> node.disk().copy()).toList();
+    stale.forEach(Node::crash);
     checkouts.run();
     orderLetters();
     cluster.time().runFor(1000); // A step's key that is never freed would be left behind.
@@ -148,19 +155,22 @@ final class LossDrill {
     appendToAll(DOOMED);
     cluster.time().runFor(random.nextInt(1500));
     lost.losePower();
-    spoilt.losePower();
-    SimStorage.Image lacked = spoilt.disk().copy();
-    if (random.nextBoolean()) {
-      spoilt.disk().wipe();
-    } else {
-      spoilt.disk().restore(earlier);
+    spoilt.forEach(Node::losePower);
+    SimStorage.Image lacked = spoilt.getFirst().disk().copy();
+    for (int i = 0; i < spoilt.size(); i++) {
+      if (random.nextBoolean()) {
+        spoilt.get(i).disk().wipe();
+      } else {
+        spoilt.get(i).disk().restore(earlier.get(i));
+      }
     }
-    List.of(stale, spoilt).forEach(Node::start);
+    List<Node> left = Stream.concat(stale.stream(), spoilt.stream()).toList();
+    left.forEach(Node::start);
     cluster.time().runFor(random.nextInt(1000));
     cluster.assumeLost(
         lost, cluster.nodes().stream().filter(node -> node.up() && !node.removed()).toList());
     Invariant.EVERYTHING_ENDS.require(
-        cluster.time().runUntil(() -> stale.saysWhole() && spoilt.saysWhole(), PATIENCE_MILLIS),
+        cluster.time().runUntil(() -> left.stream().allMatch(Node::saysWhole), PATIENCE_MILLIS),
         () -> "Shards still wait for a node that was given up: " + cluster.describe());
     return lacked;
   }

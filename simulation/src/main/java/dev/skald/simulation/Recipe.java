@@ -33,11 +33,16 @@ record Recipe(
 
   private static final int ROUTED_EVERY = 6;
 
+  /** One seed in this many has five copies of each shard, from the start or for a time. */
+  private static final int FIVE_EVERY = 7;
+
   static Recipe of(long seed) {
     RandomGenerator random = new SplittableRandom(Bytes.mix(seed));
     int routers = routers(seed);
     // Among fewer, all hosts replicate together, and only routers' own clients' frames are routed.
-    int nodes = routers >= 0 ? Math.max(nodes(random), seed % 4 == 0 ? 3 : 6) : nodes(random);
+    int drawn = routers >= 0 ? Math.max(nodes(random), seed % 4 == 0 ? 3 : 6) : nodes(random);
+    boolean five = drawn > 1 && random.nextInt(FIVE_EVERY) == 0;
+    int nodes = five ? Math.max(drawn, random.nextInt(5, 8)) : drawn;
     int shards = nodes <= 5 ? random.nextInt(1, nodes + 2) : random.nextInt(nodes / 3, nodes + 1);
     Settings settings =
         new Settings(
@@ -51,7 +56,16 @@ record Recipe(
         faults.add(fault);
       }
     }
-    boolean reshaping = random.nextInt(5) < 2 || routers == 0;
+    // The last release has no groups of five.
+    boolean grows = five && (seed % Run.ROLL_EVERY == 0 || random.nextInt(4) == 0);
+    boolean reshaping = random.nextInt(5) < 2 || routers == 0 || grows;
+    if (grows) {
+      faults.add(Fault.RESIZE);
+    } else if (five) {
+      faults.add(Fault.FORGOTTEN_ACKNOWLEDGEMENT);
+    } else {
+      faults.removeAll(Set.of(Fault.RESIZE, Fault.FORGOTTEN_ACKNOWLEDGEMENT));
+    }
     faults.removeIf(fault -> fault.reshapes() && !reshaping);
     if (reshaping) {
       faults.add(Fault.MOVE);
@@ -65,7 +79,8 @@ record Recipe(
     return new Recipe(
         new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0)
             .with(growth, reshaping ? random.nextInt(4) : 0)
-            .withRouters(Math.max(0, routers)),
+            .withRouters(Math.max(0, routers))
+            .withCopies(five && !grows ? 5 : 3),
         faults,
         random.nextLong(300, 3600) / Math.max(3, nodes / 2),
         random.nextLong(2000, 9000) * scale * (reshaping ? 2 : 1),

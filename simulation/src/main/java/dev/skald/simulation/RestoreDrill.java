@@ -114,11 +114,12 @@ final class RestoreDrill {
   void restoreAndAudit(@Nullable Consumer<String> reader) {
     Cluster old = world.cluster();
     Layout layout = old.layout();
-    int nodes = List.of(1, 3, 3, 4).get(random.nextInt(4));
+    int nodes = List.of(1, 3, layout.copies(), layout.copies() + 1).get(random.nextInt(4));
     Cluster cluster =
         new Cluster(
             old.app(),
-            new Layout(nodes, layout.loops(), layout.shards(), layout.settings()),
+            new Layout(nodes, layout.loops(), layout.shards(), layout.settings())
+                .withCopies(nodes >= 5 ? 5 : 3),
             random.nextLong(),
             reader,
             backup);

@@ -69,7 +69,7 @@ final class Run {
   private static final int INDEX_EVERY = 3;
 
   /** One seed in this many begins in the last release's format. */
-  private static final int ROLL_EVERY = 5;
+  static final int ROLL_EVERY = 5;
 
   /** One seed in this many rolls between two builds of the application. */
   private static final int DEPLOY_EVERY = 4;
@@ -178,6 +178,9 @@ final class Run {
     upsetProvider();
     nemesis.setOmen(() -> burst(loads, 0, random.nextInt(6)));
     nemesis.start();
+    if (recipe.faults().contains(Fault.RESIZE)) {
+      new Reshaper(world.cluster()).keep(5);
+    }
     drive(loads, drill == null ? time::runFor : drill::backUpFor);
     nemesis.heal();
     world.provider().setMoods(() -> Provider.Mood.NORMAL);

@@ -146,6 +146,7 @@ public final class Sim {
       Set<Fault> faults = EnumSet.allOf(Fault.class);
       faults.removeIf(fault -> fault.spoilsAClock() || fault.reshapes());
       faults.remove(Fault.LOST_STORE_AND_OLD_DISK); // The promises allow for one bad disk.
+      faults.remove(Fault.FORGOTTEN_ACKNOWLEDGEMENT);
       Sim sim = new Sim(cluster, faults);
       scenario.run(sim);
       sim.settle();

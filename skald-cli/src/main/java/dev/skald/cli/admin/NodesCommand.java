@@ -3,8 +3,10 @@ package dev.skald.cli.admin;
 import dev.skald.cli.remote.ClusterCommand;
 import dev.skald.cli.remote.Screen;
 import dev.skald.cli.remote.Screen.Column;
+import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
@@ -49,10 +51,13 @@ public class NodesCommand extends ClusterCommand {
             + " shards, "
             + (answer.path("settled").asBoolean() ? "settled" : progress)
             + ".");
+    showRedundancy(answer, screen);
     Rebalancing.show(Rebalancing.of(answer), screen);
     int crowded = answer.path("crowdedShards").asInt();
     if (crowded > 0) {
-      screen.line(crowded + " have two replicas on one machine, in one rack or in one zone.");
+      screen.line(
+          "%d have %s replicas on one machine, in one rack or in one zone."
+              .formatted(crowded, answer.path("replicas").asInt(0) == 5 ? "three" : "two"));
     }
     for (JsonNode node : answer.path("nodes")) {
       if (node.path("passedOver").asBoolean()) {
@@ -63,6 +68,23 @@ public class NodesCommand extends ClusterCommand {
     }
     if (answer.path("rebuildsHeld").asBoolean()) {
       screen.line("Too many nodes are silent to rebuild any unasked. See: skald rebuild");
+    }
+  }
+
+  private static void showRedundancy(JsonNode answer, Screen screen) {
+    int replicas = answer.path("replicas").asInt(0);
+    int resizing = answer.path("resizing").asInt(0);
+    if (replicas == 5 || resizing > 0) {
+      screen.line(
+          "Each shard is to have %d replicas, which outlast %s.%s"
+              .formatted(
+                  replicas,
+                  replicas == 5 ? "any two hosts" : "only one host",
+                  resizing == 0 ? "" : " " + resizing + " have another number for now."));
+    }
+    List<String> home = answer.path("home").valueStream().map(Text::of).toList();
+    if (!home.isEmpty()) {
+      screen.line("Leaders are at home in " + String.join(", or else ", home) + ".");
     }
   }
 }

@@ -209,7 +209,10 @@ public final class BackupCommand extends FolderCommand {
               .formatted(dir.resolve("lib")));
     }
     BackupStore.Origin origin =
-        settingsKey.seal(Origins.save(cluster, code, folder), this::say, this::warn);
+        settingsKey.seal(
+            Origins.save(cluster, code, folder).keeping(directory.list().replicas()),
+            this::say,
+            this::warn);
     lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
     return new Copied(
         cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));

@@ -28,6 +28,7 @@ final class Copies {
     NodeConfig model = NodeConfig.load(Path.of(cluster.model().config()));
     CopiedData data = new CopiedData(root, Path.of(ClusterFile.asWritten(copy).dir()));
     List<BackupStore.Shard> shards = new ArrayList<>();
+    int copies = 0;
     try (CopiedFolders folders =
         new CopiedFolders(
             root, scratch, model.clusterIdentity(), model.topology(), model.storageLimits())) {
@@ -47,11 +48,14 @@ final class Copies {
           into.keep(draft, files.getLast());
         }
         shard.files().close();
+        copies = Math.max(copies, shard.copies());
         shards.add(new BackupStore.Shard(shard.cut(), files));
       }
     }
     return new BackupStore.Contents(
-        Format.newest(), Origins.save(cluster, RunningCode.ofStopped(cluster), into), shards);
+        Format.newest(),
+        Origins.save(cluster, RunningCode.ofStopped(cluster), into).keeping(copies),
+        shards);
   }
 
   /** From its name, since its whole folder may be missing. */

@@ -7,6 +7,7 @@ import dev.skald.cli.jvm.ApplicationOptions;
 import dev.skald.cli.jvm.Example;
 import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.cli.jvm.Libraries;
+import dev.skald.core.cluster.Topology;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Memory;
@@ -35,8 +36,17 @@ public final class ClusterOptions {
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_PORT = 9000;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "1, or 3 or more. Default: 3.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "1, or 3 or more. Default: one for each replica.")
   private @Nullable Integer nodes;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Copies of each shard: 3, or 5 to outlast any two hosts. Default: 3.")
+  private @Nullable Integer replicas;
 
   @Option(
       names = "--port",
@@ -78,6 +88,13 @@ public final class ClusterOptions {
 
   @Option(names = "--racks", paramLabel = "RACK", split = ",", description = "Likewise, its rack.")
   private @Nullable List<String> racks;
+
+  @Option(
+      names = "--home",
+      paramLabel = "ZONE",
+      split = ",",
+      description = "Keep leaders in the first of these zones that is up. Default: in all.")
+  private List<String> home = new ArrayList<>();
 
   @Option(
       names = "--tls-by-proxy",
@@ -174,7 +191,11 @@ public final class ClusterOptions {
         "A restored cluster keeps the backup's shards; leave out --shards");
     shards = origin.shards();
     nodes = nodes != null || separateHosts() ? nodes : Integer.valueOf(origin.nodes());
-    origin.settings().forEach(settings::putIfAbsent);
+    Map<String, String> kept = new LinkedHashMap<>(origin.settings());
+    if (kept.remove(BackupStore.Origin.REPLICAS) != null && replicas == null) {
+      replicas = Topology.MOST_COPIES;
+    }
+    kept.forEach(settings::putIfAbsent);
     origin.app().forEach(app::putIfAbsent);
     if (provider == null && ofExample && app.containsKey("provider")) {
       provider = URI.create(app.get("provider"));
@@ -256,6 +277,7 @@ public final class ClusterOptions {
       match("--routers", routerHosts().size(), actual);
     }
     match("--shards", shards, config.shards());
+    match("--replicas", replicas, config.topology().copies());
     if (config.node() < config.founders()) { // Later nodes' files leave these to the directory.
       matchInTurn("--zones", zones, config.nodes().stream().map(NodeConfig.Member::zone).toList());
       matchInTurn("--racks", racks, config.nodes().stream().map(NodeConfig.Member::rack).toList());
@@ -270,6 +292,7 @@ public final class ClusterOptions {
   boolean hasSettings() {
     return application.classpath != null
         || !app.isEmpty()
+        || !home.isEmpty()
         || !allSettings().isEmpty()
         || !routersSettings.isEmpty();
   }
@@ -338,6 +361,9 @@ public final class ClusterOptions {
     if (shards != null) {
       setup = setup.shards(shards);
     }
+    if (replicas != null) {
+      setup = setup.copies(replicas);
+    }
     if (zones != null) {
       setup = setup.label("zone", zones);
     }
@@ -359,7 +385,7 @@ public final class ClusterOptions {
     if (providerUri != null) {
       application.put("provider", providerUri.toString());
     }
-    return setup.app(application);
+    return setup.home(home).app(application);
   }
 
   private Map<String, String> allSettings() {
@@ -391,7 +417,9 @@ public final class ClusterOptions {
   }
 
   private int nodeCount() {
-    return nodes == null ? DEFAULT_NODES : nodes;
+    return nodes != null
+        ? nodes
+        : replicas != null ? Math.max(replicas, DEFAULT_NODES) : DEFAULT_NODES;
   }
 
   private int basePort() {

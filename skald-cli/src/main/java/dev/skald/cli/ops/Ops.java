@@ -5,10 +5,12 @@ import dev.skald.cli.admin.DrainCommand;
 import dev.skald.cli.admin.EndRecoveryCommand;
 import dev.skald.cli.admin.FoundCommand;
 import dev.skald.cli.admin.GuardCommand;
+import dev.skald.cli.admin.HomeCommand;
 import dev.skald.cli.admin.LeadNothingCommand;
 import dev.skald.cli.admin.NodesCommand;
 import dev.skald.cli.admin.RebuildCommand;
 import dev.skald.cli.admin.ReleaseCallsCommand;
+import dev.skald.cli.admin.ReplicasCommand;
 import dev.skald.cli.admin.SplitCommand;
 import dev.skald.cli.admin.StatusCommand;
 import java.util.List;
@@ -24,6 +26,8 @@ public final class Ops {
           DrainCommand.class,
           RebuildCommand.class,
           LeadNothingCommand.class,
+          ReplicasCommand.class,
+          HomeCommand.class,
           SplitCommand.class,
           CallCommand.class,
           GetCommand.class,

@@ -87,6 +87,12 @@ public final class ClusterMap {
     return nodes.get(id);
   }
 
+  /** Empty if the node has none, or is not known. */
+  public String zoneOf(int id) {
+    NodeSpec node = node(id);
+    return node == null ? "" : node.zone();
+  }
+
   /** Runs {@code listener} after each change, on whichever thread made it. */
   public void onChange(Runnable listener) {
     listeners.add(listener);

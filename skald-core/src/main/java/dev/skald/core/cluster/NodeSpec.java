@@ -5,6 +5,8 @@ import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node, as the directory lists it.
@@ -18,6 +20,7 @@ import dev.skald.model.wire.Output;
  * @param revision grows with every change, from 0
  * @param leadsNothing whether an operator has told it to hand over all that it leads
  * @param router whether it holds no replicas, and carries other nodes' frames. It never changes.
+ * @param home its zone's place among those that should lead, from 1, or 0 if it is not among them
  */
 public record NodeSpec(
     int id,
@@ -30,7 +33,8 @@ public record NodeSpec(
     State state,
     int revision,
     boolean leadsNothing,
-    boolean router) {
+    boolean router,
+    int home) {
 
   /** Stored by position: add only at the end. */
   public enum State {
@@ -66,11 +70,11 @@ public record NodeSpec(
       String rack,
       State state,
       int revision) {
-    this(id, name, peer, http, machine, zone, rack, state, revision, false, false);
+    this(id, name, peer, http, machine, zone, rack, state, revision, false, false, 0);
   }
 
   public static NodeSpec read(Input in) {
-    boolean router = in.fields().has(Field.ROUTER);
+    Fields fields = in.fields();
     int id = in.varint();
     String name = in.string();
     String peer = in.string();
@@ -94,11 +98,12 @@ public record NodeSpec(
         STATES[state],
         in.varint(),
         (flags & LEADS_NOTHING) != 0,
-        router);
+        fields.has(Field.ROUTER),
+        (int) fields.number(Field.HOME));
   }
 
   public void writeTo(Output out) {
-    out.fields(Fields.NONE.with(Field.ROUTER, router)).varint(id);
+    out.fields(Fields.NONE.with(Field.ROUTER, router).with(Field.HOME, home)).varint(id);
     out.string(name).string(peer).string(http).string(machine).string(zone);
     out.u8(state.ordinal() | (leadsNothing ? LEADS_NOTHING : 0) | (rack.isEmpty() ? 0 : HAS_RACK));
     (rack.isEmpty() ? out : out.string(rack)).varint(revision);
@@ -112,12 +117,50 @@ public record NodeSpec(
   /** The next revision, in another state. */
   public NodeSpec in(State next) {
     return new NodeSpec(
-        id, name, peer, http, machine, zone, rack, next, revision + 1, leadsNothing, router);
+        id, name, peer, http, machine, zone, rack, next, revision + 1, leadsNothing, router, home);
   }
 
   /** The next revision, told to lead nothing or allowed to lead again. */
   public NodeSpec leadingNothing(boolean nothing) {
     return new NodeSpec(
-        id, name, peer, http, machine, zone, rack, state, revision + 1, nothing, router);
+        id, name, peer, http, machine, zone, rack, state, revision + 1, nothing, router, home);
+  }
+
+  /** The next revision, with another place in the order of homes. */
+  public NodeSpec atHome(int place) {
+    return new NodeSpec(
+        id,
+        name,
+        peer,
+        http,
+        machine,
+        zone,
+        rack,
+        state,
+        revision + 1,
+        leadsNothing,
+        router,
+        place);
+  }
+
+  /** Nodes with a lesser value lead in preference to it. */
+  public int remoteness() {
+    return home == 0 ? Integer.MAX_VALUE : home;
+  }
+
+  /** Why leaders can't be at home in these zones, in this order, or null if they can. */
+  public static @Nullable String objectionToHome(List<String> zones, List<NodeSpec> nodes) {
+    List<String> known =
+        nodes.stream()
+            .filter(node -> !node.router && node.state != State.REMOVED && !node.zone.isEmpty())
+            .map(NodeSpec::zone)
+            .distinct()
+            .toList();
+    if (known.containsAll(zones) && zones.stream().distinct().count() == zones.size()) {
+      return null;
+    }
+    return known.isEmpty()
+        ? "a home is a zone, and no node has one"
+        : "a home names each zone at most once, and only these: " + String.join(", ", known);
   }
 }

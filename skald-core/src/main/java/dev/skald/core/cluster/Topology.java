@@ -33,6 +33,11 @@ public final class Topology {
    * means this one, so it must never change.
    */
   public static Topology even(int nodes, int shardCount) {
+    return even(nodes, shardCount, FEWEST_COPIES);
+  }
+
+  /** The same with so many copies, for which there must be enough nodes. A lone node has one. */
+  public static Topology even(int nodes, int shardCount, int copies) {
     if (nodes < 1 || nodes == 2 || shardCount < 1) {
       throw new IllegalArgumentException(
           "A cluster has one node, or at least three, and at least one shard");
@@ -41,7 +46,7 @@ public final class Topology {
     for (int i = 0; i < shardCount; i++) {
       int slot = i / nodes;
       List<Integer> members = new ArrayList<>(List.of(i % nodes));
-      for (int copy = 0; copy < 2 && nodes > 1; copy++) {
+      for (int copy = 0; copy < copies - 1 && nodes > 1; copy++) {
         int stride = 1 + (slot + copy) % (nodes - 1);
         members.add((i + stride) % nodes);
       }
@@ -110,6 +115,12 @@ public final class Topology {
   /** In hash order. */
   public List<ShardSpec> shards() {
     return shards;
+  }
+
+  /** How many copies of each shard it keeps. While that changes, it is the greater number. */
+  public int copies() {
+    int most = shards.stream().mapToInt(shard -> shard.nodes().size()).max().orElseThrow();
+    return most > FEWEST_COPIES ? MOST_COPIES : most;
   }
 
   public List<ShardSpec> shardsOn(int node) {

@@ -21,6 +21,8 @@ import java.util.Set;
  * @param cutOff by shard, a member that its leader has not heard for so long that it is replaced
  * @param givenUp the orders that have lately got nowhere, and are not repeated yet
  * @param passedOver the nodes that those were to give a copy, which get one only as a last resort
+ * @param copies how many replicas each shard should have
+ * @param home the least {@link NodeSpec#remoteness} of the nodes that could lead
  */
 record ClusterState(
     Topology topology,
@@ -31,19 +33,52 @@ record ClusterState(
     Weights weights,
     Map<Integer, Integer> cutOff,
     Set<Order> givenUp,
-    Set<Integer> passedOver) {
+    Set<Integer> passedOver,
+    int copies,
+    int home) {
+
+  ClusterState(
+      Topology topology,
+      List<NodeSpec> nodes,
+      Set<Integer> live,
+      Set<Integer> dead,
+      Set<Integer> led,
+      Weights weights,
+      Map<Integer, Integer> cutOff,
+      Set<Order> givenUp,
+      Set<Integer> passedOver,
+      int copies) {
+    this(
+        topology,
+        nodes,
+        live,
+        dead,
+        led,
+        weights,
+        cutOff,
+        givenUp,
+        passedOver,
+        copies,
+        nodes.stream()
+            .filter(
+                node -> node.takesReplicas() && !node.leadsNothing() && !dead.contains(node.id()))
+            .mapToInt(NodeSpec::remoteness)
+            .min()
+            .orElse(Integer.MAX_VALUE));
+  }
 
   /** More than this share of the nodes silent at once is an outage, not a failed machine. */
   private static final int MASS_LOSS_DIVISOR = 5;
 
-  // Each outweighs all three pairs of replicas sharing the next.
-  private static final int SAME_MACHINE = 16;
-  private static final int SAME_RACK = 4;
+  // Each outweighs all ten pairs of five replicas sharing the next.
+  private static final int SAME_MACHINE = 121;
+  private static final int SAME_RACK = 11;
   private static final int SAME_ZONE = 1;
 
   /** The same, but for where the shards are and what they weigh. */
   ClusterState with(Topology other, Weights weighed) {
-    return new ClusterState(other, nodes, live, dead, led, weighed, cutOff, givenUp, passedOver);
+    return new ClusterState(
+        other, nodes, live, dead, led, weighed, cutOff, givenUp, passedOver, copies, home);
   }
 
   /** Whether {@code node} may be given replicas. */
@@ -65,7 +100,12 @@ record ClusterState(
 
   /** Whether {@code node} may be made a shard's preferred leader. */
   boolean mayLead(int node) {
-    return takes(node) && !nodes.get(node).leadsNothing();
+    return takes(node) && meantToLead(node);
+  }
+
+  /** Whether {@code node} is in the first home that is up, and no operator has barred it. */
+  boolean meantToLead(int node) {
+    return !nodes.get(node).leadsNothing() && nodes.get(node).remoteness() <= home;
   }
 
   /** Whether the replica of {@code shard} on {@code node} has been silent for too long. */
@@ -89,7 +129,7 @@ record ClusterState(
   double[] leading(Weights by) {
     long leaders =
         nodes.stream()
-            .filter(n -> n.takesReplicas() && !n.leadsNothing() && !dead.contains(n.id()))
+            .filter(n -> n.takesReplicas() && meantToLead(n.id()) && !dead.contains(n.id()))
             .count();
     double[] leading = new double[nodes.size()];
     topology.shards().forEach(shard -> leading[shard.nodes().getFirst()] += by.of(shard) * leaders);
@@ -105,7 +145,7 @@ record ClusterState(
     BitSet holders = holders();
     long silent =
         active.stream().filter(node -> !live.contains(node.id()) && holders.get(node.id())).count();
-    return silent > Math.max(1, active.size() / MASS_LOSS_DIVISOR);
+    return silent > Math.max(copies / 2, active.size() / MASS_LOSS_DIVISOR);
   }
 
   /** The nodes that hold any replica. */
@@ -136,7 +176,17 @@ record ClusterState(
     return clashes;
   }
 
-  /** Likewise for two. Racks in different zones may have one name. */
+  /** Whether one machine, rack or zone has more of the shard's replicas than it can do without. */
+  boolean crowded(ShardSpec shard) {
+    return shard.nodes().size() > 1
+        && shard.nodes().stream()
+            .anyMatch(
+                node ->
+                    shard.nodes().stream().filter(peer -> clash(node, peer) > 0).count()
+                        > shard.spareMembers());
+  }
+
+  /** As {@link #clashes}, for two. Racks in different zones may have one name. */
   int clash(int node, int peer) {
     NodeSpec one = nodes.get(node);
     NodeSpec other = nodes.get(peer);

@@ -66,6 +66,7 @@ public final class Directory {
   private final Builds builds;
   private final Census census;
   private final Silences silences;
+  private final Redundancy redundancy;
   private final Setbacks setbacks = new Setbacks();
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
@@ -83,6 +84,7 @@ public final class Directory {
     census =
         new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
     silences = new Silences(context, census);
+    redundancy = new Redundancy(context, metadata, census);
     calledAt = plannedAt = context.loop.millis();
     loads = new Loads(Weights.storedIn(context.rows), plannedAt);
     rebalancer =
@@ -191,7 +193,12 @@ public final class Directory {
     if (request.verb().equals("split") && !metadata.nodes().isEmpty()) {
       split(request.subject());
     } else {
-      new Membership(metadata, census, context.env.topology(), context.env.clusterMap().agreement())
+      new Membership(
+              metadata,
+              census,
+              context.env.topology(),
+              context.env.clusterMap().agreement(),
+              redundancy)
           .change(request.verb(), request.subject(), request.body());
     }
     ClusterState state = state();
@@ -351,7 +358,8 @@ public final class Directory {
         loads.planned(),
         census.cutOff(),
         setbacks.givenUp(),
-        setbacks.passedOver());
+        setbacks.passedOver(),
+        redundancy.copies());
   }
 
   private void plan(ClusterState state) {

@@ -24,9 +24,10 @@ final class Draft {
   private static final double FULLEST = 1.5;
 
   /**
-   * Weights are multiples of this, so that sums are exact, and an undone change leaves no trace.
+   * Each copy's part of a weight is a multiple of this, so that sums are exact, and an undone
+   * change leaves no trace.
    */
-  private static final double GRAIN = Trios.SIZE * 0x1p-20;
+  private static final double GRAIN = 0x1p-20;
 
   /** A shard, and where the draft has it, the preferred leader first. */
   static final class Shard {
@@ -75,11 +76,12 @@ final class Draft {
     leadingByLoop = new double[byNode.size()][loops];
     least = new double[byNode.size()];
     most = new double[byNode.size()];
-    meanShare = (double) Trios.SIZE / members;
+    meanShare = (double) state.copies() / members;
   }
 
   void add(ShardSpec spec, double weight, boolean movable, List<Integer> nodes) {
-    shards.add(new Shard(spec, Math.ceil(weight / GRAIN) * GRAIN, movable, nodes));
+    double grain = state.copies() * GRAIN;
+    shards.add(new Shard(spec, Math.ceil(weight / grain) * grain, movable, nodes));
     spec.nodes().forEach(node -> most[node] += spec.share());
     enter(shards.getLast());
   }
@@ -107,7 +109,7 @@ final class Draft {
     return (leadingByLoop[node][loopOf(shard)] + added) * leadingByLoop[node].length;
   }
 
-  /** A third of the weight that it holds, which has the same mean. */
+  /** The weight that it holds, divided by the number of copies so that it has the same mean. */
   double holding(int node) {
     return holding[node];
   }
@@ -143,7 +145,7 @@ final class Draft {
     leading[shard.nodes.getFirst()] += weight;
     leadingByLoop[shard.nodes.getFirst()][loopOf(shard)] += weight;
     for (int node : shard.nodes) {
-      holding[node] += weight / Trios.SIZE;
+      holding[node] += weight / state.copies();
       double[] bound = shard.spec.isOn(node) ? least : most;
       bound[node] += sign * shard.spec.share();
     }
@@ -179,7 +181,7 @@ final class Draft {
 
   private Change led(Shard shard, List<Integer> nodes, int leader, double disruption) {
     double cost = costOfLeader(shard, leader, disruption);
-    double part = shard.weight / Trios.SIZE;
+    double part = shard.weight / state.copies();
     for (int node : shard.nodes) {
       cost += nodes.contains(node) ? 0 : HOLDING * part * (part - 2 * holding[node]);
     }
@@ -220,6 +222,12 @@ final class Draft {
   static List<Integer> replacing(List<Integer> nodes, int leaver, int newcomer) {
     List<Integer> next = new ArrayList<>(nodes);
     next.set(next.indexOf(leaver), newcomer);
+    return next;
+  }
+
+  static List<Integer> adding(List<Integer> nodes, int newcomer) {
+    List<Integer> next = new ArrayList<>(nodes);
+    next.add(newcomer);
     return next;
   }
 

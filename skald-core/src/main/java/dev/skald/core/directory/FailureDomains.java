@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines, racks and zones of the nodes that are to hold replicas. */
 final class FailureDomains {
-  /** So few nodes hold twice their share if they have a copy of everything between them. */
-  private static final int LEAST_OUTSIDE_DIVISOR = 2 * Trios.SIZE;
-
   /** One machine, rack or zone. */
   static final class Domain {
     private int members;
@@ -19,6 +16,15 @@ final class FailureDomains {
 
   private final Map<List<String>, Domain> byName = new HashMap<>();
   private final Map<Integer, List<Domain>> byNode = new HashMap<>();
+
+  /**
+   * Fewer than this part of the nodes would hold over twice their share of a copy of everything.
+   */
+  private final int leastOutsideDivisor;
+
+  FailureDomains(int copies) {
+    leastOutsideDivisor = 2 * copies;
+  }
 
   void add(NodeSpec node) {
     List<Domain> own = new ArrayList<>();
@@ -41,7 +47,7 @@ final class FailureDomains {
   /** The widest domain that has all these nodes, though there are enough others to take a copy. */
   @Nullable Domain confining(List<Integer> nodes) {
     for (Domain domain : byNode.getOrDefault(nodes.getFirst(), List.of())) {
-      if (LEAST_OUTSIDE_DIVISOR * (byNode.size() - domain.members) >= byNode.size()
+      if (leastOutsideDivisor * (byNode.size() - domain.members) >= byNode.size()
           && outside(domain, nodes) == 0) {
         return domain;
       }

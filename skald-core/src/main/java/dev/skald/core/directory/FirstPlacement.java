@@ -19,17 +19,18 @@ public final class FirstPlacement {
   private FirstPlacement() {}
 
   /** So many equal shards on these active nodes, whose ids run from 0. Routers come last. */
-  public static Topology of(List<NodeSpec> all, int shards) {
+  public static Topology of(List<NodeSpec> all, int shards, int copies) {
     List<NodeSpec> nodes = all.stream().filter(NodeSpec::takesReplicas).toList();
-    Topology topology = Topology.even(nodes.size(), shards);
-    if (nodes.size() <= Trios.SIZE) {
+    Topology topology = Topology.even(nodes.size(), shards, copies);
+    if (nodes.size() == 1
+        || (nodes.size() == copies && nodes.stream().allMatch(node -> node.home() == 0))) {
       return topology;
     }
     Plan plan = plan(nodes, topology);
     if (!plan.repairs()) {
       return topology;
     }
-    List<List<Integer>> places = inLeadersTrios(nodes, topology);
+    List<List<Integer>> places = inLeadersCopysets(nodes, topology);
     for (int i = 0; i < MOST_PLANS && !plan.goals().isEmpty(); i++) {
       plan = plan(nodes, Topology.of(places));
       plan.goals().forEach(goal -> places.set(topology.ordinalOf(goal.shard().id()), goal.nodes()));
@@ -37,19 +38,19 @@ public final class FirstPlacement {
     return Topology.of(places);
   }
 
-  private static List<List<Integer>> inLeadersTrios(List<NodeSpec> nodes, Topology even) {
-    Trios trios = new Trios(allWell(nodes, even), List.of());
-    nodes.forEach(node -> trios.enrol(node.id()));
-    while (trios.formNext()) {}
+  private static List<List<Integer>> inLeadersCopysets(List<NodeSpec> nodes, Topology even) {
+    Copysets copysets = new Copysets(allWell(nodes, even), List.of());
+    nodes.forEach(node -> copysets.enrol(node.id()));
+    while (copysets.formNext()) {}
     List<List<Integer>> places = new ArrayList<>();
     for (ShardSpec shard : even.shards()) {
       int leader = shard.nodes().getFirst();
-      List<Integer> trio = new ArrayList<>(trios.of(leader));
-      if (!trio.isEmpty()) {
-        Collections.rotate(trio, -trio.indexOf(leader));
-        Collections.rotate(trio.subList(1, Trios.SIZE), shard.slot());
+      List<Integer> copyset = new ArrayList<>(copysets.of(leader));
+      if (!copyset.isEmpty()) {
+        Collections.rotate(copyset, -copyset.indexOf(leader));
+        Collections.rotate(copyset.subList(1, copyset.size()), shard.slot());
       }
-      places.add(trio.isEmpty() ? shard.nodes() : trio);
+      places.add(copyset.isEmpty() ? shard.nodes() : copyset);
     }
     return places;
   }
@@ -71,6 +72,7 @@ public final class FirstPlacement {
         Weights.EVEN,
         Map.of(),
         Set.of(),
-        Set.of());
+        Set.of(),
+        topology.copies());
   }
 }

@@ -17,7 +17,8 @@ import java.util.TreeMap;
  *
  * @param destinations by shard, the nodes that it is several moves away from
  */
-record Intent(List<List<Integer>> trios, Map<Integer, List<Integer>> destinations) implements Row {
+record Intent(List<List<Integer>> copysets, Map<Integer, List<Integer>> destinations)
+    implements Row {
   static final Key KEY = Key.of(Table.DIRECTORY.key().u8(MetadataStore.INTENT));
   static final Intent NONE = new Intent(List.of(), Map.of());
 
@@ -26,18 +27,18 @@ record Intent(List<List<Integer>> trios, Map<Integer, List<Integer>> destination
   }
 
   static Intent read(Input in) {
-    List<List<Integer>> trios = in.list(trio -> trio.list(Input::varint));
+    List<List<Integer>> copysets = in.list(copyset -> copyset.list(Input::varint));
     Map<Integer, List<Integer>> destinations = new TreeMap<>();
     for (int left = in.varint(); left > 0; left--) {
       destinations.put(in.i32(), in.list(Input::varint));
     }
-    return new Intent(trios, destinations);
+    return new Intent(copysets, destinations);
   }
 
   @Override
   public void writeTo(Output out) {
-    out.varint(trios.size());
-    trios.forEach(trio -> write(trio, out));
+    out.varint(copysets.size());
+    copysets.forEach(copyset -> write(copyset, out));
     out.varint(destinations.size());
     destinations.forEach((shard, nodes) -> write(nodes, out.i32(shard)));
   }

@@ -27,7 +27,7 @@ final class Leveller {
 
   private final ClusterState state;
   private final Draft draft;
-  private final Trios trios;
+  private final Copysets copysets;
   private final List<Integer> members;
   private final int mostReplicas;
   private final double meanHolding;
@@ -39,10 +39,11 @@ final class Leveller {
   private final Deque<Integer> round = new ArrayDeque<>();
   private boolean changed = true;
 
-  Leveller(ClusterState state, Draft draft, Trios trios, List<Integer> members, int mostReplicas) {
+  Leveller(
+      ClusterState state, Draft draft, Copysets copysets, List<Integer> members, int mostReplicas) {
     this.state = state;
     this.draft = draft;
-    this.trios = trios;
+    this.copysets = copysets;
     this.members = members;
     this.mostReplicas = mostReplicas;
     meanHolding = members.stream().mapToDouble(draft::holding).average().orElse(0);
@@ -99,7 +100,7 @@ final class Leveller {
     return !best.isEmpty();
   }
 
-  /** Moves one of the node's copies to a spare, or a whole shard to another trio. */
+  /** Moves one of the node's copies to a spare, or a whole shard to another copyset. */
   private boolean giveAway(int node) {
     double excess = Math.max(draft.leading(node), draft.holding(node) / meanHolding) - 1;
     if (excess <= 0) {
@@ -115,7 +116,7 @@ final class Leveller {
           continue;
         }
         List<Integer> next = Draft.replacing(shard.nodes, node, taker);
-        next = trios.suit(next) ? next : trios.of(taker);
+        next = copysets.suit(next) ? next : copysets.of(taker);
         if (!next.isEmpty() && Draft.without(next, shard.nodes).stream().allMatch(this::hasRoom)) {
           Change change = draft.bestLed(shard, next);
           if (change.cost() < (best == null ? 0 : best.cost())
@@ -178,6 +179,7 @@ final class Leveller {
   private boolean mayTrade(Shard shard) {
     return shard.movable
         && shard.spec.id() != Directory.SHARD
+        && shard.nodes.size() == state.copies()
         && shard.nodes.stream().allMatch(n -> state.proven(n) && state.mayLead(n));
   }
 
@@ -186,7 +188,7 @@ final class Leveller {
    */
   private boolean isPinned(Shard shard, int from, int to) {
     return !shard.nodes.stream().allMatch(state::mayLead)
-        && draft.holding(from) - draft.holding(to) <= shard.weight / Trios.SIZE + BAND;
+        && draft.holding(from) - draft.holding(to) <= shard.weight / state.copies() + BAND;
   }
 
   private boolean isShort(int node) {

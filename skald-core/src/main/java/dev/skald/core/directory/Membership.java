@@ -22,7 +22,6 @@ final class Membership {
   /** Removed nodes count, since they keep their ids. */
   private static final int MAX_NODES = 10_000;
 
-  private static final int COPIES = 3;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,39}");
   private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,253}");
   private static final String HOST_AND_PORT =
@@ -35,8 +34,15 @@ final class Membership {
   private final Census census;
   private final Topology topology;
   private final Agreement agreement;
+  private final Redundancy redundancy;
 
-  Membership(MetadataStore metadata, Census census, Topology topology, Agreement agreement) {
+  Membership(
+      MetadataStore metadata,
+      Census census,
+      Topology topology,
+      Agreement agreement,
+      Redundancy redundancy) {
+    this.redundancy = redundancy;
     this.agreement = agreement;
     this.census = census;
     this.topology = topology;
@@ -54,6 +60,8 @@ final class Membership {
       case "drain" -> set(name, State.DRAINING);
       case "remove" -> set(name, State.LEAVING);
       case "activate" -> activate(name);
+      case "replicas" -> redundancy.setCopies(name);
+      case "home" -> redundancy.setHome(name);
       case "rebuild" -> rebuildSilent();
       case "lead-nothing" -> setLeadsNothing(name, true);
       case "lead" -> setLeadsNothing(name, false);
@@ -83,8 +91,15 @@ final class Membership {
     boolean router = asksForRouter(json);
     NodeSpec same = named(name).orElse(null);
     int id = same == null ? metadata.nodes().size() : same.id();
+    int home =
+        metadata.nodes().stream()
+            .filter(other -> other.zone().equals(zone))
+            .mapToInt(NodeSpec::home)
+            .findFirst()
+            .orElse(0);
     NodeSpec added =
-        new NodeSpec(id, name, peer, http, machine, zone, rack, State.JOINING, 1, false, router);
+        new NodeSpec(
+            id, name, peer, http, machine, zone, rack, State.JOINING, 1, false, router, home);
     // The node may have joined before a lost answer's repeat arrives.
     if (same != null
         && same.state() != State.REMOVED
@@ -100,7 +115,8 @@ final class Membership {
                 same.state(),
                 same.revision(),
                 same.leadsNothing(),
-                router))) {
+                router,
+                home))) {
       return;
     }
     if (same != null) {
@@ -151,7 +167,7 @@ final class Membership {
         metadata.nodes().stream()
             .filter(NodeSpec::takesReplicas)
             .collect(partitioningBy(node -> census.silence(node.id()) >= Census.SILENCE_MILLIS));
-    if (bySilence.getOrDefault(false, List.of()).size() < COPIES) {
+    if (bySilence.getOrDefault(false, List.of()).size() < Topology.FEWEST_COPIES) {
       throw new Failure(
           ResultCode.CONFLICT, "three copies need three live nodes; add and start another first");
     }
@@ -195,10 +211,11 @@ final class Membership {
             .filter(NodeSpec::takesReplicas)
             .filter(each -> census.dead(node.id()) || !census.dead(each.id()))
             .count();
-    if (node.takesReplicas() && active <= COPIES) {
+    if (node.takesReplicas() && active <= redundancy.copies()) {
       throw new Failure(
           ResultCode.CONFLICT,
-          "three copies need three active nodes that are not dead; add and start another first");
+          "%1$s copies need %1$s active nodes that are not dead; add and start another first"
+              .formatted(redundancy.copies() == Topology.MOST_COPIES ? "five" : "three"));
     }
     metadata.put(node.in(state));
   }

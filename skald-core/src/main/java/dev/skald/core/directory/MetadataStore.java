@@ -26,11 +26,12 @@ final class MetadataStore {
   private static final int NODE = 0;
   private static final int SHARD = 1;
 
-  // The table's later rows are those of Silences, Weights, Intent and Sinks.
+  // The table's later rows are those of Silences, Weights, Intent, Sinks and Redundancy.
   static final int SILENCE = 2;
   static final int WEIGHTS = 3;
   static final int INTENT = 4;
   static final int SINK = 5;
+  static final int COPIES = 8;
 
   private record Line(long version, MapUpdate update) implements Row {
     static Line read(Input in) {

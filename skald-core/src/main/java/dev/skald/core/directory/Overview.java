@@ -6,6 +6,7 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,10 +22,13 @@ import java.util.function.IntUnaryOperator;
  * @param settled whether every shard has a leader, no node has still to be emptied, and nothing
  *     more can be improved for now
  * @param rebuildsHeld whether so many nodes are silent that none is rebuilt unasked
- * @param crowdedShards how many have two replicas on one machine, in one rack or in one zone
+ * @param crowdedShards how many would stop with one machine, one rack or one zone
  * @param movesLeft how many replicas the present plan has still to copy, or drains to move if that
  *     is more
  * @param splitsLeft likewise, how many shards it has still to split
+ * @param replicas how many copies each shard should have, or 0 if a node of 0.5.0 answers
+ * @param resizing how many shards have another number
+ * @param home the zones that should lead, in order
  */
 public record Overview(
     boolean settled,
@@ -33,6 +37,9 @@ public record Overview(
     int crowdedShards,
     int movesLeft,
     int splitsLeft,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int replicas,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int resizing,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> home,
     List<Node> nodes,
     List<Order> orders) {
 
@@ -121,9 +128,17 @@ public record Overview(
         settled,
         planning && state.massLoss(),
         shards.size(),
-        (int) shards.stream().filter(shard -> state.clashes(shard.nodes()) > 0).count(),
+        (int) shards.stream().filter(state::crowded).count(),
         movesLeft,
         rebalancer.splitsLeft(),
+        state.copies(),
+        (int) shards.stream().filter(shard -> shard.nodes().size() != state.copies()).count(),
+        state.nodes().stream()
+            .filter(node -> node.home() > 0)
+            .sorted(Comparator.comparingInt(NodeSpec::home))
+            .map(NodeSpec::zone)
+            .distinct()
+            .toList(),
         state.nodes().stream()
             .map(n -> describe(n, state, alive, held.get(n.id()), leads, loads))
             .toList(),
@@ -164,7 +179,9 @@ public record Overview(
         return "Shard %s has no leader.".formatted(shard.id());
       }
       for (int peer : shard.nodes()) {
-        if (peer != node.id() && !alive.contains(peer)) {
+        boolean goesToo =
+            shard.spareMembers() > 1 && EMPTYING.contains(state.nodes().get(peer).state());
+        if (peer != node.id() && !alive.contains(peer) && !goesToo) {
           return "%s, which also holds shard %s, is silent."
               .formatted(state.nodes().get(peer).name(), shard.id());
         }

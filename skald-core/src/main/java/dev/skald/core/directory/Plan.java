@@ -33,7 +33,9 @@ final class Plan {
   record Goal(ShardSpec shard, List<Integer> nodes, boolean split) {
     /** The order of the followers does not matter. */
     boolean isAt(List<Integer> place) {
-      return place.getFirst().equals(nodes.getFirst()) && place.containsAll(nodes);
+      return place.getFirst().equals(nodes.getFirst())
+          && place.size() == nodes.size()
+          && place.containsAll(nodes);
     }
 
     /** Whether it has been reached, or a split has left it without its shard. */
@@ -50,7 +52,7 @@ final class Plan {
   private final boolean rebuildsHeld;
   private final List<Integer> members;
   private final int leaders;
-  private final Trios trios;
+  private final Copysets copysets;
   private final Draft draft;
 
   /** Each is called until it returns false. */
@@ -86,16 +88,16 @@ final class Plan {
             .map(NodeSpec::id)
             .filter(node -> rebuildsHeld || !state.dead().contains(node))
             .toList();
-    leaders = (int) members.stream().filter(n -> !state.nodes().get(n).leadsNothing()).count();
-    trios = new Trios(state, earlier.trios());
+    leaders = (int) members.stream().filter(state::meantToLead).count();
+    copysets = new Copysets(state, earlier.copysets());
     // A node is meant to have a loop for each shard that it leads.
     draft = new Draft(state, members.size(), Math.max(1, shardsPerNode));
     splitsOn = new int[state.nodes().size()];
 
     once(this::weigh);
-    forEach(members, trios::enrol);
+    forEach(members, copysets::enrol);
     forEach(state.topology().shards(), this::survey);
-    steps.add(trios::formNext);
+    steps.add(copysets::formNext);
     forEach(draft.shards(), this::repair);
     once(this::improve);
   }
@@ -112,12 +114,12 @@ final class Plan {
     return state;
   }
 
-  /** Once it is done. A lone trio is left out, since any other would allow the same places. */
+  /** Once it is done. A lone copyset is left out, since any other would allow the same places. */
   Intent intent() {
-    return new Intent(trios.all().size() > 1 ? trios.all() : List.of(), destinations);
+    return new Intent(copysets.all().size() > 1 ? copysets.all() : List.of(), destinations);
   }
 
-  /** Once it is done. Shards that lack a live copy come first. */
+  /** Once it is done. Shards that lack a live copy, or are halfway to five, come first. */
   List<Goal> goals() {
     return new ArrayList<>(goals);
   }
@@ -167,14 +169,15 @@ final class Plan {
     boolean splits = order != null && order.splits();
     List<Integer> nodes = order == null || splits ? shard.nodes() : order.nodes();
     List<Integer> silent = nodes.stream().filter(node -> !state.live().contains(node)).toList();
-    // Any change needs all the members but the one that it replaces.
+    // Any change needs all the members but those that it replaces.
     boolean movable =
         !splits
             && state.led().contains(shard.id())
             && shard.epoch() != ShardSpec.GUESS
-            && (silent.isEmpty() || (silent.size() == 1 && unwanted(shard, silent.getFirst())));
+            && silent.size() <= shard.spareMembers()
+            && silent.stream().allMatch(node -> unwanted(shard, node));
     draft.add(shard, Math.min(heaviest, load(shard)), movable, nodes);
-    trios.observe(shard, nodes);
+    copysets.observe(shard, nodes);
     if (splits) {
       split(draft.shards().getLast());
     }
@@ -193,15 +196,16 @@ final class Plan {
 
   private void repair(Shard shard) {
     List<Integer> before = shard.nodes;
-    for (int node : state.missingFirst(shard.spec, before)) {
-      if (shard.movable && unwanted(shard.spec, node)) {
-        replace(shard, node);
-        shard.movable = state.live().containsAll(shard.nodes);
-      }
+    if (shard.movable) {
+      shrink(shard);
+      replaceUnwanted(shard);
+    }
+    if (shard.movable) {
+      grow(shard);
     }
     if (shard.movable && !rebuildsHeld) {
       resume(shard);
-      if (!trios.suit(shard.nodes)) {
+      if (!copysets.suit(shard.nodes)) {
         gather(shard);
       }
     }
@@ -211,17 +215,75 @@ final class Plan {
     repairs |= !shard.nodes.equals(before);
   }
 
-  /** A third copy anywhere is better than none, so nothing here is more than a preference. */
+  /**
+   * Drops the replicas that are too many: those that are unwanted, or else leave the best place.
+   */
+  private void shrink(Shard shard) {
+    while (shard.nodes.size() > state.copies()) {
+      Choice choice = new Choice();
+      for (int leaver : shard.nodes) {
+        List<Integer> next = Draft.without(shard.nodes, List.of(leaver));
+        int live = state.live().contains(leaver) ? 1 : 0;
+        int wanted = unwanted(shard.spec, leaver) ? 0 : 1;
+        // A spare may stay beside any copyset, and is counted as if it were of the largest.
+        int fellows =
+            copysets.of(leaver).isEmpty() ? state.copies() : copysets.fellows(leaver, shard.nodes);
+        int astride = copysets.straddle(shard.nodes) ? fellows : 0;
+        choice.offer(shard, next, live, wanted, state.clashes(next), astride);
+      }
+      choice.make();
+    }
+  }
+
+  /**
+   * A new group needs all its members. So a silent one that can't be replaced either stops all
+   * other changes or, if another silent one has been, is dropped.
+   */
+  private void replaceUnwanted(Shard shard) {
+    List<Integer> before = shard.nodes;
+    List<Integer> ordered = state.missingFirst(shard.spec, before);
+    ordered.stream().filter(node -> !state.live().contains(node)).forEach(n -> replace(shard, n));
+    if (!shard.nodes.equals(before) && !state.live().containsAll(shard.nodes)) {
+      List<Integer> live = shard.nodes.stream().filter(state.live()::contains).toList();
+      draft.place(shard, draft.bestLed(shard, live).nodes());
+    }
+    shard.movable = state.live().containsAll(shard.nodes);
+    for (int node : ordered) {
+      if (shard.movable && shard.nodes.contains(node) && unwanted(shard.spec, node)) {
+        replace(shard, node);
+      }
+    }
+  }
+
+  /** Adds the replicas that are lacking, as far as there are nodes to take them. */
+  private void grow(Shard shard) {
+    for (int size = shard.nodes.size(); size < state.copies(); size++) {
+      Choice choice = new Choice();
+      for (int node : takersOf(shard)) {
+        List<Integer> next = Draft.adding(shard.nodes, node);
+        int unproven = state.proven(node) ? 0 : 1;
+        int fellows = copysets.fellows(node, shard.nodes);
+        choice.offer(shard, next, unproven, state.clashes(next), -fellows);
+      }
+      choice.make();
+    }
+  }
+
+  private List<Integer> takersOf(Shard shard) {
+    return members.stream()
+        .filter(n -> state.takes(n) && !shard.nodes.contains(n) && !state.failed(shard.spec, n))
+        .toList();
+  }
+
+  /** A copy anywhere is better than none, so nothing here is more than a preference. */
   private void replace(Shard shard, int leaver) {
     Choice choice = new Choice();
-    for (int node : members) {
-      if (state.takes(node) && !shard.nodes.contains(node) && !state.failed(shard.spec, node)) {
-        List<Integer> next = Draft.replacing(shard.nodes, leaver, node);
-        int unproven = state.proven(node) ? 0 : 1;
-        int full = draft.hasRoom(node, shard) ? 0 : 1;
-        int astride = trios.straddle(next) ? 1 : 0;
-        choice.offer(shard, next, unproven, trios.crowding(next), full, astride);
-      }
+    for (int node : takersOf(shard)) {
+      List<Integer> next = Draft.replacing(shard.nodes, leaver, node);
+      int unproven = state.proven(node) ? 0 : 1;
+      int full = draft.hasRoom(node, shard) ? 0 : 1;
+      int astride = copysets.straddle(next) ? 1 : 0;
+      choice.offer(shard, next, unproven, copysets.crowding(next), full, astride);
     }
     choice.make();
   }
@@ -230,20 +292,25 @@ final class Plan {
   private void resume(Shard shard) {
     List<Integer> destination = earlier.destinations().getOrDefault(shard.spec.id(), List.of());
     int left = Draft.without(destination, shard.nodes).size();
-    if (left > 0 && left < Trios.SIZE && trios.suit(destination) && mayTake(destination, shard)) {
+    if (left > 0
+        && left < state.copies()
+        && destination.size() == state.copies()
+        && copysets.suit(destination)
+        && mayTake(destination, shard)) {
       draft.place(shard, destination);
     }
   }
 
   /**
    * Brings the shard to the nearest place that suits and fits it. Unless its copies are too close
-   * together, it waits for one that fits, and for its own trios to be whole.
+   * together, it waits for one that fits, and for its own copysets to be whole.
    */
   private void gather(Shard shard) {
-    boolean urgent = trios.crowding(shard.nodes) > 0;
-    boolean whole = shard.nodes.stream().flatMap(n -> trios.of(n).stream()).allMatch(state::proven);
+    boolean urgent = copysets.crowding(shard.nodes) > 0;
+    boolean whole =
+        shard.nodes.stream().flatMap(n -> copysets.of(n).stream()).allMatch(state::proven);
     Choice choice = new Choice();
-    for (List<Integer> place : trios.placesFor(shard.nodes)) {
+    for (List<Integer> place : copysets.placesFor(shard.nodes)) {
       List<Integer> newcomers = Draft.without(place, shard.nodes);
       boolean fits = draft.fits(shard, place);
       if (mayTake(newcomers, shard) && (urgent || (whole && fits))) {
@@ -285,13 +352,15 @@ final class Plan {
       splitWidest();
       if (splitting.isEmpty()) {
         int each = Math.max(shardsPerNode, Math.ceilDiv(draft.shards().size(), members.size()));
-        steps.add(new Leveller(state, draft, trios, members, mostReplicas(each))::relieveNext);
+        steps.add(new Leveller(state, draft, copysets, members, mostReplicas(each))::relieveNext);
         if (!earlierWeights.equals(state.weights())) {
           forEach(members, this::splitIfOverloaded);
         }
       }
     }
-    forEach(draft.shards(), this::conclude);
+    // The directory is the first to gain copies, and the last to lose them.
+    boolean shrinks = state.topology().copies() > state.copies();
+    forEach(shrinks ? draft.shards().reversed() : draft.shards(), this::conclude);
   }
 
   private void splitWidest() {
@@ -329,8 +398,8 @@ final class Plan {
             .allMatch(n -> draft.on(n).size() + splitsOn[n] < mostReplicas(shardsPerNode));
   }
 
-  private static int mostReplicas(int shardsANode) {
-    return MOST_SHARES * Trios.SIZE * shardsANode;
+  private int mostReplicas(int shardsANode) {
+    return MOST_SHARES * state.copies() * shardsANode;
   }
 
   private void split(Shard shard) {
@@ -346,7 +415,8 @@ final class Plan {
     if (Draft.without(shard.nodes, shard.spec.nodes()).size() > 1) {
       destinations.put(shard.spec.id(), shard.nodes);
     }
-    if (shard.spec.nodes().stream().anyMatch(node -> state.missing(shard.spec, node))) {
+    if (shard.spec.nodes().size() % 2 == 0
+        || shard.spec.nodes().stream().anyMatch(node -> state.missing(shard.spec, node))) {
       goals.addFirst(goal);
     } else {
       goals.addLast(goal);

@@ -135,18 +135,32 @@ final class Rebalancer {
     return workers.isEmpty() ? 0 : 1;
   }
 
-  /** Replicas move one at a time, a missing one first, and stay apart on the way. */
+  /**
+   * Replicas are copied one at a time, and stay apart on the way. Missing ones go first, and all at
+   * once, since a new group needs all its members.
+   */
   private static Order towards(Goal goal, ClusterState state) {
     ShardSpec shard = state.topology().shardOf(goal.shard().id());
     List<Integer> nodes = shard.nodes();
-    List<Integer> leavers = Draft.without(nodes.reversed(), goal.nodes());
-    if (leavers.isEmpty()) {
+    List<Integer> newcomers = Draft.without(goal.nodes(), nodes);
+    if (newcomers.isEmpty()) {
       return new Order(shard.id(), shard.epoch(), goal.isAt(nodes) ? List.of() : goal.nodes());
     }
-    int leaver = state.missingFirst(shard, leavers).getFirst();
+    List<Integer> leavers =
+        state.missingFirst(shard, Draft.without(nodes.reversed(), goal.nodes()));
+    long missing = leavers.stream().filter(node -> state.missing(shard, node)).count();
+    boolean grows = missing == 0 && nodes.size() < goal.nodes().size();
+    List<Integer> staying =
+        Math.min(missing, shard.spareMembers()) > 1
+            ? Draft.without(nodes, leavers.subList(1, 2))
+            : nodes;
     List<Integer> next =
-        Draft.without(goal.nodes(), nodes).stream()
-            .map(newcomer -> Draft.replacing(nodes, leaver, newcomer))
+        newcomers.stream()
+            .map(
+                n ->
+                    grows
+                        ? Draft.adding(nodes, n)
+                        : Draft.replacing(staying, leavers.getFirst(), n))
             .min(Comparator.comparingInt(state::clashes))
             .orElseThrow();
     Collections.swap(next, 0, Math.max(0, next.indexOf(goal.nodes().getFirst())));
@@ -161,7 +175,8 @@ final class Rebalancer {
     }
     List<Integer> workers = Draft.without(order.nodes(), nodes);
     if (!workers.isEmpty()) {
-      workers.add(nodes.get(state.live().contains(nodes.getFirst()) ? 0 : 1));
+      workers.add(
+          nodes.stream().filter(state.live()::contains).findFirst().orElse(nodes.getLast()));
     }
     return workers;
   }

@@ -38,7 +38,7 @@ public final class Restore {
    */
   public Restore(List<ShardCut> cuts, List<NodeSpec> nodes, Topology founding, long history) {
     this.history = history;
-    List<ShardSpec> spread = FirstPlacement.of(nodes, cuts.size()).shards();
+    List<ShardSpec> spread = FirstPlacement.of(nodes, cuts.size(), founding.copies()).shards();
     for (int i = 0; i < cuts.size(); i++) {
       ShardCut cut = cuts.get(i);
       ShardSpec whole = founding.shardOf(cut.shard());

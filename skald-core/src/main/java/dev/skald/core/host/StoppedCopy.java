@@ -62,7 +62,7 @@ public final class StoppedCopy {
   }
 
   /** One shard of the backup. The caller closes its {@code files}. */
-  public record Part(ShardCut cut, Store.Export files) {}
+  public record Part(ShardCut cut, Store.Export files, int copies) {}
 
   /** A shard's state, and the node whose disk holds it. */
   private record Saved(int node, int end, List<Integer> members, long time, Store.Export files) {}
@@ -124,7 +124,7 @@ public final class StoppedCopy {
     int id = 0;
     for (Saved shard : saved) {
       ShardCut cut = new ShardCut(0, id, shard.end(), shard.node(), time, shard.files().parts());
-      parts.add(new Part(cut, shard.files()));
+      parts.add(new Part(cut, shard.files(), shard.members().size()));
       id = shard.end();
     }
     return parts;

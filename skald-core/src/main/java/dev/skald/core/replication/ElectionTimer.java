@@ -88,8 +88,8 @@ final class ElectionTimer {
     if (context.wouldRatherFollow()) {
       return context.spec.nodes().size();
     }
-    int place = context.spec.nodes().indexOf(context.node);
-    int replaced = context.spec.nodes().indexOf(lastLeader);
+    int place = context.succession.indexOf(context.node);
+    int replaced = context.succession.indexOf(lastLeader);
     return replaced >= 0 && replaced < place ? place - 1 : place;
   }
 

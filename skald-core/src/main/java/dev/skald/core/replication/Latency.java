@@ -4,7 +4,8 @@ import dev.skald.core.port.Loop;
 
 /**
  * How long one follower takes to answer its leader. That covers the link, the follower's loop and
- * its disk, so comparing two followers shows a slow host whatever slows it.
+ * its disk, so comparing two followers shows a slow host whatever slows it, once their distances
+ * are taken off.
  */
 final class Latency {
   /** The average is over about this much time, however many answers come in it. */
@@ -32,6 +33,7 @@ final class Latency {
 
   private final Loop loop;
   private double average;
+  private long distance;
   private long sampledAt;
   private boolean waiting;
   private long waitingSince;
@@ -39,6 +41,15 @@ final class Latency {
   Latency(Loop loop) {
     this.loop = loop;
     sampledAt = loop.nanos();
+  }
+
+  /** So much of each answer's time is the way to another zone and back. */
+  void setDistance(long millis) {
+    distance = millis * 1_000_000;
+  }
+
+  boolean distant() {
+    return distance > 0;
   }
 
   /** The oldest message that has no answer yet was sent at {@code nanos}. */
@@ -53,7 +64,7 @@ final class Latency {
       waiting = false;
       long now = loop.nanos();
       double weight = Math.min(MOST_WEIGHT, (now - sampledAt) / AVERAGE_NANOS);
-      average += weight * (Math.min(now - waitingSince, LONGEST_NANOS) - average);
+      average += weight * (Math.min(now - waitingSince, distance + LONGEST_NANOS) - average);
       sampledAt = now;
     }
   }
@@ -67,11 +78,15 @@ final class Latency {
 
   /** How this follower has lately compared with {@code other}. */
   Lag behind(Latency other) {
-    double others = Math.max(other.average, (double) other.waited(loop.nanos()));
-    if (average > (2 + others / BUSY_NANOS) * others + MUCH_LAG_NANOS) {
+    double own = average - distance;
+    double others =
+        Math.max(0, Math.max(other.average, (double) other.waited(loop.nanos())) - other.distance);
+    // A long link's delay varies more than a short one's.
+    double slack = distance / 4.0;
+    if (own > (2 + others / BUSY_NANOS) * others + MUCH_LAG_NANOS + slack) {
       return Lag.MUCH;
     }
-    return average > 1.5 * others + SOME_LAG_NANOS ? Lag.SOME : Lag.NONE;
+    return own > 1.5 * others + SOME_LAG_NANOS + slack ? Lag.SOME : Lag.NONE;
   }
 
   private long waited(long now) {

@@ -326,6 +326,7 @@ final class LeaderState implements Role {
 
   void tick() {
     timeoutNowSent = false;
+    followers.forEach(each -> each.latency().setDistance(context.distanceMillis(each.peer)));
     followers.forEach(this::review);
     if (exclusionIndex == log.last().index() && mayChangeSet()) {
       // The commit index reaches the disks only with a later entry, and a restart will need it.
@@ -398,7 +399,8 @@ final class LeaderState implements Role {
     FollowerProgress target = progress(node);
     return target.electable()
         && counts(target)
-        && log.last().index() - target.match() <= CLOSE_BEHIND
+        && (log.last().index() - target.match() <= CLOSE_BEHIND
+            || (target.latency().distant() && target.settled()))
         && lag(target) != Lag.MUCH;
   }
 

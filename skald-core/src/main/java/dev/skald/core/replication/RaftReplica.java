@@ -264,6 +264,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public void setSuccession(List<Integer> members) {
+    context.succession = members;
+  }
+
+  @Override
   public boolean wouldRatherFollow() {
     return context.wouldRatherFollow();
   }

@@ -48,6 +48,11 @@ public interface Replica {
       return true;
     }
 
+    /** How much of a round trip to {@code peer} is only distance, and no sign of a slow host. */
+    default long distanceMillis(int peer) {
+      return 0;
+    }
+
     /** Gives every committed entry after the store's position, in order. Raft's own are empty. */
     void apply(Position position, byte[] payload);
 
@@ -207,6 +212,9 @@ public interface Replica {
 
   /** Says whether this node would rather not lead. It then campaigns last, and tells its leader. */
   void setReluctant(boolean reluctant);
+
+  /** Gives the members in the order in which they should campaign. */
+  void setSuccession(List<Integer> members);
 
   /** Whether it is reluctant, or is cold beside a peer that was warm when it started. */
   boolean wouldRatherFollow();

@@ -28,6 +28,9 @@ final class ReplicaContext {
   /** See {@link Replica#setReluctant}. */
   boolean reluctant;
 
+  /** See {@link Replica#setSuccession}. */
+  List<Integer> succession;
+
   /** Whether a peer was warm when this replica started. */
   boolean warmPeer;
 
@@ -54,6 +57,7 @@ final class ReplicaContext {
     this.learner = !spec.nodes().contains(node);
     this.node = node;
     this.spec = spec;
+    succession = spec.nodes();
     this.peers = spec.nodes().stream().filter(member -> member != node).toList();
     this.loop = loop;
     this.log = log;
@@ -163,6 +167,11 @@ final class ReplicaContext {
   /** See {@link Replica.Owner#knowsTheTime}. */
   boolean knowsTheTime(int peer) {
     return owner.knowsTheTime(peer);
+  }
+
+  /** See {@link Replica.Owner#distanceMillis}. */
+  long distanceMillis(int peer) {
+    return owner.distanceMillis(peer);
   }
 
   /** Whether the log and the node have room for a peer's entries. */

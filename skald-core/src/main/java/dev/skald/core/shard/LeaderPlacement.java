@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
@@ -12,6 +13,8 @@ import java.util.List;
 /**
  * Moves a shard's leadership away from a node that does not want it, and back to the preferred one.
  * That replica asks for it, since only its own node knows whether it is ready for more work.
+ *
+ * <p>A replica that is nearer home than its leader asks too, in case the preferred one is away.
  *
  * <p>While two builds run, a shard stays away from the one that could not change what the other has
  * stored, unless its leader has nobody else to turn to.
@@ -30,6 +33,7 @@ final class LeaderPlacement {
   private long restUntil;
   private long claimedUntil;
   private int claimant = Replica.NOBODY;
+  private boolean hadHome;
 
   LeaderPlacement(Environment env, Loop loop) {
     this.env = env;
@@ -41,6 +45,31 @@ final class LeaderPlacement {
     restUntil = loop.millis() + REST_MILLIS;
     claimant = Replica.NOBODY;
     preparing = false;
+  }
+
+  /** Has the members that are nearest home campaign first. */
+  void orderSuccession(ShardSpec spec, Replica replica) {
+    for (int node : spec.nodes()) {
+      hadHome |= remoteness(node) != Integer.MAX_VALUE;
+    }
+    if (hadHome) {
+      replica.setSuccession(succession(spec));
+    }
+  }
+
+  private List<Integer> succession(ShardSpec spec) {
+    return spec.nodes().stream().sorted(Comparator.comparingInt(this::remoteness)).toList();
+  }
+
+  private int remoteness(int node) {
+    NodeSpec known = env.clusterMap().node(node);
+    return known == null ? Integer.MAX_VALUE : known.remoteness();
+  }
+
+  /** Whether {@code node} should lead rather than {@code leader}. */
+  private boolean outranks(int node, int leader, ShardSpec spec) {
+    int nearer = Integer.compare(remoteness(leader), remoteness(node));
+    return nearer > 0 || (nearer == 0 && node == spec.nodes().getFirst());
   }
 
   /** On a replica that is fit to lead, claims the shard when its time has come. */
@@ -65,7 +94,7 @@ final class LeaderPlacement {
         env.rejoinPacer().claimed(now);
         claim(spec, leader);
       }
-    } else if (spec.nodes().getFirst() == env.node()
+    } else if (outranks(env.node(), leader, spec)
         && now >= restUntil
         && env.rejoinPacer().mayClaim(now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.
@@ -78,15 +107,21 @@ final class LeaderPlacement {
     loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
   }
 
-  void claimedBy(int node) {
-    claimant = node;
-    claimedUntil = loop.millis() + CLAIM_MILLIS;
+  /** Of two claims, it keeps that of the member that comes first. */
+  void claimedBy(int node, ShardSpec spec) {
+    List<Integer> order = succession(spec);
+    if (claimant == Replica.NOBODY
+        || loop.millis() >= claimedUntil
+        || order.indexOf(node) <= order.indexOf(claimant)) {
+      claimant = node;
+      keepClaimOf(node);
+    }
   }
 
   /** The leader is getting ready to hand over to that node. */
   void keepClaimOf(int node) {
     if (node == claimant) {
-      claimedBy(node);
+      claimedUntil = loop.millis() + CLAIM_MILLIS;
     }
   }
 
@@ -97,7 +132,7 @@ final class LeaderPlacement {
 
   private int relief(ShardSpec spec, Replica replica, Willingness own) {
     List<Integer> able =
-        spec.nodes().stream()
+        succession(spec).stream()
             .filter(replica::canTransferTo)
             .sorted(Comparator.comparing(this::isStepBack))
             .toList();
@@ -107,8 +142,9 @@ final class LeaderPlacement {
   }
 
   private int claimant(ShardSpec spec, Replica replica) {
-    return claimant == spec.nodes().getFirst()
+    return claimant != Replica.NOBODY
             && loop.millis() < claimedUntil
+            && outranks(claimant, env.node(), spec)
             && replica.canTransferTo(claimant)
             && !isStepBack(claimant)
         ? claimant

@@ -243,7 +243,7 @@ final class Shard implements Replica.Owner {
         }
       }
       case MOVE_POLL, MOVE_STATUS -> reconfiguration.receive(node, kind, frame);
-      case CLAIM -> placement.claimedBy(node);
+      case CLAIM -> placement.claimedBy(node, spec);
       case SPLIT_NOTICE -> checkpoints.hurry();
       default -> leaderFrames.receive(speculation(), node, kind, frame);
     }
@@ -501,6 +501,14 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public long distanceMillis(int peer) {
+    String zone = env.clusterMap().zoneOf(peer);
+    return zone.equals(env.clusterMap().zoneOf(env.node()))
+        ? 0
+        : clock.leastRoundTrip(other -> env.clusterMap().zoneOf(other).equals(zone));
+  }
+
+  @Override
   public boolean mayOffer() {
     return splitChild == null;
   }
@@ -538,6 +546,7 @@ final class Shard implements Replica.Owner {
     if (replica.fetching()) {
       env.rejoinPacer().mayFetch(spec.id(), loop.millis());
     }
+    placement.orderSuccession(spec, replica);
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
       placement.tick(spec, replica, checkpoints);

@@ -10,6 +10,9 @@ final class PeerClock {
   /** How long a tight ceiling is preferred to the looser ones that follow it. */
   static final long KEEP_MILLIS = 1000;
 
+  /** A link that has been slow for one or two such periods is taken to be long. */
+  private static final long PERIOD_MILLIS = 5000;
+
   // Its wall and monotonic clocks, in the last frame from it.
   long reading = UNKNOWN;
   int stamp = NO_STAMP;
@@ -33,6 +36,11 @@ final class PeerClock {
   // When its echoes became slow, unless they are quick, and the round trip that they take now.
   private long slowSince = UNKNOWN;
   private long slowRoundTrip;
+
+  // The shortest round trips of this period and the last, and when this one began.
+  private long leastRoundTrip = Long.MAX_VALUE;
+  private long leastBefore = Long.MAX_VALUE;
+  private long periodFrom;
 
   // The most that each of its clocks can be ahead of our monotonic one.
   private long mostAhead = UNKNOWN;
@@ -88,6 +96,9 @@ final class PeerClock {
    * one as long.
    */
   void echoed(long roundTrip) {
+    if (roundTrip != UNKNOWN) {
+      time(roundTrip);
+    }
     if (roundTrip <= DISPUTE_MILLIS) {
       heardUs = roundTrip != UNKNOWN;
       slowSince = UNKNOWN;
@@ -99,6 +110,22 @@ final class PeerClock {
       heardUs = heardAt - roundTrip >= slowSince;
       slowRoundTrip = Math.min(slowRoundTrip, roundTrip);
     }
+  }
+
+  private void time(long roundTrip) {
+    if (leastRoundTrip == Long.MAX_VALUE || heardAt - periodFrom >= PERIOD_MILLIS) {
+      leastBefore = leastRoundTrip;
+      leastRoundTrip = roundTrip;
+      periodFrom = heardAt;
+    }
+    leastRoundTrip = Math.min(leastRoundTrip, roundTrip);
+  }
+
+  /**
+   * The shortest round trip of late, less the time for which it held the frame, if any is known.
+   */
+  long leastRoundTrip() {
+    return Math.min(leastRoundTrip, leastBefore);
   }
 
   /** How far its two clocks have leapt alike past their ceilings, as when ours stood still. */

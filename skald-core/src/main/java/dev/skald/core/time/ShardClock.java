@@ -10,6 +10,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,6 +188,15 @@ public final class ShardClock {
   public boolean hasHeardUs(int node) {
     int index = others.indexOf(node);
     return index < 0 || peers[index].heardUs;
+  }
+
+  /** The shortest round trip of late to any peer that passes the test, or 0 if none is known. */
+  public long leastRoundTrip(IntPredicate among) {
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < others.size(); i++) {
+      least = among.test(others.get(i)) ? Math.min(least, peers[i].leastRoundTrip()) : least;
+    }
+    return least == Long.MAX_VALUE ? 0 : Math.max(0, least);
   }
 
   /** It waits out a doubt, since a ceiling from before a sleep would still seem fresh. */

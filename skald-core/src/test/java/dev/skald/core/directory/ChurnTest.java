@@ -132,7 +132,7 @@ class ChurnTest {
   /** Carries out a round of orders every 20 s, and returns how many shares were copied. */
   private static double run(
       PaperCluster cluster, int rounds, ToDoubleFunction<ShardSpec> load, double fullest) {
-    double share = (double) Trios.SIZE / (cluster.nodes.size() - cluster.dead.size());
+    double share = (double) cluster.replicas / (cluster.nodes.size() - cluster.dead.size());
     double copied = 0;
     for (int round = 0; round < rounds; round++) {
       Topology before = cluster.topology;

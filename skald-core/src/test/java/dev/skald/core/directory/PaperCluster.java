@@ -1,6 +1,7 @@
 package dev.skald.core.directory;
 
 import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
@@ -37,10 +38,11 @@ final class PaperCluster {
   final Set<Integer> saturated = new HashSet<>();
   Topology topology;
   Rebalancer rebalancer;
+  int replicas;
   int copies;
   int orders;
 
-  /** The most shards that have had two replicas together, after any round. */
+  /** The most shards that one failure could have stopped, after any round. */
   long mostCrowded;
 
   private final int shardsANode;
@@ -53,11 +55,16 @@ final class PaperCluster {
   }
 
   PaperCluster(int size, int shardsANode, IntFunction<Site> sites) {
+    this(size, shardsANode, 3, sites);
+  }
+
+  PaperCluster(int size, int shardsANode, int replicas, IntFunction<Site> sites) {
+    this.replicas = replicas;
     this.shardsANode = shardsANode;
     this.sites = sites;
     rebalancer = new Rebalancer(shardsANode, Intent.NONE, () -> 0);
     growTo(size);
-    topology = FirstPlacement.of(List.copyOf(nodes), shardsANode * size);
+    topology = FirstPlacement.of(List.copyOf(nodes), shardsANode * size, replicas);
   }
 
   void growTo(int size) {
@@ -100,6 +107,7 @@ final class PaperCluster {
     for (Order order : rebalancer.next(state, Map.of())) {
       ShardSpec shard = topology.shardOf(order.shard());
       orders++;
+      assertThat(Draft.without(order.nodes(), shard.nodes())).hasSizeLessThan(2);
       copies += shard.nodes().containsAll(order.nodes()) ? 0 : 1;
       changed.addAll(
           order.splits()
@@ -107,7 +115,7 @@ final class PaperCluster {
               : List.of(shard.movedTo(order.nodes())));
     }
     topology = topology.with(changed);
-    long crowded = topology.shards().stream().filter(s -> state.clashes(s.nodes()) > 0).count();
+    long crowded = topology.shards().stream().filter(state::crowded).count();
     mostCrowded = Math.max(mostCrowded, crowded);
     return !changed.isEmpty();
   }
@@ -149,7 +157,7 @@ final class PaperCluster {
   /** What the fullest node holds, as a multiple of the mean. */
   double fullest() {
     double most = overview().nodes().stream().mapToDouble(Overview.Node::share).max().orElse(0);
-    return most * (nodes.size() - dead.size()) / Trios.SIZE;
+    return most * (nodes.size() - dead.size()) / replicas;
   }
 
   /** The fraction of all pairs of nodes whose death would cost some shard its majority. */
@@ -189,6 +197,7 @@ final class PaperCluster {
         loads.planned(),
         Map.of(),
         Set.of(),
-        Set.of());
+        Set.of(),
+        replicas);
   }
 }

@@ -237,7 +237,7 @@ class RebalancerTest {
   @Test
   void aShardOnItsWayToASpareGetsThereThoughEachMoveHasANewPlan() {
     PaperCluster cluster = new PaperCluster(3, Site::unlabelled);
-    cluster.topology = FirstPlacement.of(List.copyOf(cluster.nodes), 2);
+    cluster.topology = FirstPlacement.of(List.copyOf(cluster.nodes), 2, 3);
     cluster.growTo(7);
     ShardSpec first = cluster.topology.shards().getFirst();
     cluster.topology =

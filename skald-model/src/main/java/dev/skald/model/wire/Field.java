@@ -32,6 +32,9 @@ public enum Field {
   /** On an exclusion in a group of five: the members that are out besides the one that it names. */
   ALSO_OUT(90),
 
+  /** On a node: its zone's place among those in which leaders are at home. */
+  HOME(91),
+
   // 100 to 119: backups and recovery.
 
   /** On a shard's account: the cut that its last split came after. */

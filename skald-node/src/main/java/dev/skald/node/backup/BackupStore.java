@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.cluster.Topology;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
@@ -27,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -112,6 +114,11 @@ public abstract class BackupStore implements AutoCloseable {
       List<String> classpath,
       Map<String, String> code,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sealed sealed) {
+    /**
+     * Among the {@code settings} of a cluster with five copies. It is no key of a configuration.
+     */
+    public static final String REPLICAS = "replicas";
+
     public Origin(
         String cluster,
         int nodes,
@@ -122,6 +129,13 @@ public abstract class BackupStore implements AutoCloseable {
         List<String> classpath,
         Map<String, String> code) {
       this(cluster, nodes, shards, settings, app, mainClass, classpath, code, null);
+    }
+
+    /** Notes how many copies of each shard the cluster kept, for a restored one to keep too. */
+    public Origin keeping(int copies) {
+      Map<String, String> own = new TreeMap<>(settings);
+      own.put(REPLICAS, Integer.toString(Topology.MOST_COPIES));
+      return copies > Topology.FEWEST_COPIES ? with(own, app, sealed) : this;
     }
 
     public Origin with(Map<String, String> own, Map<String, String> plain, @Nullable Sealed rest) {

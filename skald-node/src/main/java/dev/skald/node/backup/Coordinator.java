@@ -184,14 +184,15 @@ final class Coordinator {
             .filter(node -> node.state() != NodeSpec.State.REMOVED && !node.router())
             .count();
     return new Origin(
-        config.cluster(),
-        (int) nodes,
-        config.shards(),
-        config.inheritable(),
-        new TreeMap<>(config.app()),
-        System.getProperty("sun.java.command", "").split(" ", 2)[0],
-        code.classpath(),
-        code.files());
+            config.cluster(),
+            (int) nodes,
+            config.shards(),
+            config.inheritable(),
+            new TreeMap<>(config.app()),
+            System.getProperty("sun.java.command", "").split(" ", 2)[0],
+            code.classpath(),
+            code.files())
+        .keeping(clusterMap.topology().copies());
   }
 
   private String add(Path file, long cut, Shareable shareable) throws IOException {

@@ -85,7 +85,8 @@ final class ConfigReader {
             "knownNodes",
             "knownHistory",
             "shards",
-            "placement");
+            "placement",
+            "home");
     Stream<String> tables = Stream.of("peer", "http", "nodes", "backup", "app");
     root.allowing(
         Stream.of(fixed, SETTINGS.stream(), tables).flatMap(keys -> keys).toArray(String[]::new));
@@ -172,18 +173,21 @@ final class ConfigReader {
   private static List<Member> members(ConfigTable root) {
     List<Member> members = new ArrayList<>();
     Set<Object> seen = new HashSet<>();
+    List<String> home = root.has("home") ? root.parsed("home", ConfigReader::names) : List.of();
     for (ConfigTable table : root.tables("nodes")) {
       table.allowing("name", "peer", "http", "machine", "zone", "rack", "router");
       Endpoint peer = table.parsed("peer", Endpoint::parse);
+      String zone = table.has("zone") ? table.parsed("zone", ConfigReader::name) : "";
       Member member =
           new Member(
               table.parsed("name", ConfigReader::name),
               peer,
               table.parsed("http", ConfigReader::url),
               table.has("machine") ? table.parsed("machine", ConfigReader::name) : peer.host(),
-              table.has("zone") ? table.parsed("zone", ConfigReader::name) : "",
+              zone,
               table.has("rack") ? table.parsed("rack", ConfigReader::name) : "",
-              table.flag("router"));
+              table.flag("router"),
+              home.indexOf(zone) + 1);
       if (!seen.add(member.name())) {
         throw table.wrong("name", "is the same as an earlier node's");
       }
@@ -196,6 +200,10 @@ final class ConfigReader {
       throw root.wrong("nodes", "must list one node, or at least three");
     }
     return List.copyOf(members);
+  }
+
+  private static List<String> names(String text) {
+    return Stream.of(text.split(",", -1)).map(ConfigReader::name).toList();
   }
 
   private NodeConfig.Peer peer(ConfigTable table, Member self) {

@@ -58,7 +58,7 @@ public record NodeConfig(
     @Nullable BackupSettings backup,
     Map<String, String> app,
     Map<String, String> inheritable) {
-  /** A node of the cluster, as this one reaches it. */
+  /** A node of the cluster, as this one reaches it. The rest is as in {@link NodeSpec}. */
   public record Member(
       String name,
       Endpoint peer,
@@ -66,7 +66,8 @@ public record NodeConfig(
       String machine,
       String zone,
       String rack,
-      boolean router) {}
+      boolean router,
+      int home) {}
 
   /** A certificate chain and its private key, in PEM files. */
   public record Identity(Path certificate, Path key) {}
@@ -153,7 +154,8 @@ public record NodeConfig(
               NodeSpec.State.ACTIVE,
               0,
               false,
-              m.router));
+              m.router,
+              m.home));
     }
     return new ClusterMap(topology(), known);
   }
@@ -173,7 +175,8 @@ public record NodeConfig(
             spec.machine(),
             spec.zone(),
             spec.rack(),
-            spec.router());
+            spec.router(),
+            spec.home());
   }
 
   public StorageLimits storageLimits() {
@@ -221,8 +224,9 @@ public record NodeConfig(
 
   /** How many replicas a node is meant to hold, or more if it does, as after a restore. */
   private int replicas() {
-    int founded = Math.ceilDiv(Math.min(3, founders) * shards, founders);
-    int meant = founders == 1 ? founded : Math.max(founded, 3 * shardsPerNode);
+    int copies = topology().copies();
+    int founded = Math.ceilDiv(copies * shards, founders);
+    int meant = founders == 1 ? founded : Math.max(founded, copies * shardsPerNode);
     return Math.max(meant, NodeStorage.storesIn(data));
   }
 
@@ -241,7 +245,7 @@ public record NodeConfig(
         node,
         List.of(
             new Member(
-                self.name(), self.peer(), url, self.machine(), self.zone(), self.rack(), false)),
+                self.name(), self.peer(), url, self.machine(), self.zone(), self.rack(), false, 0)),
         founders,
         knownNodes,
         knownHistory,

@@ -14,7 +14,7 @@ import java.util.List;
 public final class PlacementText {
   private PlacementText() {}
 
-  /** Gives "" for {@link Topology#even}. */
+  /** Gives "" for {@link Topology#even(int, int)}. */
   public static String write(Topology founding, int founders) {
     return founding.shards().equals(Topology.even(founders, founding.shards().size()).shards())
         ? ""
@@ -29,11 +29,13 @@ public final class PlacementText {
     }
     String[] places = text.split(", ", -1);
     require(places.length == shards);
-    return Topology.of(Arrays.stream(places).map(place -> nodesIn(place, founders)).toList());
+    List<List<Integer>> nodes = Arrays.stream(places).map(each -> nodesIn(each, founders)).toList();
+    require(nodes.stream().map(List::size).distinct().count() == 1);
+    return Topology.of(nodes);
   }
 
   private static List<Integer> nodesIn(String place, int founders) {
-    require(place.matches("\\d{1,5} \\d{1,5} \\d{1,5}"));
+    require(place.matches("\\d{1,5}( \\d{1,5} \\d{1,5}){1,2}"));
     List<Integer> ids = Arrays.stream(place.split(" ")).map(n -> Integer.parseInt(n) - 1).toList();
     require(ids.stream().filter(id -> id >= 0 && id < founders).distinct().count() == ids.size());
     return ids;
@@ -41,7 +43,8 @@ public final class PlacementText {
 
   private static void require(boolean holds) {
     if (!holds) {
-      throw new ConfigException("it must give three founders for each shard, as init wrote it");
+      throw new ConfigException(
+          "it must give three or five founders for each shard, as init wrote it");
     }
   }
 }

@@ -3,7 +3,9 @@ package dev.skald.node.setup;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.FirstPlacement;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
@@ -67,6 +69,8 @@ public final class ClusterSetup {
   private final int basePort;
   private final int founders;
   private int shards;
+  private int copies = Topology.FEWEST_COPIES;
+  private List<String> home = List.of();
   private boolean tlsByProxy;
   private boolean containers;
   private boolean withData = true;
@@ -111,6 +115,26 @@ public final class ClusterSetup {
   /** How many to begin with. The default is three for each node. */
   public ClusterSetup shards(int shards) {
     this.shards = shards;
+    return this;
+  }
+
+  /** How many of each shard to keep. The default is three. */
+  public ClusterSetup copies(int copies) {
+    if (copies != Topology.FEWEST_COPIES && copies != Topology.MOST_COPIES) {
+      throw new ConfigException("A cluster keeps 3 or 5 replicas of each shard, not " + copies);
+    }
+    if (copies > founders) {
+      throw new ConfigException(
+          "%1$d replicas need at least %1$d nodes, not %2$d. Change --nodes or --replicas"
+              .formatted(copies, founders));
+    }
+    this.copies = copies;
+    return this;
+  }
+
+  /** Keeps leaders in the first of these zones that is up. */
+  public ClusterSetup home(List<String> zones) {
+    home = List.copyOf(zones);
     return this;
   }
 
@@ -181,8 +205,12 @@ public final class ClusterSetup {
     // This fails before anything is written.
     NodeConfig unplaced = NodeConfig.parse(configText(id, 0, ""), Path.of(CONFIG));
     NodeConfig.parse(configText(id, http.size() - 1, ""), Path.of(CONFIG));
-    String placement =
-        PlacementText.write(FirstPlacement.of(unplaced.clusterMap().nodes(), shards), founders);
+    List<NodeSpec> members = unplaced.clusterMap().nodes();
+    String objection = NodeSpec.objectionToHome(home, members);
+    if (objection != null) {
+      throw new ConfigException("--home is wrong: " + objection);
+    }
+    String placement = PlacementText.write(FirstPlacement.of(members, shards, copies), founders);
     requireNoCluster(root);
     try {
       Authority authority = Authority.create(root.resolve(AUTHORITY), id);
@@ -306,6 +334,9 @@ public final class ClusterSetup {
     if (node >= founders) {
       keys.remove(LOOPS);
       keys.putAll(routersSettings);
+    }
+    if (!home.isEmpty()) {
+      keys.put("home", String.join(",", home));
     }
     if (!placement.isEmpty()) {
       keys.put("placement", placement);

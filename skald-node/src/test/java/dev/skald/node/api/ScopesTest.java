@@ -90,6 +90,9 @@ class ScopesTest extends ApiFixture {
       POST /v1/admin/nodes/n1/drain           |
       POST /v1/admin/nodes/n1/lead-nothing    |
       POST /v1/admin/rebuild                  |
+      POST /v1/admin/replicas/5               |
+      POST /v1/admin/home/a,b                 |
+      POST /v1/admin/clear-home               |
       PUT /v1/admin/builds/routes/checkout    |
       POST /v1/admin/builds/routes/c/clear    |
       PUT /v1/admin/nodes/n9                  |

@@ -5,13 +5,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
 
-/** Keeps faults to one lost, old or damaged disk at a time, by watching until it is rebuilt. */
+/**
+ * Keeps faults to as many lost, old or damaged disks as are borne, and watches each until it is
+ * rebuilt.
+ */
 final class BadDisks {
   private static final long WATCH_MILLIS = 50;
 
   private final Timeline time;
   private final IntSupplier round;
   private final Set<Node> nodes = new LinkedHashSet<>();
+  private int budget = 1;
 
   /** Watching stops when {@code round} changes, until {@link #watchAgain}. */
   BadDisks(Timeline time, IntSupplier round) {
@@ -20,7 +24,17 @@ final class BadDisks {
   }
 
   boolean mayAdd(Node node) {
-    return nodes.stream().allMatch(node::equals);
+    return nodes.stream().filter(bad -> !bad.equals(node)).count() < budget;
+  }
+
+  int budget() {
+    return budget;
+  }
+
+  /** Says whether it could, which it can't while more are bad. */
+  boolean setBudget(int disks) {
+    budget = nodes.size() <= disks ? disks : budget;
+    return nodes.size() <= disks;
   }
 
   boolean isEmpty() {

@@ -68,7 +68,7 @@ public final class Cluster {
     this.layout = layout;
     checksReplays = layout.nodes() <= MOST_NODES_CHECKED;
     founders = IntStream.range(0, layout.size()).mapToObj(this::describe).toList();
-    topology = founding = FirstPlacement.of(founders, layout.shards());
+    topology = founding = FirstPlacement.of(founders, layout.shards(), layout.copies());
     knownNodes = layout.size();
     random = new SplittableRandom(shifted(seed));
     trace = new Trace(time, reader);
@@ -165,7 +165,8 @@ public final class Cluster {
         NodeSpec.State.ACTIVE,
         0,
         false,
-        index >= layout.nodes() && index < layout.size());
+        index >= layout.nodes() && index < layout.size(),
+        layout.home().indexOf(zone) + 1);
   }
 
   /** How many nodes every configuration names, as {@code skald add-node} keeps it. */

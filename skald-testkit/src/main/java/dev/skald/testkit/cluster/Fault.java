@@ -30,6 +30,8 @@ public enum Fault {
   LOST_FILES,
   /** A node returns without a store, and a peer with its disk as it was a moment before. */
   LOST_STORE_AND_OLD_DISK,
+  /** Of five, a follower forgets an entry whose commit is still to come, and so may the leader. */
+  FORGOTTEN_ACKNOWLEDGEMENT,
   /** A disk fills up for a while. */
   FULL_DISK,
   /** A disk slows down for a while. */
@@ -52,7 +54,7 @@ public enum Fault {
   SLOW_HOST,
   /** A shard is ordered to split, for no good reason. */
   SPLIT,
-  /** Two of the directory's three nodes are killed. */
+  /** All but one of the directory's nodes are killed. */
   DIRECTORY_DOWN,
   /** Some routers or all of them die, freeze, or lose some of their links. */
   ROUTERS_FAIL,
@@ -64,9 +66,16 @@ public enum Fault {
   NEW_ROUTER,
   /** A node is drained, removed, or put back to work. */
   DRAIN,
+  /** The cluster is told to keep five copies, or three. */
+  RESIZE,
+  /** Leaders are given another order of zones to be at home in, or none. */
+  NEW_HOME,
   /** A replica is ordered to another node, for no good reason. */
   MOVE,
-  /** In a move, two of the next group get only small frames, and the third then loses its disk. */
+  /**
+   * In a move, all of the next group but one get only small frames, and that one then loses its
+   * disk.
+   */
   LOPSIDED_MOVE;
 
   /** Whether it can change which nodes hold a shard. */

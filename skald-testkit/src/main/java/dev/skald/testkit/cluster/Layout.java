@@ -3,6 +3,7 @@ package dev.skald.testkit.cluster;
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param zones how many zones the nodes are dealt into, or 0
  * @param log the sizes of each node's log, or null for tiny ones that the seed picks
  * @param routers how many routers follow the {@code nodes}, which hold the shards
+ * @param copies of each shard, if there are several nodes
+ * @param home the zones that should lead, in order. They are named z0, z1 and so on.
  */
 public record Layout(
     int nodes,
@@ -22,7 +25,9 @@ public record Layout(
     Growth growth,
     int zones,
     @Nullable LogLimits log,
-    int routers) {
+    int routers,
+    int copies,
+    List<String> home) {
   public Layout(int nodes, int loops, int shards, Settings settings, boolean slowHandlers) {
     this(
         nodes,
@@ -33,7 +38,9 @@ public record Layout(
         new Growth(0, Growth.DEFAULT_REBUILD_AFTER),
         0,
         null,
-        0);
+        0,
+        3,
+        List.of());
   }
 
   public Layout(int nodes, int loops, int shards, Settings settings) {
@@ -41,15 +48,28 @@ public record Layout(
   }
 
   public Layout with(Growth growth, int zones) {
-    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers);
+    return new Layout(
+        nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers, copies, home);
   }
 
   public Layout with(LogLimits log) {
-    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers);
+    return new Layout(
+        nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers, copies, home);
   }
 
   public Layout withRouters(int routers) {
-    return new Layout(nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers);
+    return new Layout(
+        nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers, copies, home);
+  }
+
+  public Layout withCopies(int copies) {
+    return new Layout(
+        nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers, copies, home);
+  }
+
+  public Layout withHome(List<String> home) {
+    return new Layout(
+        nodes, loops, shards, settings, slowHandlers, growth, zones, log, routers, copies, home);
   }
 
   /** How many nodes there are at first, routers included. */

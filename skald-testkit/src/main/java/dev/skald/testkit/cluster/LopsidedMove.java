@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Leaves a move's last entries with just one member of the next group. The other two still get
+ * Leaves a move's last entries with just one member of the next group. The others still get
  * heartbeats, as over a link that drops large packets, so the move goes ahead.
  */
 final class LopsidedMove {
   /** No heartbeat is this long. */
-  private static final int LARGE_BYTES = 80;
+  static final int LARGE_BYTES = 80;
 
   private final ShardSpec before;
   private final List<Integer> next;

@@ -2,7 +2,9 @@ package dev.skald.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.Directory;
 import dev.skald.core.directory.Order;
 import dev.skald.core.frame.Frames;
@@ -20,8 +22,9 @@ import java.util.function.Consumer;
 
 /**
  * Injects faults at random, within what the promises allow: at most one node has a lost, old or
- * damaged disk, and at most one has a wrong clock, since any two may come to share a shard. All
- * else may overlap freely, except that {@link Fault#LOST_STORE_AND_OLD_DISK} spoils two disks.
+ * damaged disk, or two with five copies, and at most one has a wrong clock, since any two may come
+ * to share a shard. All else may overlap freely, except that {@link Fault#LOST_STORE_AND_OLD_DISK}
+ * spoils two disks.
  */
 public final class Nemesis {
   private static final int MOST_NEW_SHARDS = 8;
@@ -47,6 +50,9 @@ public final class Nemesis {
   private Runnable omen = () -> {};
   private long nextAmbushMicros;
   private boolean started;
+
+  /** Whether it has ever asked for three copies, which may then be granted at any time. */
+  private boolean shrinks;
 
   /** Grows at each start and healing, which calls off what was planned before. */
   private int round;
@@ -157,10 +163,32 @@ public final class Nemesis {
   }
 
   private void strike(int ownRound, Node node) {
+    allowForFiveCopies();
     Fault fault = faults.get(random.nextInt(faults.size()));
     if (round == ownRound && inject(fault, node)) {
       injected.merge(fault, 1, Integer::sum);
     }
+  }
+
+  /** A second bad disk is borne once no node's map, and no copy of a disk, has a group of three. */
+  private void allowForFiveCopies() {
+    if (badDisks.budget() == 1
+        && !shrinks
+        && badDisks.isEmpty()
+        && bearsTwo(cluster.topology())
+        && (bearsTwo(cluster.founding())
+            || cluster.nodes().stream().allMatch(this::knowsItBearsTwo))) {
+      copies.clear();
+      badDisks.setBudget(2);
+    }
+  }
+
+  private boolean knowsItBearsTwo(Node node) {
+    return node.removed() || (node.healthy() && bearsTwo(node.host().clusterMap().topology()));
+  }
+
+  private static boolean bearsTwo(Topology topology) {
+    return topology.shards().stream().allMatch(shard -> shard.quorum() > 2);
   }
 
   private boolean inject(Fault fault, Node node) {
@@ -182,6 +210,7 @@ public final class Nemesis {
       case FLIPPED_BIT -> flipBit(node);
       case LOST_FILES -> loseFiles(node);
       case LOST_STORE_AND_OLD_DISK -> loseStoreBesideOldDisk(node);
+      case FORGOTTEN_ACKNOWLEDGEMENT -> forgetAcknowledgement(node);
       case FULL_DISK -> fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
       case COLD_READS -> chill(node);
@@ -202,10 +231,58 @@ public final class Nemesis {
             List.of("drain", "remove", "activate", "lead-nothing").get(random.nextInt(4)), node);
         yield true;
       }
+      case RESIZE -> resize();
+      case NEW_HOME -> moveHome();
       case MOVE -> move();
       case LOPSIDED_MOVE -> moveLopsidedly();
       case SPLIT -> split();
     };
+  }
+
+  private boolean resize() {
+    boolean grows = cluster.topology().copies() == 3 || random.nextInt(3) > 0;
+    if (!grows && !badDisks.setBudget(1)) {
+      return false;
+    }
+    shrinks |= !grows;
+    reshaper.keep(grows ? 5 : 3);
+    return true;
+  }
+
+  private boolean moveHome() {
+    List<String> zones =
+        new ArrayList<>(cluster.founders().stream().map(NodeSpec::zone).distinct().toList());
+    Collections.shuffle(zones, random);
+    reshaper.moveHome(zones.subList(0, random.nextInt(zones.size() + 1)));
+    return cluster.layout().zones() > 0;
+  }
+
+  private boolean forgetAcknowledgement(Node any) {
+    if (badDisks.budget() < 2 || !badDisks.isEmpty() || !any.up()) {
+      return false;
+    }
+    List<ShardSpec> shards = cluster.topology().shards();
+    ShardSpec shard = shards.get(random.nextInt(shards.size()));
+    Node leader = cluster.node(shard.nodes().getFirst());
+    List<Node> cast = peersOf(leader, shard);
+    cast.addFirst(leader);
+    if (cast.stream().anyMatch(node -> node.disk().holdsDamage())) {
+      return false;
+    }
+    new ForgottenAcknowledgement(cluster, shard, cast, random.nextBoolean())
+        .begin(this::rollBackAtOnce, repairs);
+    for (int bursts = 0; bursts < 3; bursts++) {
+      omen.run();
+    }
+    return true;
+  }
+
+  private boolean rollBackAtOnce(Node node, SimStorage.Image image) {
+    boolean spoilt = spoilOneDisk(node, "is rolled back", disk -> disk.restore(image));
+    if (spoilt) {
+      node.start();
+    }
+    return spoilt;
   }
 
   private boolean killDirectory() {
@@ -235,21 +312,25 @@ public final class Nemesis {
     dead.losePower();
     long away = random.nextLong(1500, 5000);
     repairs.after(away, dead::start);
-    int ownRound = round;
     for (long at : List.of(random.nextLong(1400, 2800), away + random.nextLong(150))) {
       Node other = anyNode();
       Fault fault =
           List.of(Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.PARTITION)
               .get(random.nextInt(4));
-      time.afterMillis(
-          at,
-          () -> {
-            if (round == ownRound && inject(fault, other)) {
-              injected.merge(fault, 1, Integer::sum);
-            }
-          });
+      injectLater(at, fault, other);
     }
     return true;
+  }
+
+  private void injectLater(long millis, Fault fault, Node node) {
+    int ownRound = round;
+    time.afterMillis(
+        millis,
+        () -> {
+          if (round == ownRound && inject(fault, node)) {
+            injected.merge(fault, 1, Integer::sum);
+          }
+        });
   }
 
   private boolean stutter(Node node, int ownRound, int periods) {
@@ -412,11 +493,14 @@ public final class Nemesis {
       copies.put(node, node.disk().copy());
     }
     SimStorage.Image copy = requireNonNull(copies.get(node));
+    int budget = badDisks.budget();
     int ownRound = round;
     time.afterMillis(
         duration() / 2,
         () -> {
-          if (round == ownRound && spoilDisk(node, "is rolled back", disk -> disk.restore(copy))) {
+          if (round == ownRound
+              && budget >= badDisks.budget()
+              && spoilDisk(node, "is rolled back", disk -> disk.restore(copy))) {
             injected.merge(Fault.OLD_DISK, 1, Integer::sum);
           }
         });
@@ -449,7 +533,18 @@ public final class Nemesis {
     return spoilDisk(node, "loses the store of shard " + shard, disk -> disk.loseStore(shard));
   }
 
+  /** Where two bad disks are borne, a second often follows at once. */
   private boolean spoilDisk(Node node, String what, Consumer<SimStorage> spoil) {
+    boolean spoilt = spoilOneDisk(node, what, spoil);
+    if (spoilt && badDisks.budget() > 1 && random.nextBoolean()) {
+      Fault second =
+          List.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.LOST_FILES).get(random.nextInt(3));
+      injectLater(random.nextLong(1L << random.nextInt(9)), second, anyNode());
+    }
+    return spoilt;
+  }
+
+  private boolean spoilOneDisk(Node node, String what, Consumer<SimStorage> spoil) {
     if (!badDisks.mayAdd(node) || suspensions.spares(node)) {
       return false;
     }

@@ -58,6 +58,10 @@ public final class Network {
   private final Map<Long, Integer> cuts = new HashMap<>();
 
   private int latencyMicros;
+
+  /** What distance adds to each link's delay, by {@link #link}. */
+  private final Map<Long, Long> distanceMicros = new HashMap<>();
+
   private final List<Trap> traps = new ArrayList<>();
 
   /** When each link's latest frame arrives, if links keep their order. */
@@ -77,6 +81,21 @@ public final class Network {
   /** Makes the round trip between any two nodes that long, on average. */
   public void setRoundTripMicros(int micros) {
     latencyMicros = Math.max(1, micros / 3);
+  }
+
+  /** Adds so much to the round trip between each node of one zone and each of another. */
+  public void setDistance(String zone, String other, long roundTripMillis) {
+    for (int from : nodesIn(zone)) {
+      for (int to : nodesIn(other)) {
+        distanceMicros.put(link(from, to), 500 * roundTripMillis);
+        distanceMicros.put(link(to, from), 500 * roundTripMillis);
+      }
+    }
+  }
+
+  /** Those that the cluster has now. */
+  public List<Integer> nodesIn(String zone) {
+    return others(List.of()).stream().filter(n -> cluster.describe(n).zone().equals(zone)).toList();
   }
 
   public void setWeather(Weather weather) {
@@ -169,9 +188,10 @@ public final class Network {
     if ((!cuts.isEmpty() && cuts.containsKey(link(from, to))) || happens(weather.loss)) {
       return;
     }
-    deliverAfter(inOrder(from, to, delayMicros()), frame);
+    long distance = distanceMicros.isEmpty() ? 0 : distanceMicros.getOrDefault(link(from, to), 0L);
+    deliverAfter(inOrder(from, to, distance + delayMicros()), frame);
     if (happens(weather.repeat) && Frames.mayRepeat(bytes)) {
-      deliverAfter(delayMicros(), frame);
+      deliverAfter(distance + delayMicros(), frame);
     }
   }
 

@@ -65,6 +65,16 @@ public final class Reshaper {
     send(Request.cluster(verb, node.toString(), Bytes.EMPTY), response -> {});
   }
 
+  /** Asks for so many copies of each shard, whatever comes of it. */
+  public void keep(int copies) {
+    send(Request.cluster("replicas", Integer.toString(copies), Bytes.EMPTY), response -> {});
+  }
+
+  /** Asks for leaders to be at home in these zones, whatever comes of it. */
+  public void moveHome(List<String> zones) {
+    send(Request.cluster("home", String.join(",", zones), Bytes.EMPTY), response -> {});
+  }
+
   /**
    * Orders a shard to some other place, as a deposed or confused directory might. Gives nothing if
    * no node is outside it.

@@ -14,22 +14,23 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Divides the nodes into copysets of three, each as far apart as the cluster allows. A shard keeps
- * to one trio and the spares that are left over, so few pairs of deaths cost any shard its
- * majority. It keeps the earlier trios where it can, and then joins the nodes that share the most
- * data.
+ * Divides the nodes into copysets, with a node for each replica of a shard, each as far apart as
+ * the cluster allows. A shard keeps to one copyset and the spares that are left over, so few sets
+ * of deaths cost any shard its majority. It keeps the earlier copysets where it can, and then joins
+ * the nodes that share the most data.
  */
-final class Trios {
-  static final int SIZE = 3;
-
+final class Copysets {
   private static final int NONE = -1;
 
   private final ClusterState state;
+  private final int size;
   private final List<List<Integer>> all = new ArrayList<>();
   private final Set<Integer> spares = new LinkedHashSet<>();
-  private final int[] trioOf;
+  private final int[] copysetOf;
 
-  /** The sets of nodes that may be kept as trios, each with the share of the data that it holds. */
+  /**
+   * The sets of nodes that may be kept as copysets, each with the share of the data that it holds.
+   */
   private final Map<List<Integer>, Double> existing = new LinkedHashMap<>();
 
   /** By node, the share of the data that it has in common with each other. */
@@ -39,20 +40,22 @@ final class Trios {
   private final Map<Integer, List<Set<Integer>>> neighbours = new HashMap<>();
 
   private final Map<List<String>, Set<Integer>> sparesByDomain = new HashMap<>();
-  private final FailureDomains failureDomains = new FailureDomains();
+  private final FailureDomains failureDomains;
 
-  /** The domains that are so large that each trio can have only one node from outside. */
+  /** The domains that are so large that each copyset can have only one node from outside. */
   private final List<FailureDomains.Domain> dominant = new ArrayList<>();
 
   private int tolerance = NONE;
 
-  /** Prefers the {@code earlier} trios to any others. */
-  Trios(ClusterState state, List<List<Integer>> earlier) {
+  /** Prefers the {@code earlier} copysets to any others. */
+  Copysets(ClusterState state, List<List<Integer>> earlier) {
     this.state = state;
-    trioOf = new int[state.nodes().size()];
-    Arrays.fill(trioOf, NONE);
+    size = state.copies();
+    failureDomains = new FailureDomains(size);
+    copysetOf = new int[state.nodes().size()];
+    Arrays.fill(copysetOf, NONE);
     state.nodes().forEach(node -> common.add(new HashMap<>()));
-    earlier.forEach(trio -> existing.put(trio, 1.0));
+    earlier.forEach(copyset -> existing.put(copyset, 1.0));
   }
 
   /** Takes a node that is to hold replicas. */
@@ -85,35 +88,35 @@ final class Trios {
   }
 
   /**
-   * Forms one more trio, or says that it is done. It accepts worse separation only while most nodes
-   * are spare, since a zone with so few nodes would give each over twice its share. It begins again
-   * if that would leave a trio within one domain.
+   * Forms one more copyset, or says that it is done. It accepts worse separation only while most
+   * nodes are spare, since a zone with so few nodes would give each over twice its share. It begins
+   * again if that would leave a copyset within one domain.
    */
   boolean formNext() {
-    if (spares.size() < SIZE) {
+    if (spares.size() < size) {
       return false;
     }
-    List<Integer> trio = new ArrayList<>();
-    while (trio.size() < SIZE) {
-      trio.add(bestToJoin(trio));
+    List<Integer> copyset = new ArrayList<>();
+    while (copyset.size() < size) {
+      copyset.add(bestToJoin(copyset));
     }
-    boolean mostAreSpare = spares.size() > SIZE * all.size();
-    FailureDomains.Domain confining = failureDomains.confining(trio);
+    boolean mostAreSpare = spares.size() > size * all.size();
+    FailureDomains.Domain confining = failureDomains.confining(copyset);
     if (confining != null) {
       if (!mostAreSpare || dominant.contains(confining)) {
         return false;
       }
       dominant.add(confining);
       disband();
-    } else if (state.clashes(trio) <= tolerance) {
-      form(trio);
+    } else if (state.clashes(copyset) <= tolerance) {
+      form(copyset);
     } else if (mostAreSpare) {
       // The search is greedy, and must not undercut what an earlier plan has found.
       tolerance =
           existing.keySet().stream()
               .filter(this::mayKeep)
               .mapToInt(state::clashes)
-              .reduce(state.clashes(trio), Math::min);
+              .reduce(state.clashes(copyset), Math::min);
       keepExisting();
     } else {
       return false;
@@ -125,21 +128,23 @@ final class Trios {
     spares.clear();
     neighbours.keySet().stream().sorted().toList().forEach(this::makeSpare);
     all.clear();
-    Arrays.fill(trioOf, NONE);
+    Arrays.fill(copysetOf, NONE);
     tolerance = NONE;
   }
 
   private boolean mayKeep(List<Integer> nodes) {
-    return spares.containsAll(nodes)
+    return nodes.size() == size
+        && spares.containsAll(nodes)
         && failureDomains.confining(nodes) == null
         && dominant.stream().allMatch(domain -> failureDomains.outside(domain, nodes) <= 1);
   }
 
-  /** For how many dominant domains the node would be the trio's second from outside. */
-  private int waste(int node, List<Integer> trio) {
+  /** For how many dominant domains the node would be the copyset's second from outside. */
+  private int waste(int node, List<Integer> copyset) {
     int waste = 0;
     for (FailureDomains.Domain domain : dominant) {
-      waste += failureDomains.outside(domain, List.of(node)) * failureDomains.outside(domain, trio);
+      waste +=
+          failureDomains.outside(domain, List.of(node)) * failureDomains.outside(domain, copyset);
     }
     return waste;
   }
@@ -155,26 +160,26 @@ final class Trios {
   }
 
   /** Draws on the largest zone, rack and machine first, so that the fewest nodes are left over. */
-  private int bestToJoin(List<Integer> trio) {
+  private int bestToJoin(List<Integer> copyset) {
     int best = NONE;
     long[] bestRank = {Long.MAX_VALUE};
     for (int node : spares) {
       int clashes = 0;
       double shared = 0;
-      for (int member : trio) {
+      for (int member : copyset) {
         clashes += state.clash(node, member);
         shared += common.get(member).getOrDefault(node, 0.0);
       }
       List<Set<Integer>> near = neighbours.getOrDefault(node, List.of());
       long[] rank = {
-        waste(node, trio),
+        waste(node, copyset),
         clashes,
         -near.get(0).size(),
         -rounded(shared),
         -near.get(1).size(),
         -near.get(2).size()
       };
-      if (Arrays.compare(rank, bestRank) < 0 && !trio.contains(node)) {
+      if (Arrays.compare(rank, bestRank) < 0 && !copyset.contains(node)) {
         best = node;
         bestRank = rank;
       }
@@ -187,30 +192,30 @@ final class Trios {
     return Math.round(share * 1e6);
   }
 
-  private void form(List<Integer> trio) {
-    for (int node : trio) {
-      trioOf[node] = all.size();
+  private void form(List<Integer> copyset) {
+    for (int node : copyset) {
+      copysetOf[node] = all.size();
       spares.remove(node);
       neighbours.getOrDefault(node, List.of()).forEach(domain -> domain.remove(node));
     }
-    all.add(trio.stream().sorted().toList());
+    all.add(copyset.stream().sorted().toList());
   }
 
   List<List<Integer>> all() {
     return Collections.unmodifiableList(all);
   }
 
-  /** The node's trio, or nothing if it is in none. */
+  /** The node's copyset, or nothing if it is in none. */
   List<Integer> of(int node) {
-    return trioOf[node] == NONE ? List.of() : all.get(trioOf[node]);
+    return copysetOf[node] == NONE ? List.of() : all.get(copysetOf[node]);
   }
 
-  /** Where a shard on these nodes could go: to any trio, or by one copy if it keeps a spare. */
+  /** Where a shard on these nodes could go: to any copyset, or by one copy if it keeps a spare. */
   List<List<Integer>> placesFor(List<Integer> nodes) {
     List<List<Integer>> places = new ArrayList<>(all);
     if (nodes.stream().anyMatch(spares::contains)) {
       all.stream()
-          .flatMap(trio -> Draft.without(trio, nodes).stream())
+          .flatMap(copyset -> Draft.without(copyset, nodes).stream())
           .flatMap(taker -> nodes.stream().map(leaver -> Draft.replacing(nodes, leaver, taker)))
           .filter(this::suit)
           .forEach(places::add);
@@ -218,22 +223,27 @@ final class Trios {
     return places;
   }
 
-  /** How much more fate these nodes share than a trio may. */
+  /** How much more fate these nodes share than a copyset may. */
   int crowding(List<Integer> nodes) {
     return Math.max(
         failureDomains.confining(nodes) == null ? 0 : 1, state.clashes(nodes) - tolerance);
   }
 
-  /** Whether these nodes are of more than one trio. */
+  /** Whether these nodes are of more than one copyset. */
   boolean straddle(List<Integer> nodes) {
     int seen = NONE;
     for (int node : nodes) {
-      if (trioOf[node] != NONE && seen != NONE && trioOf[node] != seen) {
+      if (copysetOf[node] != NONE && seen != NONE && copysetOf[node] != seen) {
         return true;
       }
-      seen = Math.max(seen, trioOf[node]);
+      seen = Math.max(seen, copysetOf[node]);
     }
     return false;
+  }
+
+  /** How many of these nodes share a copyset with {@code node}, which may be none. */
+  int fellows(int node, List<Integer> nodes) {
+    return (int) nodes.stream().filter(of(node)::contains).count();
   }
 
   /** Whether a shard may stay on these nodes. */
