@@ -120,6 +120,21 @@ class SuspendedStartTest {
     assertThatASagaHasItsWholeTime(loss, 20);
   }
 
+  @Test
+  void orItRestartsBeforeItHearsTheOnlyPeerThatWasLeft() {
+    third.crash();
+    cluster.time().runFor(5000);
+    Network.Trap loss = deafenLeader();
+    leader.suspend(HOUR);
+    leader.submit(List.of(START), answers -> {});
+    cluster.time().runFor(20);
+    leader.crash();
+    leader.setClockError(0);
+    leader.start();
+
+    assertThatASagaHasItsWholeTime(loss, 20);
+  }
+
   /** Only its process knows that it may withdraw the entry, even once it has stepped down. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

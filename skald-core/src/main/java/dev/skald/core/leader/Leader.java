@@ -22,7 +22,9 @@ import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.UnreadableRowException;
+import dev.skald.core.time.TimeCheck;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -351,13 +353,15 @@ public final class Leader {
   }
 
   /** What a round trip must show before the open batch may take effect, if anything. */
-  public @Nullable BooleanSupplier takeTimeCheck() {
+  public @Nullable TimeCheck takeTimeCheck() {
     BooleanSupplier turns = context.time.takeCheck();
     BooleanSupplier waits = hasChanges() ? context.time.checkOfWaits() : null;
-    if (turns == null || waits == null) {
-      return turns != null ? turns : waits;
+    if (turns == null) {
+      // A follower of 0.5.0 takes a suspended leader's entries.
+      return waits == null ? null : new TimeCheck(waits, context.rows.writes(Format.V6));
     }
-    return () -> turns.getAsBoolean() && waits.getAsBoolean();
+    return new TimeCheck(
+        waits == null ? turns : () -> turns.getAsBoolean() && waits.getAsBoolean(), false);
   }
 
   /** Whether the open batch changes anything. */

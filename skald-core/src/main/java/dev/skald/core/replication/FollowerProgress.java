@@ -337,14 +337,15 @@ final class FollowerProgress {
    * became the best, a restarted peer could wait for ever to catch up with it.
    */
   private long lastToSend() {
-    return log.inSync.counts(peer) ? cache.last().index() : log.committed();
+    return log.inSync.counts(peer) ? log.sendable() : log.committed();
   }
 
   /** Sends as much as the window allows. */
   private void sendEntries() {
-    while (next <= lastToSend() && inflights.hasRoom() && takesEntries()) {
+    long last = lastToSend();
+    while (next <= last && inflights.hasRoom() && takesEntries()) {
       if (cache.holds(next)) {
-        append(encoder.fromCache(next, lastToSend(), inflights.lastRound()));
+        append(encoder.fromCache(next, last, inflights.lastRound()));
       } else if (readable > 0 && contact.heardWithin(Timing.LEADER_TIMEOUT)) {
         long from = next;
         state = state.become(State.READING);
@@ -369,8 +370,9 @@ final class FollowerProgress {
     }
     state = state.become(State.REPLICATING);
     entries.forEach(entry -> readable -= entry.payload().length);
-    if (from == next && from <= lastToSend()) {
-      append(encoder.fromDisk(entries, lastToSend()));
+    long last = lastToSend();
+    if (from == next && from <= last) {
+      append(encoder.fromDisk(entries, last));
     }
     send();
   }

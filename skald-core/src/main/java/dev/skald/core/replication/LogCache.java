@@ -57,9 +57,7 @@ final class LogCache {
 
   /** Adds an entry in place of any at or after its index, which must leave no gap. */
   Log.Entry put(long index, int term, byte[] payload) {
-    for (long replaced = index; replaced <= last.index(); replaced++) {
-      remove(replaced);
-    }
+    removeFrom(index);
     if (index - before.index() > ring.length) {
       Log.Entry[] larger = new Log.Entry[2 * ring.length];
       for (long kept = before.index() + 1; kept < index; kept++) {
@@ -72,6 +70,18 @@ final class LogCache {
     bytes += payload.length;
     last = new Position(term, index);
     return entry;
+  }
+
+  /** Drops the entries from {@code index} on. */
+  void cut(long index) {
+    removeFrom(index);
+    last = new Position(termAt(index - 1), index - 1);
+  }
+
+  private void removeFrom(long index) {
+    for (long replaced = index; replaced <= last.index(); replaced++) {
+      remove(replaced);
+    }
   }
 
   /**

@@ -110,6 +110,10 @@ final class Raft {
   void advance() {
     log.gate.advance();
     guard.synced(log.gate.synced());
+    if (log.misdated()) {
+      LOG.warn("Shard {} gets a new leader, since its time has leapt ahead.", context.spec.id());
+      stepDown();
+    }
     if (role instanceof LeaderState leading) {
       leading.advance();
     }

@@ -10,6 +10,8 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.model.wire.Bytes;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's log as Raft sees it: the entries, the commit index, and how much is durable. Every
@@ -25,6 +27,11 @@ final class RaftLog {
 
   /** Of the committed entries. The others go only if more come, so they must keep none out. */
   private long unappliedBytes;
+
+  /** Set while a leader's entries from {@link #heldFrom} on are in memory only. */
+  private @Nullable BooleanSupplier timeWasRight;
+
+  private long heldFrom;
 
   RaftLog(ReplicaContext context, LogReplay.Result start, InSyncSet inSync) {
     this.context = context;
@@ -118,6 +125,47 @@ final class RaftLog {
     put(last().index() + 1, term, payload, commitIndex);
   }
 
+  /**
+   * Keeps the leader's next entries off its disk, since their dates may be wrong. A follower can
+   * tell, and refuses them, but once they were on this disk a restart could commit them.
+   */
+  void hold(BooleanSupplier timeWasRight) {
+    this.timeWasRight = timeWasRight;
+    heldFrom = last().index() + 1;
+  }
+
+  boolean holds() {
+    return timeWasRight != null;
+  }
+
+  /** Whether the entries that it holds have turned out to be dated in the past. */
+  boolean misdated() {
+    return timeWasRight != null && !timeWasRight.getAsBoolean();
+  }
+
+  /** How far entries may be sent. */
+  long sendable() {
+    return misdated() ? heldFrom - 1 : last().index();
+  }
+
+  /** Writes the entries that it holds. */
+  void release() {
+    timeWasRight = null;
+    for (long index = heldFrom; index <= last().index(); index++) {
+      context.log.append(cache.get(index), context.lasting(commitIndex));
+    }
+    gate.wrote(last());
+  }
+
+  /** Forgets any entries that it holds, as a crash would. */
+  void dropHeld() {
+    if (holds()) {
+      timeWasRight = null;
+      cache.cut(heldFrom);
+      inSync.logged(heldFrom, Bytes.EMPTY);
+    }
+  }
+
   /** Opens a leader's term, in place of any uncommitted entries of {@code withdrawnTerm}. */
   void open(int term, int withdrawnTerm) {
     long kept = last().index();
@@ -155,9 +203,12 @@ final class RaftLog {
     LOG_ORDER.check(index <= end + 1, "entry %d would follow %d", index, end);
     LOG_ORDER.check(term <= context.log.term(), "entry %d is of term %d", index, term);
     TERMS_GROW.check(term >= cache.termAt(index - 1), "entry %d is of term %d", index, term);
-    context.log.append(
-        cache.put(index, term, payload), Math.min(context.lasting(committed), index));
+    Log.Entry entry = cache.put(index, term, payload);
     inSync.logged(index, payload);
+    if (holds()) {
+      return;
+    }
+    context.log.append(entry, Math.min(context.lasting(committed), index));
     if (index <= end) {
       gate.replaced(index);
     }

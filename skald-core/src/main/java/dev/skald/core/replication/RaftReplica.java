@@ -27,6 +27,7 @@ import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +169,7 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean propose(int term, byte[] payload) {
+  public boolean propose(int term, byte[] payload, @Nullable BooleanSupplier timeWasRight) {
     if (payload.length > Log.MAX_PAYLOAD) {
       throw new IllegalArgumentException("an entry of " + payload.length + " bytes is too large");
     }
@@ -177,7 +178,7 @@ public final class RaftReplica implements Replica {
     }
     LeaderState leading = leaderState();
     try {
-      return leading != null && leadsIn(leading, term) && leading.propose(payload);
+      return leading != null && leadsIn(leading, term) && leading.propose(payload, timeWasRight);
     } catch (BrokenInvariantException broken) {
       halt(broken);
       return false;

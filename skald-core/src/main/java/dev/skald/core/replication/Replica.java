@@ -6,6 +6,7 @@ import dev.skald.core.port.Position;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +162,16 @@ public interface Replica {
    * Appends an entry, if this replica leads in {@code term}. It is then either applied, in the
    * order proposed and once a quorum has synced it, or the term ends.
    */
-  boolean propose(int term, byte[] payload);
+  default boolean propose(int term, byte[] payload) {
+    return propose(term, payload, null);
+  }
+
+  /**
+   * The same for an entry that may be dated in the past, if this machine has been suspended. It is
+   * sent at once, but written here only when a peer has answered and {@code timeWasRight} still
+   * holds. Otherwise the term ends. Propose one such entry at a time.
+   */
+  boolean propose(int term, byte[] payload, @Nullable BooleanSupplier timeWasRight);
 
   /**
    * Asks a quorum whether this replica still leads in {@code term}, as Raft's ReadIndex does, and

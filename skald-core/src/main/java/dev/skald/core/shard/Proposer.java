@@ -15,6 +15,7 @@ import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.UnreadableRowException;
+import dev.skald.core.time.TimeCheck;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -210,7 +211,7 @@ final class Proposer {
 
   private void commit(Speculation current) {
     Leader leader = current.leader();
-    BooleanSupplier timeCheck = leader.takeTimeCheck();
+    TimeCheck timeCheck = leader.takeTimeCheck();
     byte[] entry = null;
     if (leader.hasChanges() || current.closing()) {
       entry = current.mover().closing() ? Reconfiguration.mark(leader.seal()) : leader.seal();
@@ -220,11 +221,18 @@ final class Proposer {
     }
     if (entry != null && timeCheck == null) {
       propose(entry);
+    } else if (entry != null && timeCheck != null && maySendAhead(timeCheck)) {
+      await(replica.propose(term, entry, timeCheck.timeWasRight()));
     } else {
       // An entry can't be taken back once it is in the log, so the time is confirmed first.
-      unconfirmed = timeCheck == null ? null : new Unconfirmed(entry, timeCheck);
+      unconfirmed = timeCheck == null ? null : new Unconfirmed(entry, timeCheck.timeWasRight());
       await(replica.confirm(term));
     }
+  }
+
+  /** A batch that is known to fail already is only run again, which needs no election. */
+  private static boolean maySendAhead(TimeCheck check) {
+    return check.followersCanTell() && check.timeWasRight().getAsBoolean();
   }
 
   /** A peer has answered {@link Replica#confirm}. Returns whether that has ended a batch. */
