@@ -148,9 +148,13 @@ final class ClientCalls {
     Head entry = object.journal;
     long migrations = context.catalog.keptResults().migrationsHash();
     boolean lookalike = request.idempotencyKey().startsWith(Offer.CALLER);
-    context.rows.put(
-        key,
-        new Remembered(context.expiry(), body.digest(), response, entry, migrations, lookalike));
+    Remembered answer =
+        new Remembered(context.expiry(), body.digest(), response, entry, migrations, lookalike);
+    if (record == null) {
+      context.rows.append(key, answer);
+    } else {
+      context.rows.put(key, answer); // KeyedRecords scans for these.
+    }
     return response;
   }
 

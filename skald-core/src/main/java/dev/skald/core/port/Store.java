@@ -22,6 +22,9 @@ public interface Store {
    */
   int JOURNAL_TABLE = 1;
 
+  /** The one table that rows can be {@linkplain Changes#forEachAppended appended} to. */
+  int APPENDED_TABLE = 2;
+
   /**
    * The tables between the journal and this have keys that go on with a 30-bit hash in four bytes.
    * Rows of this one are seldom asked for unless they exist, so proving one absent may be slow.
@@ -57,9 +60,17 @@ public interface Store {
     void visit(int index, byte[] value);
   }
 
-  /** Changes to distinct keys. Safe to go through on any thread, and more than once. */
+  /** Safe to go through on any thread, and more than once. */
   interface Changes {
+    /** Gives changes to distinct keys. */
     void forEachInKeyOrder(ChangeVisitor visitor);
+
+    /**
+     * Gives the appended rows of {@link #APPENDED_TABLE}, oldest first. A store need not sort them,
+     * since only {@link #get} finds them, and no scan. Each has an expiry, and replaces any earlier
+     * row of its key. That key is never again changed in any other way.
+     */
+    default void forEachAppended(ChangeVisitor visitor) {}
   }
 
   /** One file of a snapshot. */

@@ -16,8 +16,9 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 /**
  * A log entry's payload: the format's version, the batch's number, a time that had passed, a
  * checksum, flags, and then the length of its body and the body as one LZ4 block. The body has the
- * changes to rows, after their length, and then the sections of {@link RecordStreams}. A change is
- * an operation, a key and, unless it deletes, a value. The version covers every row and record too.
+ * changes to rows, after their length, any appended rows, as changes and after their length, and
+ * then the sections of {@link RecordStreams}. A change is an operation, a key and, unless it
+ * deletes, a value. The version covers every row and record too.
  *
  * <p>Before version 4 there are no flags, and the body is only changes. Version 1 has no checksum.
  */
@@ -42,6 +43,9 @@ final class BatchFormat {
 
   /** A flag: {@link Batch#deletedAt} follows the flags. Since version 5. */
   private static final int REMOVES_LATE = 4;
+
+  /** A flag: the body has appended rows. Since version 6. */
+  private static final int APPENDS = 8;
 
   /** A larger body is unpacked again at its commit, rather than held until then. */
   private static final int MOST_KEPT_BYTES = 512 << 10;
@@ -73,7 +77,13 @@ final class BatchFormat {
    * A batch's parts. Unless it is {@code forFollowers}, it leaves {@link Table#BACKUP} alone.
    * {@code deletedAt} is the earliest time given to {@link Rows#removesLate}.
    */
-  record Batch(Header header, boolean forFollowers, long deletedAt, Input changes, Input sections) {
+  record Batch(
+      Header header,
+      boolean forFollowers,
+      long deletedAt,
+      Input changes,
+      Input appended,
+      Input sections) {
     /** Gives a copy of each change that it makes to one table, in order. */
     void forEachIn(Table table, Consumer<ChangeIndex.Change> visitor) {
       byte[] bytes = changes.array();
@@ -103,16 +113,23 @@ final class BatchFormat {
       boolean forFollowers,
       long deletedAt,
       Consumer<Output> changes,
+      Output appended,
       Consumer<Output> sections) {
     latest = Bytes.EMPTY;
     changes.accept(body.clear().i32(0));
     Bytes.setInt(body.array(), 0, body.size() - Integer.BYTES);
+    if (appended.size() > 0) {
+      body.i32(appended.size()).raw(appended.array(), 0, appended.size());
+    }
     sections.accept(body);
 
     boolean migrating = header.format < FIRST_WITH_RECORDS;
     (migrating ? header.inFormat(FIRST_WITH_RECORDS) : header).writeTo(packed.clear());
     int checksumAt = packed.size();
-    int flags = (migrating ? MIGRATING : 0) | (forFollowers ? FOR_FOLLOWERS : 0);
+    int flags =
+        (migrating ? MIGRATING : 0)
+            | (forFollowers ? FOR_FOLLOWERS : 0)
+            | (appended.size() > 0 ? APPENDS : 0);
     if (deletedAt == NO_DELETION) {
       packed.i32(0).u8(flags);
     } else {
@@ -152,13 +169,20 @@ final class BatchFormat {
       unpack(in);
     }
     Input rest = new Input(body.array(), 0, body.size());
-    int changesAt = rest.skip(hasRecords ? rest.i32() : rest.remaining());
+    Input changes = take(rest, hasRecords ? rest.i32() : rest.remaining());
+    Input appended = take(rest, (flags & APPENDS) == 0 ? 0 : rest.i32());
     return new Batch(
         (flags & MIGRATING) == 0 ? header : header.inFormat(Format.unmigrated()),
         (flags & FOR_FOLLOWERS) != 0,
         deletedAt,
-        new Input(body.array(), changesAt, rest.position()),
+        changes,
+        appended,
         rest);
+  }
+
+  private static Input take(Input in, int length) {
+    int from = in.skip(length);
+    return new Input(in.array(), from, from + length);
   }
 
   /** Covers all of the batch but the four bytes at {@code checksumAt}. */

@@ -41,6 +41,15 @@ final class ChangeIndex {
       return Arrays.compareUnsigned(slab, keyAt, keyAt + keyLength, other, from, from + length);
     }
 
+    /** Where the next change begins. */
+    int end() {
+      return valueAt + Math.max(0, valueLength);
+    }
+
+    void giveTo(Store.ChangeVisitor visitor) {
+      visitor.visit(slab, keyAt, keyLength, valueAt, valueLength);
+    }
+
     Key key() {
       return new Key(Arrays.copyOfRange(slab, keyAt, keyAt + keyLength));
     }
@@ -56,6 +65,9 @@ final class ChangeIndex {
 
   /** By table, whether any row has been put. */
   private final boolean[] tablesPut = new boolean[256];
+
+  /** By table, whether any row has been put or deleted. */
+  private final boolean[] tablesChanged = new boolean[256];
 
   /** By table. Each is made when its table is first scanned. */
   private final @Nullable SortedKeys[] sorted = new SortedKeys[256];
@@ -119,6 +131,7 @@ final class ChangeIndex {
         int keyAt = group[i * 4 + 1];
         int hash = group[i * 4 + 3];
         long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
+        tablesChanged[slab[keyAt] & 0xFF] = true;
         if (slab[offset] == BatchFormat.DELETE) {
           slot |= DELETED;
         } else {
@@ -176,6 +189,9 @@ final class ChangeIndex {
   }
 
   @Nullable Change find(Key key) {
+    if (!tablesChanged[key.table()]) {
+      return null;
+    }
     long slot = slots[probe(key.hashCode(), key.bytes(), 0, key.bytes().length)];
     return slot == 0 ? null : change(slot);
   }
@@ -231,9 +247,7 @@ final class ChangeIndex {
       if (i % GROUP == 0) {
         touch(places, i, Math.min(i + GROUP, places.length));
       }
-      Change change = change(places[i]);
-      visitor.visit(
-          change.slab, change.keyAt, change.keyLength, change.valueAt, change.valueLength);
+      change(places[i]).giveTo(visitor);
     }
   }
 

@@ -176,15 +176,14 @@ public final class CommittedState {
     Position position = applied;
     byte[] meta = last.writeTo(Table.META.key()).raw(membership).toBytes();
     Store.Changes resident = streams.takeChanges();
-    Store.Changes rows = saving.changes();
+    Store.Changes changes =
+        saving.changesAfter(
+            visitor -> {
+              visitor.visit(meta, 0, 1, 1, meta.length - 1);
+              resident.forEachInKeyOrder(visitor);
+            });
     checkpointing.addFirst(saving);
     active = saving.next(mostSpareBytes());
-    Store.Changes changes =
-        visitor -> {
-          visitor.visit(meta, 0, 1, 1, meta.length - 1);
-          resident.forEachInKeyOrder(visitor);
-          rows.forEachInKeyOrder(visitor);
-        };
     store.checkpoint(
         changes,
         position,

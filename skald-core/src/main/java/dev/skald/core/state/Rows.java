@@ -67,6 +67,8 @@ public final class Rows {
   private long earliestDeletion = BatchFormat.NO_DELETION;
   private List<Slot> open = new ArrayList<>();
   private List<Slot> sealed = new ArrayList<>();
+  private AppendedRows openAppended = new AppendedRows();
+  private AppendedRows sealedAppended = new AppendedRows();
   private long batch;
   private long committedBatch;
   private long weight;
@@ -127,7 +129,7 @@ public final class Rows {
 
   /** Roughly the bytes of the open batch, or 0 if it is empty. */
   public long weight() {
-    long all = weight;
+    long all = weight + openAppended.changes().size();
     for (Recorder<?> recorder : recorders) {
       all += recorder.weight();
     }
@@ -176,11 +178,14 @@ public final class Rows {
 
   @SuppressWarnings("unchecked") // Each table holds one class of row.
   public <T extends Row> @Nullable T get(Key key, Function<Input, T> reader) {
-    Slot slot = slots.find(key);
-    if (slot != null) {
-      return (T) slot.row;
+    Input stored = uncommittedAppended(key);
+    if (stored == null) {
+      Slot slot = slots.find(key);
+      if (slot != null) {
+        return (T) slot.row;
+      }
+      stored = isCacheable(key) ? throughCache(key) : committed.get(key);
     }
-    Input stored = isCacheable(key) ? throughCache(key) : committed.get(key);
     try {
       return stored == null ? null : reader.apply(stored);
     } catch (MalformedException unreadable) {
@@ -194,6 +199,14 @@ public final class Rows {
       cacheBytes = bytes;
       objects.resize(bytes);
     }
+  }
+
+  private @Nullable Input uncommittedAppended(Key key) {
+    if (key.table() != Store.APPENDED_TABLE) {
+      return null;
+    }
+    Input value = openAppended.find(key);
+    return value != null ? value : sealedAppended.find(key);
   }
 
   private static boolean isCacheable(Key key) {
@@ -243,6 +256,7 @@ public final class Rows {
   /** Whether reading the row means asking the store. */
   boolean onlyInStore(Key key) {
     return slots.find(key) == null
+        && uncommittedAppended(key) == null
         && !(isCacheable(key) && objects.contains(key))
         && committed.onlyInStore(key);
   }
@@ -267,6 +281,22 @@ public final class Rows {
   /** Puts a row whose key is known not to exist. If it is deleted soon, the store never sees it. */
   public void insert(Key key, Row row) {
     change(key, row, true);
+  }
+
+  /**
+   * Puts a row of {@link Table#CLIENT_KEY} that only {@link #get} need find, and no scan. Replicas
+   * store such rows in blocks, at a fraction of the cost. Its key may be appended again once the
+   * row has expired, but never put or deleted.
+   */
+  public void append(Key key, Row row) {
+    if (key.table() != Store.APPENDED_TABLE) {
+      throw new IllegalArgumentException("rows can't be appended to table " + key.table());
+    } else if (writes(Format.V6)) {
+      row.writeTo(rowBuffer.clear());
+      openAppended.add(key, rowBuffer);
+    } else {
+      put(key, row);
+    }
   }
 
   public void delete(Key key) {
@@ -422,12 +452,20 @@ public final class Rows {
     BatchFormat.Header header = new BatchFormat.Header(format(), batch, time);
     byte[] entry =
         committed.batches.write(
-            header, forFollowers, earliestDeletion, this::writeChanges, this::writeRecords);
+            header,
+            forFollowers,
+            earliestDeletion,
+            this::writeChanges,
+            openAppended.changes(),
+            this::writeRecords);
     batch++;
 
     List<Slot> spare = sealed;
     sealed = open;
     open = spare;
+    AppendedRows emptied = sealedAppended;
+    sealedAppended = openAppended;
+    openAppended = emptied;
     weight = 0;
     heaviest = 0;
     forFollowers = false;
@@ -486,6 +524,7 @@ public final class Rows {
       }
     }
     sealed.clear();
+    sealedAppended.clear();
     sorted.clear();
     if (keptBytes > MOST_KEPT_BYTES) {
       forgetKept();

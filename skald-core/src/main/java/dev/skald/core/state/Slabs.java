@@ -66,6 +66,10 @@ final class Slabs {
     return bytes;
   }
 
+  int count() {
+    return slabs.size();
+  }
+
   /** How much of that slab is filled. */
   int length(int slab) {
     return slabs.get(slab).size();

@@ -13,9 +13,9 @@ public enum Table {
   JOURNAL(Store.JOURNAL_TABLE),
   /**
    * The answer to a client's call, by object and idempotency key. Also the answer to an operator's
-   * command. All expire.
+   * command. All expire. Since format 6 most are {@linkplain Rows#append appended}.
    */
-  CLIENT_KEY(2),
+  CLIENT_KEY(Store.APPENDED_TABLE),
   /** A saga's progress or, until it expires, its outcome. */
   SAGA(Store.LAST_EXPIRING_TABLE),
   /** An object's state. */

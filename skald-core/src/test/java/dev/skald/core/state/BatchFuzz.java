@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ public final class BatchFuzz {
                 true,
                 BatchFormat.NO_DELETION,
                 out -> out.raw(bytes),
+                new Output(0),
                 out -> {});
     assertThat(indexed(batch)).isEqualTo(expected(new Input(bytes)));
   }

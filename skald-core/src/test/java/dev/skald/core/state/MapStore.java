@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** A store in a map, whose checkpoints finish when the test says. */
 public final class MapStore extends PartialStore {
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  final TreeMap<byte[], byte[]> appended = new TreeMap<>(Arrays::compareUnsigned);
   int deletesSeen;
   public int rowsScanned;
   public long bytesScanned;
@@ -38,7 +39,7 @@ public final class MapStore extends PartialStore {
 
   @Override
   public byte[] get(byte[] key) {
-    return rows.get(key);
+    return appended.getOrDefault(key, rows.get(key));
   }
 
   @Override
@@ -69,6 +70,11 @@ public final class MapStore extends PartialStore {
                 }
               });
           assertThat(keys).isSortedAccordingTo(Arrays::compareUnsigned);
+          changes.forEachAppended(
+              (bytes, keyAt, keyLength, valueAt, valueLength) ->
+                  appended.put(
+                      Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength),
+                      Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength)));
           position = at;
           done.run();
         };

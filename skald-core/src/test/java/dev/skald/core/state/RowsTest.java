@@ -119,6 +119,58 @@ class RowsTest {
   }
 
   @Test
+  void anAppendedRowIsFoundInEveryLayerAndReplacesOneOfAnEarlierFormat() {
+    Cases.check(
+        100,
+        any -> {
+          RowsTest leader = new RowsTest();
+          RowsTest follower = new RowsTest();
+          Random random = new Random(any.seed());
+          int[] format = {Format.V6 - 1};
+          Rows view = new Rows(leader.state, () -> format[0]);
+          TreeMap<Key, byte[]> model = new TreeMap<>();
+          byte[] sealed = null;
+          for (int i = 0; i < 3000; i++) {
+            int choice = random.nextInt(i < 2000 ? 100 : 1000);
+            if (choice >= 10) {
+              Key key = Key.of(Table.CLIENT_KEY.key().i32(random.nextInt(2000)));
+              model.put(key, new Output(8).i32(i).raw(new byte[i % 200]).toBytes());
+              view.append(key, new Row.Raw(model.get(key)));
+              assertThat(view.onlyInStore(key)).isFalse();
+            } else if (choice < 6 && sealed == null) {
+              sealed = view.seal(0);
+            } else if (choice < 6) {
+              leader.apply(sealed);
+              follower.apply(sealed);
+              view.committed();
+              sealed = null;
+            } else if (choice < 8) {
+              (random.nextBoolean() ? leader : follower).state.checkpoint(index -> {});
+            } else {
+              (random.nextBoolean() ? leader : follower).store.finishCheckpoint();
+            }
+            if (i == 500) {
+              assertThat(leader.store.appended).isEmpty();
+              format[0] = Format.V6;
+            }
+            Key probe = Key.of(Table.CLIENT_KEY.key().i32(random.nextInt(2000)));
+            Row.Raw found = view.get(probe, Row.Raw::read);
+            assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(probe));
+          }
+          if (sealed != null) {
+            leader.apply(sealed);
+            follower.apply(sealed);
+            view.committed();
+          }
+          follower.apply(view.seal(0));
+          Rows successor = new Rows(follower.state);
+          model.forEach(
+              (key, value) ->
+                  assertThat(successor.require(key, Row.Raw::read).bytes()).isEqualTo(value));
+        });
+  }
+
+  @Test
   void aCollectionsEntryIsCachedUntilItChanges() {
     Key entry = Key.of(Table.COLLECTION.key().i32(1));
     for (byte value = 1; value <= 2; value++) {

@@ -13,8 +13,6 @@ import dev.skald.node.storage.rocks.JournalFiles;
 import dev.skald.node.storage.rocks.RocksSettings;
 import dev.skald.node.storage.rocks.TableWriter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,7 +30,7 @@ final class CheckpointWriter {
   private final Semaphore builders;
   private final Expiry expiry;
   private final Compactor compactor;
-  private final TableWriter.Buffers buffers = new TableWriter.Buffers();
+  private final TableWriter.Buffers buffers;
   private byte[] movedUpTo = Bytes.EMPTY;
 
   CheckpointWriter(
@@ -40,7 +38,9 @@ final class CheckpointWriter {
       RocksSettings settings,
       Semaphore builders,
       Expiry expiry,
-      Compactor compactor) {
+      Compactor compactor,
+      TableWriter.Buffers buffers) {
+    this.buffers = buffers;
     this.folder = folder;
     this.settings = settings;
     this.builders = builders;
@@ -111,27 +111,12 @@ final class CheckpointWriter {
       for (Path file : tables.getOrDefault(database.journal, List.of())) {
         smallJournalFiles += Files.size(file) < JournalFiles.SMALL_FILE ? 1 : 0;
       }
-      if (!settings.limits.directReads()) {
-        warm(tables.getOrDefault(database.rows, List.of()));
-      }
       database.filters.add(database, files.hashes(), position.index());
       Ingestion.run(database, tables, settings);
       expiry.contentsChanged();
       compactor.checkpointed(database, smallJournalFiles, files.replacesJournalRows());
       int runs = database.compacted().stream().mapToInt(Family::sortedRuns).max().orElseThrow();
       settings.pace.report(runs, System.nanoTime());
-    }
-  }
-
-  /** RocksDB drops a file it has built from the page cache, and a loop must not wait for it. */
-  private void warm(List<Path> files) throws IOException {
-    ByteBuffer sink = buffers.scratch();
-    for (Path file : files) {
-      try (FileChannel channel = FileChannel.open(file)) {
-        while (channel.read(sink.clear()) >= 0) {
-          // Reading is all that it takes.
-        }
-      }
     }
   }
 }

@@ -66,9 +66,8 @@ final class Compactor {
    * full.
    */
   long mergeFullWindows(Database database, long time) {
-    long fullBeforeEnd = settings.limits.retention().toMillis() - settings.windowMillis / 2;
     for (ExpiryWindow window : database.windows().reversed()) {
-      long fullAt = window.span().end() - fullBeforeEnd;
+      long fullAt = settings.fullAt(window);
       if (fullAt > time) {
         return fullAt;
       }

@@ -232,7 +232,7 @@ final class RocksStore implements Store {
   void drop(Runnable done) {
     worker.execute(
         () -> {
-          live.stop();
+          close();
           try {
             folder.delete();
           } catch (IOException e) {
@@ -247,6 +247,7 @@ final class RocksStore implements Store {
   }
 
   void close() {
+    upkeep.close();
     live.stop();
   }
 

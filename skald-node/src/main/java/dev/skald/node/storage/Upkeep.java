@@ -3,9 +3,11 @@ package dev.skald.node.storage;
 import dev.skald.core.port.Position;
 import dev.skald.core.state.StoredRows;
 import dev.skald.node.storage.folder.Reserve;
+import dev.skald.node.storage.rocks.BlockUpkeep;
 import dev.skald.node.storage.rocks.Database;
 import dev.skald.node.storage.rocks.Expiry;
 import dev.skald.node.storage.rocks.RocksSettings;
+import dev.skald.node.storage.rocks.TableWriter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a store must do whether or not it gets checkpoints: deleting what has expired, learning its
- * keys, merging full windows, and erasing. None of it changes what the store's user may read.
+ * keys, merging indexes and full windows, and erasing. None of it changes what the store's user may
+ * read.
  */
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -35,6 +38,7 @@ final class Upkeep {
   private final Executor worker;
   private final Expiry expiry;
   private final Compactor compactor;
+  private final BlockUpkeep blocks;
   private final AtomicBoolean queued = new AtomicBoolean();
 
   /** The latest time that has certainly passed. Only the loop sets it. */
@@ -60,7 +64,9 @@ final class Upkeep {
     this.worker = worker;
     expiry = new Expiry(live::awaitReads);
     compactor = new Compactor(settings, threads, this::compactionFailed, this::familyReleased);
-    writer = new CheckpointWriter(folder, settings, threads.builders, expiry, compactor);
+    TableWriter.Buffers buffers = new TableWriter.Buffers();
+    writer = new CheckpointWriter(folder, settings, threads.builders, expiry, compactor, buffers);
+    blocks = new BlockUpkeep(settings, buffers, folder::newScratchPath, live::awaitReads);
   }
 
   long time() {
@@ -91,6 +97,11 @@ final class Upkeep {
 
   void contentsChanged() {
     quietUntil = 0;
+  }
+
+  /** Gives up the work that is under way. The store's thread must do no more. */
+  void close() {
+    blocks.close();
   }
 
   /** It is for the store's thread, and works on a full disk too. */
@@ -169,6 +180,7 @@ final class Upkeep {
   private void round() throws IOException, RocksDBException {
     deleteExpired();
     if (live.current() == null || !folder.hasRoom()) {
+      blocks.close();
       return;
     }
     Database database = live.forWriting();
@@ -180,7 +192,8 @@ final class Upkeep {
       writer.save(database, visitor -> {}, unchanged, time);
     }
     long nextMerge = compactor.mergeFullWindows(database, time);
-    if (database.filters.settled() && database.format() == Database.FORMAT) {
+    boolean merging = blocks.step(database, time);
+    if (!merging && database.filters.settled() && database.format() == Database.FORMAT) {
       quietUntil = Math.min(nextMerge, expiry.next(database));
     }
   }

@@ -121,6 +121,24 @@ class ErasureTest {
   }
 
   @Test
+  void anAppendedKeyIsKeptAsLongAsItMustBeAndThenLeavesEveryFile() {
+    store.keepFrom(LATER);
+    save(new Rows().append(key(2, 1), secret(LATER)).put(journalKey(1, 1), secret(LATER)));
+    store.expire(2 * LATER);
+    await(() -> store.get(journalKey(1, 1)) == null);
+    save(new Rows().append(key(2, 2), secret(LATER)).append(key(2, 3), secret(LATER - 1)));
+    storage.eraser.pass();
+    assertThat(store.get(key(2, 1))).isEqualTo(secret(LATER));
+    assertThat(store.get(key(2, 2))).isEqualTo(secret(LATER));
+    assertThat(filesWithSecret()).isNotEmpty();
+
+    store.keepFrom(3 * LATER);
+    store.expire(3 * LATER);
+    await(() -> filesWithSecret().isEmpty());
+    assertThat(store.get(key(2, 1))).isNull();
+  }
+
+  @Test
   void keysThatWereSavedWhileAllHadToBeKeptExpireOnTime() {
     long far = 1000 * LATER;
     store.keepFrom(0);

@@ -169,6 +169,7 @@ final class FileFaults {
     assertThat(index).isBetween((long) FIRST_ROUNDS, log.lastIndex());
     for (long round = 1; round <= index; round++) {
       model.put(journalKey(1, round), value(Store.NEVER, 100));
+      model.put(key(2, -round), value(100 * EXPIRY, 20));
       model.put(key(2, round), value(100 * EXPIRY, 20)).put(key(4, round), value(round, 100));
     }
     commit();
@@ -273,7 +274,10 @@ final class FileFaults {
       rows.put(key(2, 1000 - index), value(100 * EXPIRY, 20));
     }
     model.map.putAll(rows.map);
+    rows.append(key(2, -index), value(100 * EXPIRY, 20)); // The eighth brings a merge.
+    model.put(key(2, -index), value(100 * EXPIRY, 20));
     if (index == 1) {
+      rows.append(key(2, 0), value(EXPIRY, 20));
       rows.put(journalKey(2, 1), value(EXPIRY, 100)).put(key(3, 1), value(EXPIRY, 20));
     }
     boolean[] done = {false};

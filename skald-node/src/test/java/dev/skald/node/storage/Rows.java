@@ -5,7 +5,10 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
 import dev.skald.node.storage.rocks.StorageLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -14,6 +17,7 @@ final class Rows implements Store.Changes {
   static final int FILES = 32;
 
   final NavigableMap<byte[], byte[]> map = new TreeMap<>(Arrays::compareUnsigned);
+  final List<Map.Entry<byte[], byte[]>> appended = new ArrayList<>();
 
   static StorageLimits limits(long memoryBytes, long retainedLogBytes) {
     return new StorageLimits(
@@ -43,13 +47,23 @@ final class Rows implements Store.Changes {
     return this;
   }
 
+  Rows append(byte[] key, byte[] value) {
+    appended.add(Map.entry(key, value));
+    return this;
+  }
+
   @Override
   public void forEachInKeyOrder(Store.ChangeVisitor visitor) {
-    map.forEach(
-        (key, value) -> {
-          Output both = new Output(64).u8(0).raw(key).raw(value == null ? Bytes.EMPTY : value);
-          int length = value == null ? -1 : value.length;
-          visitor.visit(both.array(), 1, key.length, 1 + key.length, length);
-        });
+    map.forEach((key, value) -> give(key, value, visitor));
+  }
+
+  @Override
+  public void forEachAppended(Store.ChangeVisitor visitor) {
+    appended.forEach(row -> give(row.getKey(), row.getValue(), visitor));
+  }
+
+  private static void give(byte[] key, byte[] value, Store.ChangeVisitor visitor) {
+    Output both = new Output(64).u8(0).raw(key).raw(value == null ? Bytes.EMPTY : value);
+    visitor.visit(both.array(), 1, key.length, 1 + key.length, value == null ? -1 : value.length);
   }
 }

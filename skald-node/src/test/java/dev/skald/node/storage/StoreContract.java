@@ -78,6 +78,46 @@ abstract class StoreContract {
   }
 
   @Test
+  void anAppendedRowReplacesAnyEarlierOneInRestartsSnapshotsAndCopies() {
+    Random random = new Random(1);
+    Rows model = new Rows();
+    for (int i = 0; i < 100; i++) {
+      model.put(key(2, i), value(1000, 20));
+    }
+    save(store, model, 0);
+    for (int round = 1; round <= 24; round++) {
+      Rows rows = new Rows();
+      for (int i = random.nextInt(300); i >= 0; i--) {
+        long expiry = 1000 + (round * 300 - i) * WINDOW / 3000;
+        int size = random.nextInt(100) == 0 ? 200_000 : 8 + random.nextInt(99);
+        rows.append(key(2, random.nextInt(2000)), value(expiry, size));
+      }
+      save(store, rows, 0);
+      rows.appended.forEach(row -> model.put(row.getKey(), row.getValue()));
+      if (round == 15) {
+        restart();
+      }
+      if (round % 4 == 0) {
+        assertHas(store, model);
+      }
+    }
+    assertThat(transfer(loop.await(store::export), bytes -> bytes)).isTrue();
+    assertHas(peer, model);
+    loop.finish(peer::discard);
+    Store.Export export = loop.await(store::export);
+    assertThat(loop.<Boolean>await(done -> peer.adopt(export, done))).isTrue();
+    save(peer, new Rows().append(key(2, 2000), value(3 * WINDOW, 8)), 0);
+    assertHas(store, model);
+    assertHas(peer, model.put(key(2, 2000), value(3 * WINDOW, 8)));
+  }
+
+  private static void assertHas(Store target, Rows model) {
+    for (int i = 0; i <= 2000; i++) {
+      assertThat(target.get(key(2, i))).isEqualTo(model.map.get(key(2, i)));
+    }
+  }
+
+  @Test
   void anEarlierCheckpointChangesNothing() {
     index = 9;
     save(store, new Rows().put(key(4, 1), value(1, 8)), 0);

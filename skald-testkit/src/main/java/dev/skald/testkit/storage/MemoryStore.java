@@ -118,6 +118,9 @@ final class MemoryStore implements Store {
     }
     home.scanned();
     for (Map.Entry<byte[], byte[]> row : home.contents().rows.subMap(from, to).entrySet()) {
+      if (home.contents().appended.contains(row.getKey())) {
+        continue;
+      }
       check(row.getKey());
       if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {
         return;

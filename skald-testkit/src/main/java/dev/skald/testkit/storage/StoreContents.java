@@ -7,7 +7,9 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,10 @@ final class StoreContents {
   private static final byte[] FIRST_LASTING = {Store.LAST_EXPIRING_TABLE + 1};
 
   final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The keys of the rows that were appended, which scans don't find. */
+  final Set<byte[]> appended = new TreeSet<>(Arrays::compareUnsigned);
+
   Position position = Position.NONE;
 
   /** The key of a row that fails its checksum. */
@@ -28,6 +34,7 @@ final class StoreContents {
   StoreContents copy() {
     StoreContents copy = new StoreContents();
     copy.rows.putAll(rows);
+    copy.appended.addAll(appended);
     copy.position = position;
     copy.damagedKey = damagedKey;
     return copy;
@@ -42,16 +49,28 @@ final class StoreContents {
             throw new IllegalArgumentException("a checkpoint's keys must be distinct and in order");
           }
           previous[0] = key;
-          if (valueLength < 0) {
+          if (appended.contains(key)) {
+            throw new IllegalArgumentException("an appended row can't be put or deleted");
+          } else if (valueLength < 0) {
             rows.remove(key);
           } else {
-            rows.put(key, Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
-            if (key[0] >= FIRST_EXPIRING[0] && key[0] < FIRST_LASTING[0]) {
-              earliestExpiry = Math.min(earliestExpiry, Bytes.getLong(bytes, valueAt));
-            }
+            put(key, Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
           }
         });
+    changes.forEachAppended(
+        (bytes, keyAt, keyLength, valueAt, valueLength) -> {
+          byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
+          put(key, Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+          appended.add(key);
+        });
     position = to;
+  }
+
+  private void put(byte[] key, byte[] value) {
+    rows.put(key, value);
+    if (key[0] >= FIRST_EXPIRING[0] && key[0] < FIRST_LASTING[0]) {
+      earliestExpiry = Math.min(earliestExpiry, Bytes.getLong(value, 0));
+    }
   }
 
   /** Drops most expired rows but not all, because replicas don't drop them in step. */
@@ -69,11 +88,12 @@ final class StoreContents {
               earliestExpiry = Math.min(earliestExpiry, expiry);
               return expiry < limit && random.nextInt(4) != 0;
             });
+    appended.retainAll(rows.keySet());
   }
 
   byte[] encode() {
     Output out = new Output(1024).i32(position.term()).i64(position.index()).varint(rows.size());
-    rows.forEach((key, value) -> out.bytes(key).bytes(value));
+    rows.forEach((key, value) -> out.bytes(key).bytes(value).bool(appended.contains(key)));
     return out.i64(Bytes.hash(out.array(), 0, out.size())).toBytes();
   }
 
@@ -87,7 +107,11 @@ final class StoreContents {
     StoreContents contents = new StoreContents();
     contents.position = new Position(in.i32(), in.i64());
     for (int left = in.count(); left > 0; left--) {
-      contents.rows.put(in.bytes(), in.bytes());
+      byte[] key = in.bytes();
+      contents.rows.put(key, in.bytes());
+      if (in.bool()) {
+        contents.appended.add(key);
+      }
     }
     return contents;
   }

@@ -4,6 +4,7 @@ import dev.skald.core.port.Store;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
 import dev.skald.node.storage.folder.Folders;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
 
   private static final long STRETCH_NANOS = 100_000;
   private static final int ROWS_A_LOOK = 16;
+  private static final int APPENDED_ROWS_A_LOOK = 256;
 
   private final Database database;
   private final Path stem;
@@ -42,6 +44,9 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   private final TableWriter rows;
   private final Map<Family, TableWriter> windowFiles = new LinkedHashMap<>();
   private final List<TableWriter> journalFiles = new ArrayList<>();
+
+  /** The latest is first. */
+  private final List<BlockWriter> blockWriters = new ArrayList<>();
 
   /** The store's own rows, which sort after all others. Null deletes. */
   private final Map<byte[], byte @Nullable []> ownRows = new TreeMap<>(Arrays::compareUnsigned);
@@ -83,6 +88,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   public void add(Store.Changes changes) throws RocksDBException {
     try {
       changes.forEachInKeyOrder(this);
+      changes.forEachAppended(this::append);
     } catch (Failed e) {
       throw e.failure;
     }
@@ -97,7 +103,10 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
    * Completes and syncs the files, and gives them by family. The default family's comes last: it
    * holds the position, so taking it in is the commit.
    */
-  public Map<Family, List<Path>> finish() throws RocksDBException {
+  public Map<Family, List<Path>> finish() throws IOException, RocksDBException {
+    for (BlockWriter blocks : blockWriters) {
+      blocks.end();
+    }
     noteJournalFile();
     for (Map.Entry<byte[], byte @Nullable []> row : ownRows.entrySet()) {
       byte[] value = row.getValue();
@@ -115,6 +124,11 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
       files.put(database.journal, journalFiles.stream().map(file -> file.path).toList());
     }
     windowFiles.forEach((family, file) -> files.put(family, List.of(file.path)));
+    for (BlockWriter blocks : blockWriters) {
+      blocks.indexFile.warm(settings);
+      files.put(database.blocksOf(blocks.window), blocks.files());
+    }
+    rows.warm(settings);
     files.put(database.rows, List.of(rows.path));
     return files;
   }
@@ -173,7 +187,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
       ExpiryWindow window = database.windowFor(expiry, time);
       fileFor(window).write(bytes, keyAt, keyLength, valueAt, valueLength);
       if (ExpiryWindow.filters(bytes[keyAt])) {
-        hashes.computeIfAbsent(window.span().start(), unused -> new Output(1024)).i64(hash);
+        hashesOf(window).i64(hash);
       }
       return;
     }
@@ -182,6 +196,39 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
         fileFor(window).write(bytes, keyAt, keyLength, 0, -1);
       }
     }
+  }
+
+  private Output hashesOf(ExpiryWindow window) {
+    return hashes.computeIfAbsent(window.span().start(), unused -> new Output(1024));
+  }
+
+  /** A row that has expired is left out. Any that it replaces expired sooner. */
+  private void append(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+    if (++visited % APPENDED_ROWS_A_LOOK == 0) {
+      breathe();
+    }
+    long expiry = Bytes.getLong(bytes, valueAt);
+    try {
+      if (expiry >= keptFrom) {
+        long hash = Bytes.hash(bytes, keyAt, keyLength);
+        blockWriterFor(expiry).add(hash, bytes, keyAt, keyLength, valueAt, valueLength);
+      }
+    } catch (RocksDBException e) {
+      throw new Failed(e);
+    }
+  }
+
+  private BlockWriter blockWriterFor(long expiry) throws RocksDBException {
+    for (int i = 0; i < blockWriters.size(); i++) {
+      if (blockWriters.get(i).window.span().holds(expiry)) {
+        return blockWriters.get(i);
+      }
+    }
+    ExpiryWindow window = database.windowFor(expiry, time);
+    blockWriters.addFirst(
+        new BlockWriter(
+            window, newWriter(settings.keyFiles), newWriter(settings.keyFiles), hashesOf(window)));
+    return blockWriters.getFirst();
   }
 
   /** A loop or the log's writer that wakes on this core would otherwise wait for milliseconds. */

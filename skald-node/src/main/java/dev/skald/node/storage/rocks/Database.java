@@ -29,8 +29,8 @@ import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
 
 /**
- * One open RocksDB. It has a column family for the journal, one for each {@link ExpiryWindow} of
- * expiring rows, and the default one for all other rows.
+ * One open RocksDB. It has a column family for the journal, one or two for each {@link
+ * ExpiryWindow} of expiring rows, and the default one for all other rows.
  */
 public final class Database implements AutoCloseable {
   /** The table of the store's own rows, which its user can't see. */
@@ -90,6 +90,11 @@ public final class Database implements AutoCloseable {
     families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows));
     families.add(new ColumnFamilyDescriptor(JOURNAL_NAME, settings.journal));
     spans.forEach(span -> families.add(new ColumnFamilyDescriptor(span.name(), settings.window)));
+    List<ExpiryWindow.Span> withBlocks =
+        spans.stream()
+            .filter(span -> names.stream().anyMatch(name -> Arrays.equals(name, span.blocksName())))
+            .toList();
+    withBlocks.forEach(span -> families.add(blocksDescriptor(span)));
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     // The database keeps its own references to these, until it is closed.
     try (DBOptions options = new DBOptions(settings.database);
@@ -114,6 +119,9 @@ public final class Database implements AutoCloseable {
     List<ExpiryWindow> found = new ArrayList<>();
     for (ExpiryWindow.Span span : spans) {
       found.add(window(span, handles.get(2 + found.size())));
+      if (withBlocks.contains(span)) {
+        openBlocks(found.getLast(), handles.get(2 + spans.size() + withBlocks.indexOf(span)));
+      }
     }
     windows = List.copyOf(found);
   }
@@ -257,7 +265,7 @@ public final class Database implements AutoCloseable {
     byte[] value = filters.undated.rulesOut(hash) ? null : rows.get(key);
     for (ExpiryWindow window : windows) {
       if (value == null && !window.rulesOut(key[0], hash)) {
-        value = window.family().get(key);
+        value = window.get(key, hash);
       }
     }
     return value;
@@ -358,7 +366,36 @@ public final class Database implements AutoCloseable {
   private ExpiryWindow window(ExpiryWindow.Span span, ColumnFamilyHandle handle) {
     // Only a repeated request reads a window's rows, so a full window is worth compressing.
     Family family = new Family(rocks, handle, CompressionType.ZSTD_COMPRESSION);
-    return new ExpiryWindow(span, family, filters.window(span.start()));
+    return new ExpiryWindow(span, family, new KeyBlocks(), filters.window(span.start()));
+  }
+
+  /**
+   * The family of a window's blocks. It is made only when needed, since 0.5.0 could not open it.
+   */
+  Family blocksOf(ExpiryWindow window) throws RocksDBException {
+    Family family = window.blocks().family();
+    return family != null
+        ? family
+        : openBlocks(window, rocks.createColumnFamily(blocksDescriptor(window.span())));
+  }
+
+  private ColumnFamilyDescriptor blocksDescriptor(ExpiryWindow.Span span) {
+    return new ColumnFamilyDescriptor(span.blocksName(), settings.keys);
+  }
+
+  private Family openBlocks(ExpiryWindow window, ColumnFamilyHandle handle) {
+    Family family = new Family(rocks, handle, CompressionType.LZ4_COMPRESSION);
+    window.blocks().open(family);
+    return family;
+  }
+
+  /** Must follow each addition of files to a family. */
+  void noteFilesOf(Family family) {
+    for (ExpiryWindow window : windows) {
+      if (family.equals(window.blocks().family())) {
+        window.blocks().listRuns();
+      }
+    }
   }
 
   /**
@@ -376,6 +413,13 @@ public final class Database implements AutoCloseable {
 
   private void drop(ExpiryWindow window, Runnable awaitReads) throws RocksDBException {
     changed = true;
+    // The blocks go first, since only the other family says that the window exists.
+    Family blocks = window.blocks().family();
+    if (blocks != null) {
+      rocks.dropColumnFamily(blocks.handle);
+      window.blocks().forget(awaitReads);
+      rocks.destroyColumnFamilyHandle(blocks.handle);
+    }
     rocks.dropColumnFamily(window.family().handle);
     windows = windows.stream().filter(other -> !other.equals(window)).toList();
     window.family().retire();

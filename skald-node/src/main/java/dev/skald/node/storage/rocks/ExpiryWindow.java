@@ -6,12 +6,20 @@ import dev.skald.core.port.Store;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
- * The column family of the rows that expire within one span of time. It is dropped whole when that
- * has passed, so expiry reads and writes no row, however many there are.
+ * The rows that expire within one span of time: a column family of sorted ones, and the blocks of
+ * those that were appended. They are dropped whole when that time has passed, so expiry reads and
+ * writes no row, however many there are.
  */
-public record ExpiryWindow(Span span, Family family, KeyFilter filter) {
+public record ExpiryWindow(Span span, Family family, KeyBlocks blocks, KeyFilter filter) {
+  /** It does not ask the filter. */
+  byte @Nullable [] get(byte[] key, long hash) throws RocksDBException {
+    byte[] appended = key[0] == Store.APPENDED_TABLE ? blocks.find(key, hash) : null;
+    return appended != null ? appended : family.get(key);
+  }
+
   boolean rulesOut(byte table, long hash) {
     return filters(table) && filter.rulesOut(hash);
   }
@@ -35,6 +43,11 @@ public record ExpiryWindow(Span span, Family family, KeyFilter filter) {
 
     byte[] name() {
       return ("expiring-" + start + "-" + end).getBytes(US_ASCII);
+    }
+
+    /** The name of the family of its {@link KeyBlocks}. */
+    byte[] blocksName() {
+      return ("keys-" + start + "-" + end).getBytes(US_ASCII);
     }
 
     boolean holds(long expiry) {

@@ -40,7 +40,11 @@ public final class Ingestion {
     database.noteChange();
     for (Map.Entry<Family, List<Path>> family : tables.entrySet()) {
       List<String> names = family.getValue().stream().map(Path::toString).toList();
-      database.rocks.ingestExternalFile(family.getKey().handle, names, settings.ingestion);
+      try {
+        database.rocks.ingestExternalFile(family.getKey().handle, names, settings.ingestion);
+      } finally {
+        database.noteFilesOf(family.getKey());
+      }
     }
     // Listing the folder takes long, since it may hold a day's journal files.
     if (afterFailure) {

@@ -1,9 +1,13 @@
 package dev.skald.node.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Output;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,6 +24,7 @@ public final class KeyFilters {
   static final long LASTING = -1;
 
   private static final int KEYS_LEARNED_AT_ONCE = 64 << 10;
+  private static final int APPENDED_KEYS_LEARNED_AT_ONCE = 1 << 20;
   private static final byte[] START = {};
   private static final byte[] END = {Database.OWN_TABLE};
   private static final byte[] UNFILTERED = {Store.LAST_EXPIRING_TABLE};
@@ -88,8 +93,7 @@ public final class KeyFilters {
     boolean busy = learn(lasting, database.rows, START, END);
     for (ExpiryWindow window : database.windows()) {
       if (!busy && window.filter().cursor() != null) {
-        window.filter().expect(window.family().estimatedRows());
-        busy = learn(window.filter(), window.family(), START, UNFILTERED);
+        busy = learn(window);
       }
     }
     Map<Long, KeyFilter> all = byNumber(database);
@@ -150,6 +154,29 @@ public final class KeyFilters {
     if (cursor == null) {
       return false;
     }
+    filter.learnedUpTo(learnPage(filter, family, cursor.length == 0 ? from : cursor, to));
+    return filter.cursor() != null;
+  }
+
+  /** The same for a window's filter, which goes through its sorted rows and then its blocks. */
+  private static boolean learn(ExpiryWindow window) throws RocksDBException {
+    KeyFilter filter = window.filter();
+    filter.expect(window.family().estimatedRows() + window.blocks().keys());
+    byte[] next = requireNonNull(filter.cursor());
+    if (Arrays.compareUnsigned(next, UNFILTERED) < 0) {
+      next =
+          requireNonNullElse(learnPage(filter, window.family(), next, UNFILTERED), KeyBlocks.START);
+    }
+    if (Arrays.compareUnsigned(next, KeyBlocks.START) >= 0) {
+      next = window.blocks().forEachHash(next, APPENDED_KEYS_LEARNED_AT_ONCE, filter::add);
+    }
+    filter.learnedUpTo(next);
+    return next != null;
+  }
+
+  /** Returns where to go on, or null at the end. */
+  private static byte @Nullable [] learnPage(
+      KeyFilter filter, Family family, byte[] from, byte[] to) throws RocksDBException {
     byte[][] next = {null};
     int[] left = {KEYS_LEARNED_AT_ONCE};
     Store.RowVisitor learner =
@@ -158,9 +185,7 @@ public final class KeyFilters {
           next[0] = key;
           return --left[0] > 0;
         };
-    boolean all = family.scan(cursor.length == 0 ? from : cursor, to, false, learner);
-    filter.learnedUpTo(all ? null : next[0]);
-    return !all;
+    return family.scan(from, to, false, learner) ? null : next[0];
   }
 
   /** The oldest window needs its filter least: it is one sorted run, and soon to be dropped. */

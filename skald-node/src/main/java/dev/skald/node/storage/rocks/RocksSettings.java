@@ -65,7 +65,9 @@ public final class RocksSettings implements AutoCloseable {
   final ColumnFamilyOptions rows;
   final ColumnFamilyOptions window;
   final ColumnFamilyOptions journal;
+  final ColumnFamilyOptions keys;
   final Options rowFiles;
+  final Options keyFiles;
   final Options journalFiles;
   final EnvOptions fileWriting;
   final IngestExternalFileOptions ingestion;
@@ -122,17 +124,27 @@ public final class RocksSettings implements AutoCloseable {
             .setCompressionOptions(own(new CompressionOptions()).setLevel(-LZ4_ACCELERATION))
             .setLevelCompactionDynamicLevelBytes(false)
             .setDisableAutoCompactions(true);
+    keys =
+        own(new ColumnFamilyOptions(journal))
+            .setTableFormatConfig(
+                table(cache).setBlockSize(4 << 10).setIndexType(IndexType.kTwoLevelIndexSearch));
     // With each block's first key in the index, a scan reads no block that begins beyond it.
     rowFiles =
         own(new Options(database, rows))
             .setTableFormatConfig(
                 rowTable(cache, bloom).setIndexType(IndexType.kBinarySearchWithFirstKey));
     journalFiles = own(new Options(database, journal));
+    keyFiles = own(new Options(database, keys));
     fileWriting = own(new EnvOptions(database));
     // The files of checkpoints, whose options are made by now, are never held back.
     database.setRateLimiter(pace.limiter);
     database.setUseDirectReads(limits.directReads());
     ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
+  }
+
+  /** When a window stops taking new rows, unless the retention changes. */
+  public long fullAt(ExpiryWindow window) {
+    return window.span().end() - limits.retention().toMillis() + windowMillis / 2;
   }
 
   /**

@@ -1,6 +1,8 @@
 package dev.skald.node.storage.rocks;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.rocksdb.EnvOptions;
@@ -14,11 +16,6 @@ public final class TableWriter implements AutoCloseable {
   public static final class Buffers {
     private final ByteBuffer key = ByteBuffer.allocateDirect(4 << 10);
     private final ByteBuffer value = ByteBuffer.allocateDirect(128 << 10);
-
-    /** For any use while no row is being written. */
-    public ByteBuffer scratch() {
-      return value;
-    }
   }
 
   final Path path;
@@ -42,14 +39,25 @@ public final class TableWriter implements AutoCloseable {
       throws RocksDBException {
     if (valueLength < 0) {
       delete(Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength));
-    } else if (keyLength <= buffers.key.capacity() && valueLength <= buffers.value.capacity()) {
+    } else {
+      put(bytes, keyAt, keyLength, bytes, valueAt, valueLength);
+    }
+  }
+
+  void put(byte[] key, byte[] value, int valueAt, int valueLength) throws RocksDBException {
+    put(key, 0, key.length, value, valueAt, valueLength);
+  }
+
+  private void put(byte[] key, int keyAt, int keyLength, byte[] value, int valueAt, int valueLength)
+      throws RocksDBException {
+    if (keyLength <= buffers.key.capacity() && valueLength <= buffers.value.capacity()) {
       writer.put(
-          buffers.key.clear().put(bytes, keyAt, keyLength).flip(),
-          buffers.value.clear().put(bytes, valueAt, valueLength).flip());
+          buffers.key.clear().put(key, keyAt, keyLength).flip(),
+          buffers.value.clear().put(value, valueAt, valueLength).flip());
     } else {
       put(
-          Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength),
-          Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+          Arrays.copyOfRange(key, keyAt, keyAt + keyLength),
+          Arrays.copyOfRange(value, valueAt, valueAt + valueLength));
     }
   }
 
@@ -64,6 +72,17 @@ public final class TableWriter implements AutoCloseable {
   /** Completes and syncs the file. */
   void finish() throws RocksDBException {
     writer.finish();
+  }
+
+  /** RocksDB drops a file it has built from the page cache, and a loop must not wait for it. */
+  void warm(RocksSettings settings) throws IOException {
+    if (!settings.limits.directReads()) {
+      try (FileChannel channel = FileChannel.open(path)) {
+        while (channel.read(buffers.value.clear()) >= 0) {
+          // Reading is all that it takes.
+        }
+      }
+    }
   }
 
   @Override
